@@ -255,7 +255,9 @@ public final class Node {
             map,
             synchronizer,
             new GroupCaller(rpc, map, synchronizer),
-            new SegmentCatalog(store.getSegments()),
+            // Snapshots carry segment files to other nodes, and 0.6.0 cannot read a section table.
+            new SegmentCatalog(
+                store.getSegments(), () -> map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE),
             config.tuning(),
             new Counters());
 

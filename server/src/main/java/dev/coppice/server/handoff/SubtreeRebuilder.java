@@ -4,7 +4,7 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.RebuildEstimate;
 import dev.coppice.geometry.partition.SubtreeSample;
 import dev.coppice.geometry.partition.SubtreeSampler;
-import dev.coppice.index.NeighborCollector;
+import dev.coppice.index.ScanQuery;
 import dev.coppice.index.Searcher;
 import dev.coppice.index.Snapshot;
 import dev.coppice.planner.message.Operation.RebuildSubtree;
@@ -169,8 +169,8 @@ final class SubtreeRebuilder {
   }
 
   private static double findRadius(Searcher searcher, Snapshot snapshot, float[] query) {
-    NeighborCollector[] collectors = {new NeighborCollector(SubtreeSampler.NEIGHBOR_COUNT)};
-    searcher.search(snapshot, new float[][] {query}, collectors, 1);
-    return Math.sqrt(collectors[0].getSquaredRadius());
+    var scan = new ScanQuery(query, SubtreeSampler.NEIGHBOR_COUNT);
+    return Math.sqrt(
+        searcher.search(snapshot, List.of(scan)).neighbors().getFirst().squaredRadius());
   }
 }

@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
-import dev.coppice.index.NeighborCollector;
+import dev.coppice.index.Neighbors;
+import dev.coppice.index.ScanQuery;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -62,21 +63,17 @@ final class NodeScan {
     return isObsolete;
   }
 
-  /** Returns a collector for the present ball, or null if the cell lies outside it. */
-  synchronized @Nullable NeighborCollector createCollector(int cellIndex) {
+  /** Returns the query for the present ball, or null if the cell lies outside it. */
+  synchronized @Nullable ScanQuery createQuery(int cellIndex) {
     double squaredRadius = neighbors.getSquaredRadius();
     if (request.lowerBounds()[cellIndex] > Math.nextUp(Math.sqrt(squaredRadius))) {
       return null;
     }
-    var collector = new NeighborCollector(request.k());
-    collector.limitRadius(squaredRadius);
-    return collector;
+    return new ScanQuery(request.query(), request.k(), squaredRadius);
   }
 
-  synchronized void addNeighbors(NeighborCollector collector) {
-    if (collector.size() > 0) {
-      neighbors.addNeighbors(collector.getIds(), collector.getSquaredDistances());
-    }
+  synchronized void addNeighbors(Neighbors found) {
+    neighbors.addNeighbors(found.ids(), found.squaredDistances());
   }
 
   private synchronized double getSquaredRadius() {

@@ -1,13 +1,16 @@
 package dev.coppice.server.query;
 
 import dev.coppice.index.CorruptSegmentException;
-import dev.coppice.index.NeighborCollector;
+import dev.coppice.index.Neighbors;
+import dev.coppice.index.ScanQuery;
+import dev.coppice.index.ScanResult;
 import dev.coppice.index.Searcher;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.Counters.Counter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,7 @@ final class ScanPass {
   private final List<QueuedScan> scans;
 
   /** Null for a scan whose ball had left the cell when the pass began. */
-  private final @Nullable NeighborCollector[] collectorsByScan;
+  private final @Nullable Neighbors[] neighborsByScan;
 
   private int searchCount;
   private long vectorsScanned;
@@ -33,7 +36,7 @@ final class ScanPass {
   ScanPass(CellView view, List<QueuedScan> scans) {
     this.view = view;
     this.scans = scans;
-    collectorsByScan = new NeighborCollector[scans.size()];
+    neighborsByScan = new Neighbors[scans.size()];
   }
 
   int getScanCount() {
@@ -46,24 +49,23 @@ final class ScanPass {
 
   void run(Searcher searcher, Workers workers) {
     long startNanos = workers.readWorkClockNanos(0);
-    float[][] queries = new float[scans.size()][];
-    var collectors = new NeighborCollector[scans.size()];
+    var queries = new ArrayList<ScanQuery>(scans.size());
+    int[] scanIndexes = new int[scans.size()];
     for (int index = 0; index < scans.size(); index++) {
       QueuedScan scan = scans.get(index);
-      NeighborCollector collector = scan.nodeScan().createCollector(scan.cellIndex());
-      collectorsByScan[index] = collector;
-      if (collector != null) {
-        queries[searchCount] = scan.nodeScan().request.query();
-        collectors[searchCount++] = collector;
+      ScanQuery query = scan.nodeScan().createQuery(scan.cellIndex());
+      if (query != null) {
+        scanIndexes[searchCount++] = index;
+        queries.add(query);
       }
     }
     try {
-      vectorsScanned = searcher.search(view.snapshot(), queries, collectors, searchCount);
-      for (int index = 0; index < scans.size(); index++) {
-        NeighborCollector collector = collectorsByScan[index];
-        if (collector != null) {
-          scans.get(index).nodeScan().addNeighbors(collector);
-        }
+      ScanResult result = searcher.search(view.snapshot(), queries);
+      vectorsScanned = result.scannedRowCount();
+      for (int index = 0; index < searchCount; index++) {
+        Neighbors neighbors = result.neighbors().get(index);
+        neighborsByScan[scanIndexes[index]] = neighbors;
+        scans.get(scanIndexes[index]).nodeScan().addNeighbors(neighbors);
       }
     } catch (CorruptSegmentException failure) {
       corruption = failure;
@@ -86,8 +88,8 @@ final class ScanPass {
     counters.add(Counter.VECTORS_SCANNED, vectorsScanned);
     for (int index = 0; index < scans.size(); index++) {
       NodeScan nodeScan = scans.get(index).nodeScan();
-      NeighborCollector collector = collectorsByScan[index];
-      if (collector == null) {
+      Neighbors neighbors = neighborsByScan[index];
+      if (neighbors == null) {
         nodeScan.skipCell();
         continue;
       }
@@ -97,8 +99,8 @@ final class ScanPass {
           .recordCompletedScan(
               (double) elapsedNanos / searchCount,
               nodeScan.request.query(),
-              isSampled ? collector.getSquaredRadius() : Double.POSITIVE_INFINITY,
-              collector.size() > 0);
+              isSampled ? neighbors.squaredRadius() : Double.POSITIVE_INFINITY,
+              neighbors.ids().length > 0);
       nodeScan.completeCell(view, vectorsScanned / searchCount, elapsedNanos / searchCount);
     }
   }

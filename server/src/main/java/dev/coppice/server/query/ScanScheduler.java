@@ -30,21 +30,11 @@ public final class ScanScheduler implements Admission.Delays {
   /** A class gets this many times the CPU of the next one while both have waiting scans. */
   private static final int WEIGHT_RATIO = 4;
 
-  /**
-   * The most queries per pass. The value 1 scans each query alone: it gains nothing at any load and
-   * lowers the highest rate, so it is only for measurements (journal/query-batching.md).
-   */
-  private static final int MAX_BATCH_SIZE =
-      Math.clamp(
-          Integer.getInteger("coppice.scan.maxBatchSize", Searcher.MAX_QUERY_COUNT),
-          1,
-          Searcher.MAX_QUERY_COUNT);
-
   private final NodeContext context;
   private final LongConsumer onCorruptFile;
   private final int parallelism;
   private final List<ScanQueue<ScanTarget>> queues =
-      Stream.generate(() -> new ScanQueue<ScanTarget>(MAX_BATCH_SIZE))
+      Stream.generate(() -> new ScanQueue<ScanTarget>(Searcher.MAX_QUERY_COUNT))
           .limit(CostClass.COUNT)
           .toList();
   private final Deque<Worker> idleWorkers = new ArrayDeque<>();
