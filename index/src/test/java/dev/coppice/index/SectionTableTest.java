@@ -91,9 +91,9 @@ class SectionTableTest {
     int tableOffset = getTableOffset(file);
     return ByteBuffer.allocate(file.capacity() + 128 + ENTRY_BYTES)
         .order(LITTLE_ENDIAN)
-        .put(file.array(), 0, tableOffset)
+        .put(file.slice(0, tableOffset))
         .put(new byte[128])
-        .put(file.array(), tableOffset, file.capacity() - tableOffset)
+        .put(file.slice(tableOffset, file.capacity() - tableOffset))
         .putInt(code)
         .putInt(flags)
         .putLong(100)
@@ -104,13 +104,15 @@ class SectionTableTest {
   /** Corrects the checksum of a modified file, and opens it. */
   private static PointStore openStore(ByteBuffer file) {
     var checksum = new CRC32C();
-    checksum.update(file.array(), VERSION_OFFSET, file.capacity() - VERSION_OFFSET);
+    checksum.update(file.slice(VERSION_OFFSET, file.capacity() - VERSION_OFFSET));
     file.putInt(CHECKSUM_OFFSET, (int) checksum.getValue());
+    byte[] contents = new byte[file.capacity()];
+    file.get(0, contents);
     var entry = new StoreManifest.SegmentEntry(1, (int) checksum.getValue(), new long[0]);
     return PointStore.open(
         DIMENSION,
         true,
-        new SegmentCatalog(new ArrayStorage(file.array())),
+        new SegmentCatalog(new ArrayStorage(contents)),
         StoreOptions.DEFAULT,
         new StoreManifest(List.of(entry), new long[0], new long[0], new float[0]));
   }
