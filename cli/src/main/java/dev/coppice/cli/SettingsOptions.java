@@ -50,15 +50,18 @@ final class SettingsOptions {
       description = "Confirm each read with a majority instead of relying on bounded clock drift.")
   private boolean isLeaseDisabled;
 
-  @Option(
-      names = "--trust-disks",
-      description =
-          "Let any majority serve after restarts. One disk that is restored from a copy or a"
-              + " snapshot can then lose acknowledged writes.")
-  private boolean isDiskTrusted;
+  /** The option was removed. It is parsed only to tell the operator what to do. */
+  @Option(names = "--trust-disks", hidden = true)
+  private boolean hasTrustDisksOption;
 
   /** Returns {@code defaults} with the values that the command line gives. */
   ClusterSettings applyTo(ClusterSettings defaults) {
+    if (hasTrustDisksOption) {
+      throw new IllegalArgumentException(
+          "--trust-disks was removed from this command, because one restored disk could lose"
+              + " acknowledged writes. Remove the option; existing data is kept. If groups then"
+              + " wait for a node that is gone, run `coppice recover`");
+    }
     return new ClusterSettings(
         Arguments.checkRange(
             "--dimension",
@@ -76,7 +79,6 @@ final class SettingsOptions {
             MIN_CELL_SIZE,
             Integer.MAX_VALUE),
         defaults.isBalancerEnabled() && !isBalancerDisabled,
-        defaults.isLeaseEnabled() && !isLeaseDisabled,
-        defaults.isDiskTrusted() || isDiskTrusted);
+        defaults.isLeaseEnabled() && !isLeaseDisabled);
   }
 }

@@ -55,6 +55,8 @@ class CoppiceCommandTest {
         "cluster start --data-dir absent --nodes 0 | --nodes=0",
         "cluster start --data-dir absent --dimension 5000 | --dimension=5000",
         "cluster start --data-dir absent --base-port 65534 | --base-port=65534",
+        "cluster start --data-dir absent --trust-disks | Remove the option",
+        "node --data-dir absent --trust-disks | Remove the option",
         "cluster stop --data-dir absent | contains no cluster",
         "status --seeds db1 | is not HOST:PORT",
         "status --timeout 0 | --timeout=0",

@@ -110,7 +110,7 @@ public final class ClusterStatusJson {
     json.writeNumberProperty("max_cell_size", settings.maxCellSize());
     json.writeBooleanProperty("balancer_enabled", settings.isBalancerEnabled());
     json.writeBooleanProperty("leases_enabled", settings.isLeaseEnabled());
-    json.writeBooleanProperty("disks_trusted", settings.isDiskTrusted());
+    json.writeBooleanProperty("disks_trusted", false);
     json.writeEndObject();
   }
 

@@ -63,8 +63,6 @@ final class Election {
   /** The timeouts that the next such term adds. It doubles with each, until there is a leader. */
   private int backoffFactor;
 
-  private boolean areTermsRandom;
-
   Election(Replica replica, RandomGenerator random) {
     this.replica = replica;
     this.random = random;
@@ -89,10 +87,6 @@ final class Election {
   /** Returns twice the time that the last grant has taken, or 0 if none is recent. */
   long getTimeoutExtensionNanos(long nowNanos) {
     return voteLatency.getExtensionNanos(nowNanos);
-  }
-
-  void randomizeTerms() {
-    areTermsRandom = true;
   }
 
   /** Exceeds the number of elections that a lost history without random terms can have had. */
@@ -236,8 +230,7 @@ final class Election {
   void startElection(long nowNanos) {
     replica.counters.increment(Event.ELECTION_STARTED);
     timedOutBallot = null;
-    replica.advanceTerm(
-        replica.getTerm() + (areTermsRandom ? random.nextLong(1, MAX_RANDOM_TERM_INCREMENT) : 1));
+    replica.advanceTerm(replica.getTerm() + 1);
     replica.recordVote(replica.memberId);
     isVoteUnsynced = true;
     // The new term may depose a leader, so this member is responsible for finding the next one.

@@ -193,8 +193,7 @@ public final class RaftNode {
 
   /**
    * Like {@link #trustDisk}, for a disk that may be a restored copy. The member also skips a large
-   * random number of terms, so that it votes in no term of the history that the disk has lost; see
-   * {@link #randomizeTerms}.
+   * random number of terms, so that it votes in no term of the history that the disk has lost.
    */
   public void trustRestoredDisk() {
     boolean wasRecovering = getRecoveryState() == RecoveryState.RECOVERING;
@@ -256,15 +255,6 @@ public final class RaftNode {
   /** Returns whether the log ends before the position of {@link #restoreCommitPosition}. */
   public boolean lacksEarlierCommit() {
     return replica.lacksEarlierCommit();
-  }
-
-  /**
-   * Makes this member skip a random number of terms in each election. Where disks are trusted, a
-   * rollback can otherwise give one term two leaders, whose entries log matching cannot tell apart,
-   * so that the two histories are mixed instead of {@linkplain #isHalted halted}.
-   */
-  public void randomizeTerms() {
-    roles.election.randomizeTerms();
   }
 
   /**

@@ -59,15 +59,6 @@ final class RandomFaultScripts {
     injectFaults(simulation, faults.isEmpty() ? List.of(Fault.values()) : faults);
   }
 
-  /** A damaged WAL is left out too, because a torn end is a rollback. */
-  static void injectFaultsExceptRollbacks(Simulation simulation) {
-    injectFaults(
-        simulation,
-        Arrays.stream(Fault.values())
-            .filter(fault -> fault != Fault.OLD_DISK && fault != Fault.CORRUPT_LOG)
-            .toList());
-  }
-
   /** Restores and empties disks again and again, while other nodes restart or are absent. */
   static void restoreDisks(Simulation simulation) {
     injectFaults(

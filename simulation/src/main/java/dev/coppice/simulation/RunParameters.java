@@ -58,8 +58,7 @@ record RunParameters(
             isLarge ? LARGE_SHARD_COUNT : random.nextInt(1, 4),
             isLarge ? 12 : Math.max(12, idCount / random.nextInt(1, 6)),
             true,
-            random.nextBoolean(),
-            scenario.hasRequirement(Requirement.DISK_TRUST));
+            random.nextBoolean());
     boolean hasChurn =
         !scenario.hasRequirement(Requirement.NO_PLANNER_CHURN) && random.nextInt(3) == 0;
     boolean mayFail = !scenario.hasRequirement(Requirement.AVAILABILITY);

@@ -1,7 +1,6 @@
 package dev.coppice.simulation;
 
 import static dev.coppice.simulation.Scenario.Requirement.AVAILABILITY;
-import static dev.coppice.simulation.Scenario.Requirement.DISK_TRUST;
 import static dev.coppice.simulation.Scenario.Requirement.DRIFT;
 import static dev.coppice.simulation.Scenario.Requirement.EXPENSIVE_SCANS;
 import static dev.coppice.simulation.Scenario.Requirement.LONG_LOG;
@@ -48,8 +47,7 @@ enum Scenario {
   MISSED_CELL(10, 4, NewGroupScripts::restartAfterVoterMissedCreation, NO_PLANNER_CHURN),
   FORGOTTEN_CELL(20, 3, NewGroupScripts::restoreDiskFromBeforeCell, NO_PLANNER_CHURN),
   RESTORED_DISKS(60, 2, RandomFaultScripts::restoreDisks),
-  TRUSTED_DISKS(
-      15, 3, RandomFaultScripts::injectFaultsExceptRollbacks, DISK_TRUST, NO_PLANNER_CHURN),
+
   ABSENT_VOTER(20, 3, ReplicaScripts::restartWhileNodeIsDown, NO_PLANNER_CHURN),
   INTACT_RESTARTS(20, 3, IntactDiskScripts::restartBeforeDemotion, NO_PLANNER_CHURN),
   ROLLBACK_WITHOUT_REBOOT(20, 3, IntactDiskScripts::startOldDiskWithoutReboot, NO_PLANNER_CHURN),
@@ -79,8 +77,7 @@ enum Scenario {
     /** Leaders retain enough entries that a healthy follower needs no snapshot. */
     LONG_LOG,
     MANY_POINTS,
-    /** The cluster has the setting {@code --trust-disks}. */
-    DISK_TRUST,
+
     /** The points belong to clusters that replace each other. */
     DRIFT,
     /** The default number of ID shards, and about one cell per two nodes. */

@@ -109,6 +109,7 @@ final class KnownIssuesTest {
     return restored;
   }
 
+  /** The cluster has stored the setting of an earlier release. */
   @Test
   void writeSurvivesOneRestoredDiskAlthoughDisksAreTrusted() {
     cluster.settings = new ClusterSettings(1, 1, 1000, true, true, /* isDiskTrusted= */ true);
@@ -126,8 +127,7 @@ final class KnownIssuesTest {
 
     boolean isReportedAbsent =
         cluster.await(() -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false));
-
-    expectFailure(() -> assertThat(isReportedAbsent).isFalse());
+    assertThat(isReportedAbsent).isFalse();
   }
 
   @Test

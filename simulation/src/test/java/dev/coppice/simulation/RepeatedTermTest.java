@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.RecoveryOptions;
-import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
@@ -18,26 +17,17 @@ final class RepeatedTermTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
-  void nodeOfAnotherHistoryHaltsItsShardAndKeepsRunning(int seed) {
-    Server server = joinHistories(seed, /* isDiskTrusted= */ true);
-
-    assertThat(ReplicaFinder.findReplica(server, Ids.getShardGroupId(0)).orElseThrow().isHalted())
-        .isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
   void nodeOfAnotherHistoryKeepsRunningAfterRecoverHasTrustedRestoredDisks(int seed) {
-    Server server = joinHistories(seed, /* isDiskTrusted= */ false);
+    Server server = joinHistories(seed);
 
     assertThat(ReplicaFinder.findReplica(server, Ids.getShardGroupId(0)).orElseThrow().isHalted())
         .isTrue();
   }
 
   /** Returns the node of the first history after it has met the second, and restarted. */
-  private static Server joinHistories(int seed, boolean isDiskTrusted) {
+  private static Server joinHistories(int seed) {
     var cluster = new ManualCluster(seed);
-    cluster.settings = new ClusterSettings(1, 1, 1000, true, true, isDiskTrusted);
+
     List<Server> founders = cluster.foundCluster(ADDRESSES, 3);
     founders.forEach(Server::kill);
 
@@ -61,10 +51,8 @@ final class RepeatedTermTest {
 
     startCopies(cluster, founders.subList(0, 2));
     ClientCore secondClient = cluster.connect(ADDRESSES);
-    if (!isDiskTrusted) {
-      var options = new RecoveryOptions(false, /* trustsDisks= */ true, true);
-      cluster.await(() -> secondClient.recoverGroups(options, _ -> {}));
-    }
+    var options = new RecoveryOptions(false, /* trustsDisks= */ true, true);
+    cluster.await(() -> secondClient.recoverGroups(options, _ -> {}));
     for (long id = 20; id >= 0; id--) {
       long[] ids = {id};
       cluster.await(() -> secondClient.upsert(ids, new float[] {2}, null));

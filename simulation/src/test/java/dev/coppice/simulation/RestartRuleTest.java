@@ -15,7 +15,6 @@ import dev.coppice.server.storage.InMemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,13 +84,6 @@ final class RestartRuleTest {
     checkService();
   }
 
-  @Test
-  void clusterThatTrustsDisksServesWithAnyMajority() {
-    startCluster(Scenario.TRUSTED_DISKS, 0);
-    restartAllButOne();
-    checkService();
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void oldAndEmptyDiskTogetherStopTheirGroups(int seed) {
@@ -151,10 +143,13 @@ final class RestartRuleTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void divergedGroupsHaltAndTheirNodesKeepRunning(int seed) {
-    startCluster(Scenario.TRUSTED_DISKS, seed);
+    startCluster(Scenario.LOST_DISK, seed);
     ReplicaScripts.Voters voters = ReplicaScripts.writeWhileVoterLags(simulation);
     simulation.faults.injectFault(Fault.PAUSE, voters.current(), SECONDS.toNanos(8));
     simulation.faults.injectFault(Fault.OLD_DISK, voters.target(), DOWNTIME_NANOS);
+    SimulatedMachine restored = voters.target();
+    assertThat(simulation.events.runUntil(restored::isReady, SECONDS.toNanos(3))).isTrue();
+    restored.getProcess().execute(() -> restored.getReplicas().forEach(Replica::trustDisk));
     simulation.events.runFor(SECONDS.toNanos(15));
     List<Long> haltedGroupIds = getHaltedGroupIds(voters.current());
     assertThat(haltedGroupIds).isNotEmpty();

@@ -40,7 +40,6 @@ final class SimulationTest {
     "MISSED_CELL, 6, new_cells_disturbed",
     "FORGOTTEN_CELL, 6, new_cells_disturbed fault_old_disk",
     "RESTORED_DISKS, 24, repeated_disk_losses",
-    "TRUSTED_DISKS, 4, client_acknowledged_writes",
     "ABSENT_VOTER, 12, voters_demoted fault_empty_disk fault_old_disk",
     "INTACT_RESTARTS, 12, fault_kill fault_empty_disk",
     "ROLLBACK_WITHOUT_REBOOT, 8, restores_without_reboot returns_to_left_machine",

@@ -158,7 +158,6 @@ public record LocalClusterOptions(
     checkUnchanged(
         "--no-balancer", !previous.settings.isBalancerEnabled(), !settings.isBalancerEnabled());
     checkUnchanged("--no-leases", !previous.settings.isLeaseEnabled(), !settings.isLeaseEnabled());
-    checkUnchanged("--trust-disks", previous.settings.isDiskTrusted(), settings.isDiskTrusted());
   }
 
   private static void checkUnchanged(String option, Object previousValue, Object value) {

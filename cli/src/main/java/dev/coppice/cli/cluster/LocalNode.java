@@ -210,9 +210,7 @@ public final class LocalNode {
     if (!settings.isBalancerEnabled()) {
       command.add("--no-balancer");
     }
-    if (settings.isDiskTrusted()) {
-      command.add("--trust-disks");
-    }
+
     if (!settings.isLeaseEnabled()) {
       command.add("--no-leases");
     }

@@ -11,10 +11,8 @@ package dev.coppice.protocol.cluster;
  *     --no-leases} makes reads independent of clocks, but adds a round to the voters, which raises
  *     the p99 by half or more (journal/query-batching.md). Use it where a hypervisor can hide a
  *     pause from the monotonic clock (journal/pauses.md).
- * @param isDiskTrusted whether a restarted replica counts at once, as in plain Raft. Any majority
- *     then serves, also after a restart of all nodes. It is off because one restored disk can then
- *     lose acknowledged writes; turn it on only where no disk is ever restored from a copy or a
- *     snapshot. See journal/restart-rule.md.
+ * @param isDiskTrusted ignored. Releases up to 0.6.0 stored their option {@code --trust-disks} in
+ *     it.
  */
 public record ClusterSettings(
     int dimension,
@@ -34,7 +32,6 @@ public record ClusterSettings(
   /** The voters of the directory and of an ID shard, in a cluster with at least as many nodes. */
   public static final int METADATA_VOTER_COUNT = 5;
 
-  /** Creates settings that trust no disk. */
   public ClusterSettings(
       int dimension,
       int shardCount,

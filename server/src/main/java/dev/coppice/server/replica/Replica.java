@@ -81,10 +81,7 @@ public final class Replica {
             options.withLeases(isLeaseEnabled, options.leaseDurationNanos()),
             new Host(),
             context.scheduler().getRandom());
-    if (context.getSettings().isDiskTrusted()) {
-      raft.trustDisk();
-      raft.randomizeTerms();
-    }
+
     if (!state.hardState().isEmpty()) {
       CommitPositions positions = owner.store.getCommitPositions();
       raft.restoreCommitPosition(positions.findPosition(groupId, memberId));
@@ -502,9 +499,7 @@ public final class Replica {
       }
       long sequence =
           owner.store.appendRecord(new ReplicaAppend(groupId, hardState, entries), isDeferrable);
-      if (context.getSettings().isDiskTrusted()
-          || (!entries.isEmpty()
-              && Scrubber.isSoleVoter(raft.getConfiguration(), raft.getMemberId()))) {
+      if (!entries.isEmpty() && Scrubber.isSoleVoter(raft.getConfiguration(), raft.getMemberId())) {
         // No other voter would reveal the loss of this record.
         owner.store.getWal().requireDurableBound();
       }

@@ -95,9 +95,7 @@ public final class ErasureRule {
    * only once an operator has trusted its disk, and so declared that the other is gone.
    */
   private boolean needsOperator(long nodeId) {
-    return !socketIdsByNodeId.containsKey(nodeId)
-        && !replicas.store.isFirstRun()
-        && !context.getSettings().isDiskTrusted();
+    return !socketIdsByNodeId.containsKey(nodeId) && !replicas.store.isFirstRun();
   }
 
   private String getRecordedAddress(long nodeId) {

@@ -56,7 +56,7 @@ public final class VoterMonitor {
 
   /** Demotes at most one voter. Call it periodically, whether or not the replica leads. */
   public void demoteAbsentVoter() {
-    if (!raft.isLeader() || owner.context.getSettings().isDiskTrusted()) {
+    if (!raft.isLeader()) {
       absentSinceNanos.clear();
       return;
     }
