@@ -217,7 +217,8 @@ final class NodeServices implements GroupFactory {
   @Override
   public LeaderRole createLeaderRole(Replica replica) {
     if (Ids.isCell(replica.getGroupId())) {
-      return new CellLeader(replica, new HandoffLeader(context, replica, reporter::scheduleReport));
+      return new CellLeader(
+          context, replica, new HandoffLeader(context, replica, reporter::scheduleReport));
     }
     return Ids.isShard(replica.getGroupId())
         ? new ShardLeader(context, replica, cellWriter, shardMemory)

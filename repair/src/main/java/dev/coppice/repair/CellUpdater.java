@@ -37,23 +37,31 @@ final class CellUpdater {
     return applyRemoval(caller, row, departure);
   }
 
-  static CompletableFuture<Void> deleteRow(RecoveryCaller caller, Row row) {
-    return applyRemoval(caller, row, null);
+  /** The cell keeps the row if it knows {@code intentVersion} as completed. */
+  static CompletableFuture<Void> deleteRow(RecoveryCaller caller, Row row, long intentVersion) {
+    return applyRemoval(caller, row, null, intentVersion);
   }
 
   private static CompletableFuture<Void> applyRemoval(
-      RecoveryCaller caller, Row row, @Nullable Departure departure) {
+      RecoveryCaller caller,
+      Row row,
+      @Nullable Departure departure,
+      long... removalIntentVersions) {
     return applyChanges(
         caller,
         row.vector(),
         leafId ->
             new PointChanges(
-                List.of(), List.of(new Removal(row.id(), row.version(), leafId, departure))));
+                List.of(), List.of(new Removal(row.id(), row.version(), leafId, departure))),
+        removalIntentVersions);
   }
 
   /** A cell may refine or collapse its leaves at any time, so the route can be stale. */
   private static CompletableFuture<Void> applyChanges(
-      RecoveryCaller caller, float[] vector, LongFunction<PointChanges> createChanges) {
+      RecoveryCaller caller,
+      float[] vector,
+      LongFunction<PointChanges> createChanges,
+      long... removalIntentVersions) {
     long deadlineNanos = caller.createDeadline();
     return Futures.repeat(
         caller.scheduler,
@@ -61,7 +69,11 @@ final class CellUpdater {
           TreeNode leaf = caller.context.map().getTree().findLeaf(vector);
           var write =
               new CellWrite(
-                  leaf.owner(), List.of(), createChanges.apply(leaf.id()), caller.recoveryVersion);
+                  leaf.owner(),
+                  List.of(),
+                  createChanges.apply(leaf.id()),
+                  caller.recoveryVersion,
+                  removalIntentVersions);
           return caller
               .callLeader(leaf.owner(), () -> write, deadlineNanos)
               .thenCompose(outcome -> handleOutcome(caller, leaf.owner(), outcome));

@@ -91,6 +91,8 @@ final class IntentReplay {
     if (row == null || !hasLiveOwner.test(row)) {
       return Futures.createCompleted();
     }
-    return newRow == null ? CellUpdater.deleteRow(caller, row) : CellUpdater.insertRow(caller, row);
+    return newRow == null
+        ? CellUpdater.deleteRow(caller, row, write.version())
+        : CellUpdater.insertRow(caller, row);
   }
 }

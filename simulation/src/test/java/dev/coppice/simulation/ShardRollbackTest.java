@@ -1,46 +1,197 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.client.Query;
+import dev.coppice.client.RecoveryOptions;
+import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.client.WriteException;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.server.cell.Cell;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.PointChanges.Insertion;
+import dev.coppice.server.message.PointChanges.Removal;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The cell has a watermark of versions that the ID shard's log lacks, as after a rollback. */
+/** A cell has a watermark of versions that the ID shard's log lacks, as after a rollback. */
 final class ShardRollbackTest {
   private static final List<String> ADDRESSES = List.of("server0:1", "server1:1", "server2:1");
+  private static final long LOST_VERSION = 3000;
+  private static final long POINT_ID = 1;
+  private static final float OLD_VALUE = POINT_ID;
+
+  /** Fills two cells. Each point's vector is its id. */
+  private static final int TWO_CELL_POINT_COUNT = 1200;
+
+  private static final float OTHER_CELL_VALUE = 2 * TWO_CELL_POINT_COUNT;
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+  private final ClientCore client = cluster.connect(ADDRESSES);
 
   @Test
   void shardHaltsInsteadOfAcknowledgingAnInsertionThatTheCellIgnores() {
-    var cluster = new ManualCluster(1);
-    List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
-    ClientCore client = cluster.connect(ADDRESSES);
-    cluster.await(() -> client.upsert(new long[] {1}, new float[] {1}, null));
-    var lostWrite =
-        new CellWrite(
-            Ids.FIRST_LABEL,
-            List.of(new Watermark(0, 300, new long[0])),
-            PointChanges.createMutable(),
-            0);
-    String cellLeader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL).address;
-    assertThat(cluster.await(() -> cluster.call(cellLeader, lostWrite)))
+    insertPoints(1);
+    sendLostWatermark(OLD_VALUE);
+
+    assertShardHalts(() -> client.upsert(new long[] {2}, new float[] {2}, null));
+  }
+
+  @Test
+  void fencedOverwriteKeepsTheOldRow() {
+    insertPoints(1);
+    sendLostWatermark(OLD_VALUE);
+
+    assertShardHalts(() -> overwritePoint(2));
+
+    assertPointIsUnchanged();
+  }
+
+  @Test
+  void fencedDeleteKeepsTheRowAlsoWhenItsIntentIsReplayed() {
+    insertPoints(1);
+    sendLostWatermark(OLD_VALUE);
+
+    assertShardHalts(() -> client.delete(new long[] {POINT_ID}, null));
+
+    assertPointIsUnchanged();
+  }
+
+  @Test
+  void moveWhoseInsertionIsFencedKeepsTheRowInItsOldCell() {
+    fillTwoCells();
+    sendLostWatermark(OTHER_CELL_VALUE);
+
+    assertShardHalts(() -> overwritePoint(OTHER_CELL_VALUE));
+
+    assertPointIsUnchanged();
+  }
+
+  /** The lost history may have replaced the row that the shard removes, which would then remain. */
+  @Test
+  void moveWhoseRemovalIsFencedIsNotAcknowledged() {
+    fillTwoCells();
+    sendLostWatermark(OLD_VALUE);
+
+    assertShardHalts(() -> overwritePoint(OTHER_CELL_VALUE));
+
+    assertThat(findCellRow()).isNotNull();
+    recoverShard();
+    Query query = Query.create(new float[] {0}, 2 * TWO_CELL_POINT_COUNT);
+    assertThat(cluster.await(() -> client.search(query)).neighbors())
+        .hasSize(TWO_CELL_POINT_COUNT)
+        .extracting(Neighbor::id)
+        .containsOnlyOnce(POINT_ID);
+  }
+
+  @Test
+  void watermarkFencesBeforeItsEntryIsApplied() {
+    insertPoints(1);
+    TreeNode leaf = findLeaf(OLD_VALUE);
+    long oldVersion = findCellRow().version();
+    var overwrite =
+        new PointChanges(
+            List.of(new Insertion(POINT_ID, oldVersion + 1, leaf.id(), new float[] {2})),
+            List.of(new Removal(POINT_ID, oldVersion, leaf.id(), null)));
+    Server leader = ReplicaFinder.findLeader(servers, leaf.owner());
+    var reply = new CompletableFuture<Message>();
+
+    // Local calls arrive in order, and within one turn.
+    leader.process.execute(
+        () -> {
+          Rpc rpc = leader.node.getContext().rpc();
+          rpc.send(leader.address, createLostWrite(leaf.owner()));
+          var write = new CellWrite(leaf.owner(), List.of(), overwrite, 0);
+          rpc.call(leader.address, write, SECONDS.toNanos(1), reply::complete);
+        });
+
+    assertThat(((CellWriteReply) cluster.await(() -> reply)).fencedIds()).containsExactly(POINT_ID);
+    cluster.runSeconds(1);
+    assertThat(findCellRow()).isNotNull().extracting(Row::version).isEqualTo(oldVersion);
+  }
+
+  private void insertPoints(int pointCount) {
+    long[] ids = LongStream.rangeClosed(1, pointCount).toArray();
+    var vectors = new float[pointCount];
+    for (int row = 0; row < pointCount; row++) {
+      vectors[row] = (float) ids[row];
+    }
+    cluster.await(() -> client.upsert(ids, vectors, null));
+    cluster.runSeconds(30);
+  }
+
+  private void fillTwoCells() {
+    insertPoints(TWO_CELL_POINT_COUNT);
+    assertThat(findLeaf(OLD_VALUE).owner()).isNotEqualTo(findLeaf(OTHER_CELL_VALUE).owner());
+  }
+
+  private CompletableFuture<Void> overwritePoint(float value) {
+    return client.upsert(new long[] {POINT_ID}, new float[] {value}, null);
+  }
+
+  private void sendLostWatermark(float valueInCell) {
+    long label = findLeaf(valueInCell).owner();
+    String leader = ReplicaFinder.findLeader(servers, label).address;
+    assertThat(cluster.await(() -> cluster.call(leader, createLostWrite(label))))
         .isInstanceOf(CellWriteReply.class);
+  }
 
-    assertThatThrownBy(
-            () -> cluster.await(() -> client.upsert(new long[] {2}, new float[] {2}, null)))
-        .hasCauseInstanceOf(WriteException.class);
+  private static CellWrite createLostWrite(long label) {
+    var watermark = new Watermark(0, LOST_VERSION, new long[0]);
+    return new CellWrite(label, List.of(watermark), PointChanges.createMutable(), 0);
+  }
 
+  private void assertShardHalts(Supplier<CompletableFuture<Void>> startWrite) {
+    assertThatThrownBy(() -> cluster.await(startWrite)).hasCauseInstanceOf(WriteException.class);
     assertThat(servers)
         .allMatch(
             server ->
                 ReplicaFinder.findReplica(server, Ids.getShardGroupId(0)).orElseThrow().isHalted());
+  }
+
+  private void assertPointIsUnchanged() {
+    Query query = Query.create(new float[] {OLD_VALUE}, 1);
+    var expected = new Neighbor(POINT_ID, 0);
+    assertThat(cluster.await(() -> client.search(query)).neighbors()).containsExactly(expected);
+
+    recoverShard();
+
+    assertThat(cluster.await(() -> client.search(query)).neighbors()).containsExactly(expected);
+    assertThat(cluster.await(() -> client.get(POINT_ID)).orElseThrow()).containsExactly(OLD_VALUE);
+  }
+
+  private void recoverShard() {
+    var options = new RecoveryOptions(false, false, /* acceptsDataLoss= */ false);
+    assertThat(cluster.await(() -> client.recoverGroups(options, _ -> {})).state())
+        .isEqualTo(RecoveryReport.State.SUCCEEDED);
+    cluster.runSeconds(10);
+  }
+
+  private TreeNode findLeaf(float value) {
+    return servers.getFirst().node.getContext().map().getTree().findLeaf(new float[] {value});
+  }
+
+  /** Returns the point's row in the cell of its old value, or null. */
+  private Row findCellRow() {
+    long label = findLeaf(OLD_VALUE).owner();
+    Server leader = ReplicaFinder.findLeader(servers, label);
+    var cell = (Cell) ReplicaFinder.findReplica(leader, label).orElseThrow().getMachine();
+    return cell.getPoints().find(POINT_ID);
   }
 }

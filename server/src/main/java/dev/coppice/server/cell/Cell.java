@@ -34,7 +34,6 @@ import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -300,20 +299,21 @@ public final class Cell implements StateMachine {
         new MovingPoints(context, points, regions, handoff.movedLeafIds(), stagger, onCorruptFile));
   }
 
+  /**
+   * Only a leader of 0.6.0 or earlier has logged completed insertions; see {@link WatermarkFilter}.
+   * Such an entry still applies the removal of that id, as it has on the replicas of those
+   * releases.
+   */
   private Message applyWrite(Write write) {
     watermarks.merge(write.watermarks());
     var unownedLeafIds = new LongLinkedOpenHashSet();
-    var fencedIds = new LongArrayList();
     PointChanges accepted = PointChanges.createMutable();
     int shardCount = context.getSettings().shardCount();
     for (PointChanges.Insertion insertion : write.changes().insertions()) {
       if (!isWritable(insertion.leafId())) {
         unownedLeafIds.add(insertion.leafId());
-      } else if (watermarks.isCompleted(
+      } else if (!watermarks.isCompleted(
           Ids.findShardIndex(insertion.id(), shardCount), insertion.version())) {
-        context.counters().increment(Counter.INSERTIONS_FENCED);
-        fencedIds.add(insertion.id());
-      } else {
         accepted.insertions().add(insertion);
       }
     }
@@ -331,8 +331,7 @@ public final class Cell implements StateMachine {
     accepted.applyTo(points);
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);
-    return createWriteReply(
-        unownedLeafIds.toLongArray(), fencedIds.toLongArray(), /* refusesUpserts= */ false);
+    return createWriteReply(unownedLeafIds.toLongArray(), new long[0], /* refusesUpserts= */ false);
   }
 
   CellWriteReply createWriteReply(long[] unownedLeafIds, long[] fencedIds, boolean refusesUpserts) {

@@ -8,6 +8,7 @@ import dev.coppice.server.cell.CellCommand.Write;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
+import dev.coppice.server.message.HandoffMessage.HandoffActivate;
 import dev.coppice.server.message.HandoffMessage.QuerySampleUpdate;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
@@ -15,6 +16,7 @@ import dev.coppice.server.message.PointChanges.Removal;
 import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -37,11 +39,13 @@ public final class CellLeader implements LeaderRole {
   private final Replica replica;
   private final Cell cell;
   private final Operations operations;
+  private final WatermarkFilter watermarkFilter;
 
-  public CellLeader(Replica replica, Operations operations) {
+  public CellLeader(NodeContext context, Replica replica, Operations operations) {
     this.replica = replica;
     this.cell = (Cell) replica.getMachine();
     this.operations = operations;
+    watermarkFilter = new WatermarkFilter(context, cell.getWatermarks());
   }
 
   public Operations getOperations() {
@@ -52,6 +56,10 @@ public final class CellLeader implements LeaderRole {
   public void handleRequest(Request request) {
     switch (request.getMessage()) {
       case CellWrite write -> proposeWrite(write, request);
+      case HandoffActivate activate -> {
+        watermarkFilter.addWatermarks(activate.transfer().watermarks());
+        operations.handleRequest(request);
+      }
       case QuerySampleUpdate update -> {
         cell.getLoad().completeSample(update.queries());
         request.reply(new OkReply());
@@ -84,14 +92,18 @@ public final class CellLeader implements LeaderRole {
           "cell %d has too many writes in progress".formatted(cell.getLabel()));
       return;
     }
+    watermarkFilter.addWatermarks(write.watermarks());
+    LongSet fencedIds = watermarkFilter.findFencedIds(write);
     // A frozen handoff rejects each retry, which must not reach the logs.
     var rejectedLeafIds = new LongLinkedOpenHashSet();
     var changes =
         new PointChanges(
             selectWritable(write.changes().insertions(), Insertion::leafId, rejectedLeafIds),
             selectWritable(write.changes().removals(), Removal::leafId, rejectedLeafIds));
-    if (changes.getCount() == 0 && !rejectedLeafIds.isEmpty()) {
-      request.reply(createWriteReply(rejectedLeafIds.toLongArray(), new long[0]));
+    changes.insertions().removeIf(insertion -> fencedIds.contains(insertion.id()));
+    changes.removals().removeIf(removal -> fencedIds.contains(removal.id()));
+    if (changes.getCount() == 0 && write.changes().getCount() > 0) {
+      request.reply(createWriteReply(rejectedLeafIds.toLongArray(), fencedIds.toLongArray()));
       return;
     }
     replica.propose(
@@ -99,7 +111,7 @@ public final class CellLeader implements LeaderRole {
         reply -> {
           if (reply instanceof CellWriteReply applied) {
             rejectedLeafIds.addAll(LongList.of(applied.unownedLeafIds()));
-            request.reply(createWriteReply(rejectedLeafIds.toLongArray(), applied.fencedIds()));
+            request.reply(createWriteReply(rejectedLeafIds.toLongArray(), fencedIds.toLongArray()));
           } else {
             request.reply(reply);
           }

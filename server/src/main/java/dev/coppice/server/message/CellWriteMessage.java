@@ -1,6 +1,5 @@
 package dev.coppice.server.message;
 
-
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.codec.Added;
 import java.util.List;
@@ -23,15 +22,27 @@ public sealed interface CellWriteMessage extends NodeMessage {
    * Applies the changes whose leaves the cell owns. It is safe to repeat.
    *
    * @param recoveryVersion that of the sender's {@link Fact.Recovery}
+   * @param removalIntentVersions for each removal the version of its intent, by which a watermark
+   *     fences it; empty from 0.6.0, and for the removals by which a repair resolves a conflict
    */
   record CellWrite(
-      long groupId, List<Watermark> watermarks, PointChanges changes, long recoveryVersion)
-      implements CellWriteMessage, LeaderRequest {}
+      long groupId,
+      List<Watermark> watermarks,
+      PointChanges changes,
+      long recoveryVersion,
+      @Added long[] removalIntentVersions)
+      implements CellWriteMessage, LeaderRequest {
+    public CellWrite(
+        long groupId, List<Watermark> watermarks, PointChanges changes, long recoveryVersion) {
+      this(groupId, watermarks, changes, recoveryVersion, new long[0]);
+    }
+  }
 
   /**
    * The changes of all leaves except {@code unownedLeafIds} are durable and visible.
    *
-   * @param fencedIds the insertions that were ignored, because a watermark has them as completed
+   * @param fencedIds the ids whose changes were all ignored, because a watermark has their intent
+   *     as completed
    * @param readOnlyLeafIds all leaves to which a handoff of the cell forbids writes, sorted
    * @param refusesUpserts no majority of the cell has the disk space for new upserts
    */

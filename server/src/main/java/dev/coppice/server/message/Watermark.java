@@ -6,7 +6,7 @@ import java.util.Arrays;
  * A committed fact about one ID shard: every intent up to {@code version} has completed, except
  * {@code openVersions} (sorted).
  *
- * <p>A cell ignores the insertion of a completed version. Each removal comes with a watermark that
+ * <p>A cell ignores the changes of a completed intent. Each removal comes with a watermark that
  * covers the removed version, so a delayed insertion cannot revive it and no tombstone is needed.
  */
 public record Watermark(int shardIndex, long version, long[] openVersions) {

@@ -26,6 +26,7 @@ import dev.coppice.server.write.intent.ReadOnlyLeaves;
 import dev.coppice.server.write.intent.RejectedLeaves;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -146,6 +147,7 @@ public final class CellWriter {
     destination.isSendScheduled = false;
     var tasks = new ArrayList<IntentTask>();
     PointChanges changes = PointChanges.createMutable();
+    var removalIntentVersions = new LongArrayList();
     var maxRemovedVersions = new LinkedHashMap<IntentTask.Owner, Long>();
     while (tasks.size() < maxChangeCount && !destination.tasks.isEmpty()) {
       IntentTask task = destination.tasks.remove();
@@ -153,6 +155,7 @@ public final class CellWriter {
         tasks.add(task);
         task.addCurrentStep(changes);
         if (task.isRemovalDue()) {
+          removalIntentVersions.add(task.intent.version());
           maxRemovedVersions.merge(task.owner, task.intent.oldVersion(), Math::max);
         }
       }
@@ -163,7 +166,13 @@ public final class CellWriter {
     }
     var watermarks = new ArrayList<Watermark>();
     maxRemovedVersions.forEach((owner, version) -> watermarks.add(owner.createWatermark(version)));
-    var request = new CellWrite(label, watermarks, changes, context.map().getRecovery().version());
+    var request =
+        new CellWrite(
+            label,
+            watermarks,
+            changes,
+            context.map().getRecovery().version(),
+            removalIntentVersions.toLongArray());
     destination.callCount++;
     long sentNanos = context.nanoTime();
     context
@@ -200,7 +209,7 @@ public final class CellWriter {
         }
         rejectedLeaves.recordAcceptance(leaf);
         if (fencedIds.contains(task.intent.id())) {
-          task.owner.onInsertionFenced(task);
+          task.owner.onStepFenced(task);
         } else if (task.runNextStep()) {
           submitTask(task);
         } else {

@@ -268,7 +268,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
    * completed. A read tells which, because it reflects every completion that a cell can know.
    */
   @Override
-  public void onInsertionFenced(IntentTask task) {
+  public void onStepFenced(IntentTask task) {
     if (isClosed) {
       return;
     }

@@ -192,6 +192,21 @@ final class CellTest {
     assertThat(recipient.getPoints().getRowCount()).isZero();
   }
 
+  /** Replicas of 0.6.0 have applied such entries, so a replay must have the same result. */
+  @Test
+  void loggedOverwriteWithACompletedInsertionRemovesTheOldRow() {
+    fixture.insertPoints(0, 0);
+    long rowCount = donor.getPoints().getRowCount();
+    var overwrite =
+        new PointChanges(
+            List.of(new PointChanges.Insertion(0, 2, TreeNode.ROOT_ID, new float[] {1})),
+            List.of(new PointChanges.Removal(0, 1, TreeNode.ROOT_ID, null)));
+
+    fixture.apply(donor, new Write(List.of(new Watermark(0, 2, new long[0])), overwrite));
+
+    assertThat(donor.getPoints().getRowCount()).isEqualTo(rowCount - 1);
+  }
+
   @Test
   void reportsRecipientReadyOnceCurrentAndIndexed() {
     var attempt = new HandoffAttempt(DONOR, 7, 1);

@@ -233,7 +233,7 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
   }
 
   @Override
-  public void onInsertionFenced(IntentTask task) {
+  public void onStepFenced(IntentTask task) {
     throw new AssertionError("the task is stuck");
   }
 

@@ -28,8 +28,8 @@ public final class IntentTask {
 
     void onTaskDone(IntentTask task);
 
-    /** Takes over a task whose insertion a cell has ignored as one that completed earlier. */
-    void onInsertionFenced(IntentTask task);
+    /** Takes over a task whose current step a cell has ignored as one that completed earlier. */
+    void onStepFenced(IntentTask task);
   }
 
   public final Owner owner;
