@@ -335,6 +335,16 @@ def test_only_failed_queries_are_repeated(server: ScriptedServer) -> None:
     assert result.partial == {1: coppice.PartialInfo((7,), 0.5)}
 
 
+def test_has_more_needs_no_answer_of_the_node(server: ScriptedServer) -> None:
+    """The results have version 1, like those of a node of 0.6.0."""
+    partial = {"index": 3, "missing_cells": ["7"], "exact_within_distance": 0.5}
+    server.replies = [create_results([[1], [1, 2], [1, 2, 3], [1]], [partial])]
+    result = server.connect_client().search(np.zeros((4, 1)), k=2, max_distance=5, allow_partial=True)
+    assert struct.unpack_from("<I", server.bodies[0], 16) == (3,)
+    assert np.array_equal(result.has_more, [False, False, True, True])
+    assert result.ids[2].tolist() == [1, 2]
+
+
 def test_queries_that_time_out_together_are_repeated_in_smaller_batches(server: ScriptedServer) -> None:
     timeouts = [{"index": index, "error": {"code": "DEADLINE_EXCEEDED", "message": "scripted"}} for index in range(16)]
     answers = [create_results([[row], [row + 1]], []) for row in range(0, 16, 2)]

@@ -12,9 +12,12 @@ from coppice._errors import CoppiceError, create_error
 from coppice._results import QueryResult, parse_partial_info
 
 MEDIA_TYPE = "application/vnd.coppice.binary"
+# A node of 0.6.0 ignores the version, and returns results of version 1.
+ACCEPTED_MEDIA_TYPES = f"{MEDIA_TYPE}; version=2, */*"
 
-_VERSION = 1
+_UPSERT_VERSION = 1
 _QUERIES_VERSION = 2
+_RESULTS_VERSION = 2
 _UPSERT_HEADER = struct.Struct("<4sIIIqI")
 _QUERIES_HEADER = struct.Struct("<4sIIIIIId")
 _RESULTS_HEADER = struct.Struct("<4sIII")
@@ -22,7 +25,7 @@ _RESULTS_HEADER = struct.Struct("<4sIII")
 
 def encode_upsert(ids: NDArray[np.uint64], vectors: NDArray[Any], client_id: str, sequence: int) -> bytes:
     name = client_id.encode()
-    header = _UPSERT_HEADER.pack(b"CPUP", _VERSION, *vectors.shape, sequence, len(name))
+    header = _UPSERT_HEADER.pack(b"CPUP", _UPSERT_VERSION, *vectors.shape, sequence, len(name))
     return b"".join((header, name, ids.astype("<u8").tobytes(), _encode_vectors(vectors)))
 
 
@@ -38,9 +41,9 @@ def encode_queries(
 
 def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
     magic, version, query_count, neighbor_count = _RESULTS_HEADER.unpack_from(body)
-    if (magic, version) != (b"CPRE", _VERSION):
+    if magic != b"CPRE" or not 1 <= version <= _RESULTS_VERSION:
         raise CoppiceError(
-            f"the response has magic={magic!r} and version={version}; this client reads version={_VERSION}",
+            f"the response has magic={magic!r} and version={version}; this client reads 1 to {_RESULTS_VERSION}",
             "INTERNAL",
         )
     offset = _RESULTS_HEADER.size
@@ -50,6 +53,10 @@ def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
     offset += distances.nbytes
     counts = np.frombuffer(body, "<u4", 3 * query_count, offset)
     offset += counts.nbytes
+    has_more_flags = b"\1" * query_count
+    if version > 1:
+        has_more_flags = body[offset : offset + query_count]
+        offset += query_count
     incomplete = {fields["index"]: fields for fields in json.loads(body[offset:])}
 
     outcomes: list[QueryResult | CoppiceError] = []
@@ -60,7 +67,7 @@ def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
             outcomes.append(create_error(fields["error"]))
         else:
             partial = parse_partial_info(fields)
-            outcomes.append(QueryResult(ids[start:end], distances[start:end], partial))
+            outcomes.append(QueryResult(ids[start:end], distances[start:end], partial, bool(has_more_flags[index])))
         start = end
     return outcomes
 

@@ -26,7 +26,6 @@ from coppice._seeds import find_cluster_id
 from coppice._transport import JSON_MEDIA_TYPE, Response, Transport
 from coppice._writer import Write, Writer
 
-_MAX_K = 10_000
 _MAX_CONCURRENCY = 256
 _MAX_POINTS_PER_BATCH = 10_000
 _MAX_COMPONENTS_PER_BATCH = 1 << 20
@@ -168,7 +167,8 @@ class Client:
         Args:
             allow_partial: Whether a query that needs an unavailable cell returns what the other
                 cells hold, and is listed in `SearchResult.partial`, instead of raising.
-            max_distance: The greatest distance of a neighbor. A query may then have fewer than `k`.
+            max_distance: The greatest distance of a neighbor. A query may then have fewer than `k`,
+                and `SearchResult.has_more` says whether `k` has cut it off.
         """
         array = convert_vectors("queries", queries, self._dimension)
         options = _convert_search_options(k, allow_partial, max_distance)
@@ -275,7 +275,7 @@ def _convert_search_options(k: int, allow_partial: bool, max_distance: float | N
     if max_distance is not None and not (isinstance(max_distance, numbers.Real) and max_distance >= 0):
         raise InvalidArgumentError(f"max_distance={max_distance!r} is not a number of at least 0")
     limit = None if max_distance is None or max_distance == math.inf else float(max_distance)
-    return _searcher.SearchOptions(convert_integer("k", k, 1, _MAX_K), bool(allow_partial), limit)
+    return _searcher.SearchOptions(convert_integer("k", k, 1, _searcher.MAX_K), bool(allow_partial), limit)
 
 
 def _to_list(urls: str | Sequence[str]) -> list[str]:

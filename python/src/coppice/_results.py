@@ -33,24 +33,32 @@ class SearchResult:
         ids: The ids of the neighbors.
         distances: Their Euclidean distances.
         partial: The queries whose result is partial, by row index. It is empty if all are exact.
+        has_more: False only if no further point qualifies. With `max_distance`, true means that `k` has cut
+            the result off, or that it is partial. For a matrix of queries it has one element per row.
     """
 
     ids: NDArray[np.uint64]
     distances: NDArray[np.float64]
     partial: Mapping[int, PartialInfo]
+    has_more: bool | NDArray[np.bool_] = True
 
 
 @dataclass(frozen=True, eq=False)
 class QueryResult:
-    """The neighbors of one query."""
+    """The neighbors of one query.
+
+    Attributes:
+        has_more: The node's answer. A node of 0.6.0 gives none, which counts as true.
+    """
 
     ids: NDArray[np.uint64]
     distances: NDArray[np.float64]
     partial: PartialInfo | None
+    has_more: bool
 
     def to_search_result(self) -> SearchResult:
         partial = {0: self.partial} if self.partial else {}
-        return SearchResult(self.ids.copy(), self.distances.copy(), partial)
+        return SearchResult(self.ids.copy(), self.distances.copy(), partial, self.has_more)
 
 
 def parse_partial_info(fields: Mapping[str, Any]) -> PartialInfo | None:
@@ -67,4 +75,4 @@ def stack_results(results: Sequence[QueryResult]) -> SearchResult:
         ids[row, : len(result.ids)] = result.ids
         distances[row, : len(result.ids)] = result.distances
     partial = {row: result.partial for row, result in enumerate(results) if result.partial}
-    return SearchResult(ids, distances, partial)
+    return SearchResult(ids, distances, partial, np.array([result.has_more for result in results], dtype=np.bool_))

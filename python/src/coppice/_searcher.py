@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import CancelledError
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from functools import partial
 from typing import Any, TypeVar
 
@@ -17,6 +17,8 @@ from coppice._errors import TRANSIENT_CODES, CoppiceError
 from coppice._results import QueryResult, parse_partial_info
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import JSON_MEDIA_TYPE, NODE_TIMEOUT_S, Response, Transport
+
+MAX_K = 10_000
 
 _MAX_QUERIES_PER_BATCH = 256
 _MAX_NEIGHBORS_PER_BATCH = 100_000
@@ -35,19 +37,24 @@ class SearchOptions:
     allow_partial: bool
     max_distance: float | None
 
+    def add_extra_neighbor(self) -> "SearchOptions":
+        """Within `max_distance`, one more neighbor shows whether `k` cuts off, also on a node of 0.6.0."""
+        return self if self.max_distance is None else replace(self, k=min(self.k + 1, MAX_K))
+
 
 def search_vectors(transport: Transport, queries: NDArray[Any], options: SearchOptions) -> list[QueryResult]:
     batch_size = min(_MAX_QUERIES_PER_BATCH, _MAX_NEIGHBORS_PER_BATCH // options.k)
     tasks = [
-        partial(_search_batch, transport, queries[start : start + batch_size], options)
+        partial(_search_batch, transport, queries[start : start + batch_size], options.add_extra_neighbor())
         for start in range(0, len(queries), batch_size)
     ]
-    return [result for batch in run_tasks(tasks, transport.concurrency) for result in batch]
+    return [_trim_result(result, options) for batch in run_tasks(tasks, transport.concurrency) for result in batch]
 
 
 def search_point(transport: Transport, point_id: int, options: SearchOptions) -> QueryResult:
     def create_body(timeout_s: float) -> bytes:
-        search = {"id": point_id, **{name: value for name, value in asdict(options).items() if value is not None}}
+        fields = asdict(options.add_extra_neighbor())
+        search = {"id": point_id, **{name: value for name, value in fields.items() if value is not None}}
         return json.dumps({**search, "timeout_ms": math.ceil(timeout_s * 1000)}).encode()
 
     def repeat_search(url: str, _: list[int], timeout_s: float) -> list[QueryResult]:
@@ -57,7 +64,18 @@ def search_point(transport: Transport, point_id: int, options: SearchOptions) ->
     start_time = time.monotonic()
     response = transport.read_response("POST", "/v1/search", create_body)
     results = [_parse_result(response)]
-    return _improve_partial_results(transport, response.url, results, start_time, repeat_search)[0]
+    result = _improve_partial_results(transport, response.url, results, start_time, repeat_search)[0]
+    return _trim_result(result, options, point_id)
+
+
+def _trim_result(result: QueryResult, options: SearchOptions, kept_id: int | None = None) -> QueryResult:
+    """Removes the extra neighbor, but not `kept_id`, which is last if all others tie with it."""
+    if len(result.ids) > options.k:
+        index = options.k - (int(result.ids[-1]) == kept_id)
+        return QueryResult(np.delete(result.ids, index), np.delete(result.distances, index), result.partial, True)
+    if result.has_more and not result.partial and len(result.ids) < options.add_extra_neighbor().k:
+        return replace(result, has_more=False)
+    return result
 
 
 def _parse_result(response: Response) -> QueryResult:
@@ -66,6 +84,7 @@ def _parse_result(response: Response) -> QueryResult:
         np.array([int(neighbor["id"]) for neighbor in fields["neighbors"]], dtype=np.uint64),
         np.array([neighbor["distance"] for neighbor in fields["neighbors"]], dtype=np.float64),
         parse_partial_info(fields),
+        fields.get("has_more", True),
     )
 
 

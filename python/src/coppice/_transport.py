@@ -14,6 +14,7 @@ from typing import Any
 
 import urllib3
 
+from coppice._binary import ACCEPTED_MEDIA_TYPES
 from coppice._connections import LIVENESS_CHECK, LivenessCheck, create_pools, split_body
 from coppice._errors import STALE_TOKEN_CODE, TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
 from coppice._tasks import StopFlag, run_tasks
@@ -242,6 +243,7 @@ class Transport:
     ) -> Response | Failure:
         headers = {
             **self._headers,
+            "Accept": ACCEPTED_MEDIA_TYPES,
             "Content-Type": media_type,
             "Content-Length": str(len(body)),
         }

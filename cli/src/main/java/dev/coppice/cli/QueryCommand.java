@@ -150,6 +150,11 @@ final class QueryCommand implements Callable<Integer> {
       output.printf(
           "PARTIAL: cells %s are unavailable; the result is exact within distance %.7g.%n",
           partial.missingCells(), partial.exactWithinDistance());
+    } else if (Double.isFinite(maxDistance) && result.hasMore()) {
+      output.printf(
+          "MORE: over %d points are within distance %s; raise -k (at most %d) or lower"
+              + " --max-distance.%n",
+          k, maxDistance, Limits.MAX_K);
     }
   }
 }

@@ -16,16 +16,17 @@ final class QueryPoint {
 
   /** Returns the nearest {@code k - 1} others, and {@code id} at distance 0. */
   static SearchResult includeInResult(long id, int k, SearchResult result) {
+    List<Neighbor> others =
+        result.neighbors().stream().filter(neighbor -> neighbor.id() != id).toList();
     List<Neighbor> neighbors =
-        Stream.concat(
-                Stream.of(new Neighbor(id, 0)),
-                result.neighbors().stream().filter(neighbor -> neighbor.id() != id).limit(k - 1L))
+        Stream.concat(Stream.of(new Neighbor(id, 0)), others.stream().limit(k - 1L))
             .sorted(
                 Comparator.comparingDouble(Neighbor::squaredDistance)
                     .thenComparing(Neighbor::id, Long::compareUnsigned))
             .toList();
     return switch (result) {
-      case Exact exact -> new Exact(neighbors, exact.stats());
+      case Exact exact ->
+          Exact.create(neighbors, exact.stats(), exact.hasMore() || others.size() >= k);
       case Partial partial ->
           new Partial(
               neighbors, partial.stats(), partial.missingCells(), partial.exactWithinDistance());

@@ -8,6 +8,12 @@ public sealed interface SearchResult {
 
   Stats stats();
 
+  /**
+   * Returns false only if no further point qualifies. With a maximum distance, an exact result
+   * returns true only if {@code k} has cut it off. A partial result always returns true.
+   */
+  boolean hasMore();
+
   /** One point. {@code id} is unsigned. */
   record Neighbor(long id, double squaredDistance) {
     /** Returns the Euclidean distance. */
@@ -20,7 +26,16 @@ public sealed interface SearchResult {
   record Stats(int cellsVisited, int nodesVisited, long vectorsScanned) {}
 
   /** The exact nearest neighbors. */
-  record Exact(List<Neighbor> neighbors, Stats stats) implements SearchResult {}
+  record Exact(List<Neighbor> neighbors, Stats stats) implements SearchResult {
+    public static Exact create(List<Neighbor> neighbors, Stats stats, boolean hasMore) {
+      return new Exact(hasMore ? List.copyOf(neighbors) : new CompleteNeighbors(neighbors), stats);
+    }
+
+    @Override
+    public boolean hasMore() {
+      return !(neighbors instanceof CompleteNeighbors);
+    }
+  }
 
   /**
    * The nearest neighbors outside {@code missingCells}. Only a query that allows it gets this.
@@ -29,5 +44,10 @@ public sealed interface SearchResult {
    */
   record Partial(
       List<Neighbor> neighbors, Stats stats, List<Long> missingCells, double exactWithinDistance)
-      implements SearchResult {}
+      implements SearchResult {
+    @Override
+    public boolean hasMore() {
+      return true;
+    }
+  }
 }

@@ -3,6 +3,9 @@ package dev.coppice.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
@@ -51,12 +54,18 @@ final class SearchSender {
     private long homeLabel;
     private boolean isWide;
 
+    /**
+     * Within a maximum distance, one neighbor more than {@code k} shows whether {@code k} cuts off.
+     */
+    private int requestedCount;
+
     /** The tree in which {@link #homeLabel} was found exactly, or -1 while it is only likely. */
     private long homeTreeChangeCount = -1;
 
     PendingSearch(Query query, long deadlineNanos) {
       this.query = query;
       this.deadlineNanos = deadlineNanos;
+      requestedCount = query.k() + (Double.isFinite(query.maxDistance()) ? 1 : 0);
       costKey = CostPredictor.computeKey(query);
       costClass = costPredictor.predictClass(costKey);
     }
@@ -91,7 +100,7 @@ final class SearchSender {
         int demandCount, boolean isLastCredit, int cellTimeoutMillis, boolean willRetry) {
       return new SearchRequest(
           query.vector(),
-          query.k(),
+          requestedCount,
           query.allowPartial(),
           Replies.getRemainingMillis(scheduler, deadlineNanos),
           isWide,
@@ -109,9 +118,15 @@ final class SearchSender {
         costPredictor.recordClass(
             costKey, reply.costClass(), reply.isCongested() || reply.isOverloaded());
         updateMap(homeLabel, reply, outcome.address());
-        future.complete(createResult(reply));
+        future.complete(createResult(reply, query.k(), requestedCount));
       } else if (outcome.reply() instanceof WideQueryReply && !isWide) {
         isWide = true;
+        send();
+      } else if (requestedCount > Limits.MAX_K
+          && outcome.reply() instanceof ErrorReply error
+          && error.code() == ErrorCode.INVALID_ARGUMENT) {
+        // A node of 0.6.0 finds at most MAX_K, so a full result counts as cut off.
+        requestedCount = Limits.MAX_K;
         send();
       } else {
         future.completeExceptionally(Replies.toError(outcome.reply()).toException());
@@ -135,8 +150,8 @@ final class SearchSender {
     }
   }
 
-  private static SearchResult createResult(SearchReply reply) {
-    var neighborArray = new SearchResult.Neighbor[reply.ids().length];
+  private static SearchResult createResult(SearchReply reply, int k, int requestedCount) {
+    var neighborArray = new SearchResult.Neighbor[Math.min(k, reply.ids().length)];
     Arrays.setAll(
         neighborArray,
         index -> new SearchResult.Neighbor(reply.ids()[index], reply.squaredDistances()[index]));
@@ -144,7 +159,7 @@ final class SearchSender {
     var stats =
         new SearchResult.Stats(reply.cellsVisited(), reply.nodesVisited(), reply.vectorsScanned());
     if (reply.missingCells().length == 0) {
-      return new SearchResult.Exact(neighbors, stats);
+      return SearchResult.Exact.create(neighbors, stats, reply.ids().length == requestedCount);
     }
     return new SearchResult.Partial(
         neighbors,

@@ -13,6 +13,7 @@ import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.LookupMessage.GetReply;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
 import dev.coppice.protocol.message.MapMessage.MapCursor;
@@ -20,6 +21,8 @@ import dev.coppice.protocol.message.MapMessage.MapPage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncReply;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WriteToken;
@@ -38,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real client, and a scripted node that answers gets but, by default, no writes. */
@@ -51,6 +55,7 @@ final class CoppiceClientTest {
   private final NettyTransport firstNode = createNode();
   private final CoppiceClient client = connectClient();
   private volatile @Nullable WriteReply writeReply;
+  private volatile int storedPointCount;
 
   @AfterEach
   void closeSockets() {
@@ -164,6 +169,49 @@ final class CoppiceClientTest {
             });
   }
 
+  /** The scripted node refuses {@code k > MAX_K}, like one of 0.6.0. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 4, 1, false",
+    "5, 5, 1, false",
+    "5, 6, 1, true",
+    "5, 4, Infinity, false",
+    "5, 6, Infinity, true",
+    "9999, 9999, 1, false",
+    "10000, 9999, 1, false",
+    "10000, 10001, 1, true"
+  })
+  void searchReportsWhetherKHasCutItOff(
+      int k, int pointCount, double maxDistance, boolean expected) {
+    storedPointCount = pointCount;
+
+    SearchResult result = client.search(Query.create(new float[1], k).withMaxDistance(maxDistance));
+
+    assertThat(result.hasMore()).isEqualTo(expected);
+    // A program of 0.6.0 may use this pattern.
+    assertThat(result instanceof SearchResult.Exact(var neighbors, var _) ? neighbors : null)
+        .hasSize(Math.min(k, pointCount));
+  }
+
+  private SearchReply createSearchReply(int k) {
+    long[] ids = LongStream.range(0, Math.min(k, storedPointCount)).toArray();
+    return new SearchReply(
+        ids,
+        new double[ids.length],
+        new long[0],
+        0,
+        1,
+        1,
+        0,
+        0,
+        Ids.FIRST_LABEL,
+        0,
+        0,
+        0,
+        false,
+        0);
+  }
+
   private NettyTransport createNode() {
     var transport = new NettyTransport(loop, CODEC, TransportSecurity.createPlaintext());
     loop.call(() -> new Rpc(loop, transport, null)).setRequestHandler(this::answerRequest);
@@ -178,6 +226,7 @@ final class CoppiceClientTest {
                 List.of(
                     new NodeRecord(1, 1, address, "", "", NodeState.UP),
                     new Region(TreeNode.createLeaf(TreeNode.ROOT_ID, Ids.FIRST_LABEL)),
+                    new Placement(Ids.FIRST_LABEL, 1, new long[] {1}, new long[0]),
                     new Placement(Ids.getShardGroupId(0), 1, new long[] {1}, new long[0]))));
     loop.call(() -> true);
     return CoppiceClient.connect(address);
@@ -190,6 +239,9 @@ final class CoppiceClientTest {
       case GetRequest _ -> request.reply(new GetReply(null));
       case WriteRequest _ when writeReply != null -> request.reply(writeReply);
       case WriteRequest write -> firstWriteRowCount.complete(write.ids().length);
+      case SearchRequest search when search.k() > Limits.MAX_K ->
+          request.reply(new ClientMessage.ErrorReply(ErrorCode.INVALID_ARGUMENT, "k is too large"));
+      case SearchRequest search -> request.reply(createSearchReply(search.k()));
       default -> {}
     }
   }

@@ -25,8 +25,19 @@ final class QueryPointTest {
         .containsExactly(POINT, NEAR, FAR);
   }
 
+  @Test
+  void resultHasMoreIfThePointHasReplacedANeighbor() {
+    assertThat(includeInCompleteResult(IDENTICAL, NEAR, FAR).hasMore()).isTrue();
+    assertThat(includeInCompleteResult(POINT, NEAR, FAR).hasMore()).isFalse();
+  }
+
   private static List<Neighbor> includePoint(Neighbor... neighbors) {
-    var result = new SearchResult.Exact(List.of(neighbors), new SearchResult.Stats(1, 1, 1));
-    return QueryPoint.includeInResult(POINT.id(), 3, result).neighbors();
+    return includeInCompleteResult(neighbors).neighbors();
+  }
+
+  private static SearchResult includeInCompleteResult(Neighbor... neighbors) {
+    var result =
+        SearchResult.Exact.create(List.of(neighbors), new SearchResult.Stats(1, 1, 1), false);
+    return QueryPoint.includeInResult(POINT.id(), 3, result);
   }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The binary bodies for bulk data. All numbers are little-endian and there is no padding.
@@ -29,6 +30,7 @@ import java.util.List;
  *          f32 vectors[n][dimension]
  * results  "CPRE", u32 version, u32 n, u32 m, u64 ids[m], f64 distances[m],
  *          {u32 neighbor_count, u32 cells_visited, u32 nodes_visited}[n],
+ *          in version 2 u8 has_more[n],
  *          a JSON array that describes each failed or partial search
  * </pre>
  */
@@ -37,6 +39,11 @@ final class BinaryFormat {
 
   private static final int VERSION = 1;
   private static final int QUERIES_VERSION = 2;
+  private static final int RESULTS_VERSION = 2;
+  private static final Pattern RESULTS_MEDIA_TYPE =
+      Pattern.compile(
+          Pattern.quote(MEDIA_TYPE) + "\\s*;\\s*version=" + RESULTS_VERSION + "\\b",
+          Pattern.CASE_INSENSITIVE);
   private static final int REQUEST_HEADER_BYTES = 28;
   private static final int RESULTS_HEADER_BYTES = 16;
   private static final SearchResult EMPTY_RESULT =
@@ -95,7 +102,9 @@ final class BinaryFormat {
     return searches;
   }
 
-  static byte[] encodeBatch(List<SearchOutcome> outcomes) {
+  /** Returns version 1 unless {@code acceptHeader} asks for version 2. */
+  static byte[] encodeBatch(List<SearchOutcome> outcomes, String acceptHeader) {
+    boolean includesHasMore = RESULTS_MEDIA_TYPE.matcher(acceptHeader).find();
     List<SearchResult> results =
         outcomes.stream()
             .map(
@@ -109,11 +118,11 @@ final class BinaryFormat {
     int byteCount =
         RESULTS_HEADER_BYTES
             + neighborCount * (Long.BYTES + Double.BYTES)
-            + results.size() * 3 * Integer.BYTES
+            + results.size() * (3 * Integer.BYTES + (includesHasMore ? 1 : 0))
             + trailer.length;
     byte[] bytes = new byte[byteCount];
     ByteBuffer output = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
-    output.put("CPRE".getBytes(US_ASCII)).putInt(VERSION);
+    output.put("CPRE".getBytes(US_ASCII)).putInt(includesHasMore ? RESULTS_VERSION : VERSION);
     output.putInt(results.size()).putInt(neighborCount);
     for (SearchResult result : results) {
       result.neighbors().forEach(neighbor -> output.putLong(neighbor.id()));
@@ -124,6 +133,9 @@ final class BinaryFormat {
     for (SearchResult result : results) {
       output.putInt(result.neighbors().size());
       output.putInt(result.stats().cellsVisited()).putInt(result.stats().nodesVisited());
+    }
+    if (includesHasMore) {
+      results.forEach(result -> output.put((byte) (result.hasMore() ? 1 : 0)));
     }
     output.put(trailer);
     return bytes;

@@ -158,7 +158,9 @@ final class Endpoints {
         .thenApplyAsync(
             outcomes ->
                 request.isBinary()
-                    ? Response.create(BinaryFormat.MEDIA_TYPE, BinaryFormat.encodeBatch(outcomes))
+                    ? Response.create(
+                        BinaryFormat.MEDIA_TYPE,
+                        BinaryFormat.encodeBatch(outcomes, request.getAcceptHeader()))
                     : Response.createJson(JsonResponses.encodeBatch(outcomes)),
             workers);
   }

@@ -124,6 +124,7 @@ public final class JsonResponses {
       json.writeEndObject();
     }
     json.writeEndArray();
+    json.writeBooleanProperty("has_more", result.hasMore());
     json.writeBooleanProperty("partial", result instanceof SearchResult.Partial);
     if (result instanceof SearchResult.Partial partial) {
       writePartialFields(json, partial);

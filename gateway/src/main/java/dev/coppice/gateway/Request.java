@@ -25,6 +25,7 @@ final class Request {
   private final Route route;
   private final String parameter;
   private final boolean isBinary;
+  private final String acceptHeader;
   private final long maxBodyBytes;
   private final @Nullable String headerToken;
   private final @Nullable WriteRedirect redirect;
@@ -44,6 +45,7 @@ final class Request {
     this.reservation = reservation;
     isBinary =
         AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(head), BinaryFormat.MEDIA_TYPE);
+    acceptHeader = head.headers().get(HttpHeaderNames.ACCEPT, "");
     maxBodyBytes = HttpUtil.getContentLength(head, Long.MAX_VALUE);
     headerToken = head.headers().get(WriteTokens.HEADER);
     redirect = headerToken == null ? target.redirect() : null;
@@ -60,6 +62,10 @@ final class Request {
 
   boolean isBinary() {
     return isBinary;
+  }
+
+  String getAcceptHeader() {
+    return acceptHeader;
   }
 
   ByteBuf getBody() {

@@ -58,7 +58,7 @@ final class RequestValidator {
   static void checkArguments(Message message, ClusterSettings settings) {
     switch (message) {
       case SearchRequest search -> {
-        Limits.checkSearch(search.vector(), search.k(), settings.dimension());
+        Limits.checkSearchRequest(search.vector(), search.k(), settings.dimension());
         Limits.checkTimeout(search.timeoutMillis());
         Limits.checkMaxDistance(search.maxDistance());
         if (search.demandCount() < 0 || search.demandCount() > Limits.MAX_DEMAND_COUNT) {

@@ -36,8 +36,17 @@ public final class Limits {
 
   /** Throws a {@link CoppiceException} unless the arguments form a valid search. */
   public static void checkSearch(float[] vector, int k, int dimension) {
-    if (k < 1 || k > MAX_K) {
-      throw createInvalidArgument("k=%d is outside the range 1 to %d".formatted(k, MAX_K));
+    checkSearch(vector, k, MAX_K, dimension);
+  }
+
+  /** Like {@link #checkSearch}, on a node. A client adds 1 to {@code k} to learn if it cuts off. */
+  public static void checkSearchRequest(float[] vector, int k, int dimension) {
+    checkSearch(vector, k, MAX_K + 1, dimension);
+  }
+
+  private static void checkSearch(float[] vector, int k, int maxK, int dimension) {
+    if (k < 1 || k > maxK) {
+      throw createInvalidArgument("k=%d is outside the range 1 to %d".formatted(k, maxK));
     }
     if (vector.length != dimension) {
       throw createInvalidArgument(
