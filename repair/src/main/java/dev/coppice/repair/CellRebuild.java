@@ -174,7 +174,7 @@ final class CellRebuild {
             attempt,
             requireNonNull(recipientsByLabel.get(label)).chunkCount,
             new LeafTransfer(pathNodes, watermarks, List.of(), List.of()),
-            new DepartureHistory(List.of(), new long[0], 0),
+            DepartureHistory.createEmpty(),
             /* isReadOnly= */ false),
         HandoffStatus.ACTIVATED);
   }

@@ -23,6 +23,7 @@ import dev.coppice.server.cell.CellCommand.Seal;
 import dev.coppice.server.cell.CellCommand.Stage;
 import dev.coppice.server.cell.CellCommand.StageChunk;
 import dev.coppice.server.cell.CellCommand.Write;
+import dev.coppice.server.departure.DepartureLog;
 import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.HandoffAttempt;
@@ -111,7 +112,8 @@ public final class Cell implements StateMachine {
     startNanos = context.nanoTime();
     regionPublisher = new RegionPublisher(context);
     stagger = new ReplicaStagger(context, label);
-    departures = new DepartureLog(context.nanoTime(), context.caches().departures());
+    departures =
+        new DepartureLog(context.caches().departureCounter(), context.caches().departures());
     load = new CellLoad(context.caches().querySamples());
     Metadata metadata =
         encodedMetadata.length == 0
@@ -226,7 +228,10 @@ public final class Cell implements StateMachine {
       case Abort abort -> endOutgoing(abort.handoffId(), false);
       case Finish finish -> endOutgoing(finish.handoffId(), true);
       case Retire _ -> retireIfEmpty();
-      case Stage stage -> new HandoffReply(handoffs.stageAttempt(stage.attempt(), isRetired));
+      case Stage stage -> {
+        departures.recordStage();
+        yield new HandoffReply(handoffs.stageAttempt(stage.attempt(), isRetired));
+      }
       case StageChunk chunk -> {
         transferCount++;
         yield new HandoffReply(handoffs.stageChunk(chunk));
@@ -269,7 +274,7 @@ public final class Cell implements StateMachine {
   /** A later handoff would carry the departures into its recipient's log. */
   @Override
   public void dropRemovedVectors() {
-    departures.dropRecordsUntil(context.nanoTime());
+    departures.dropAllRecords();
   }
 
   /**
@@ -325,7 +330,7 @@ public final class Cell implements StateMachine {
       accepted.removals().add(removal);
       Departure departure = removal.departure();
       if (departure != null) {
-        departures.add(departure, context.nanoTime());
+        departures.addDeparture(departure);
       }
     }
     accepted.applyTo(points);
@@ -449,8 +454,7 @@ public final class Cell implements StateMachine {
         new IncomingHandoff(activate.attempt(), activate.chunkCount(), readOnlyLeafIds), points)) {
       return handoffs.rejectAttempt(activate.attempt());
     }
-    departures.importHistory(
-        activate.departures(), regions.leafIds().length > 0, context.nanoTime());
+    departures.importHistory(activate.departures());
     watermarks.merge(transfer.watermarks());
     changeRegions(
         transfer.getPaths(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());

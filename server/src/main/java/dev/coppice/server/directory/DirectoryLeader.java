@@ -145,7 +145,8 @@ public final class DirectoryLeader implements LeaderRole {
         MapServer.createSmallDelta(directory.map, report.mapVersion()),
         !completelyReportedNodeIds.contains(nodeId),
         plannerRunner.findUrgentOrders(nodeId),
-        status.getHealth());
+        status.getHealth(),
+        context.caches().departureCounter().advanceCursor());
   }
 
   /**

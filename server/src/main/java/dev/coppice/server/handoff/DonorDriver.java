@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.Cell;
@@ -17,6 +18,7 @@ import dev.coppice.server.cell.CellCommand.Freeze;
 import dev.coppice.server.cell.CellCommand.Seal;
 import dev.coppice.server.cell.MovingPoints;
 import dev.coppice.server.cell.OutgoingHandoff;
+import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.message.HandoffAttempt;
 import dev.coppice.server.message.HandoffMessage.HandoffActivate;
 import dev.coppice.server.message.HandoffMessage.HandoffChunk;
@@ -89,6 +91,9 @@ final class DonorDriver {
 
   /** Null for a frozen handoff of an earlier leader, whose leaves are read-only until it ends. */
   private @Nullable HandoffWarmUp warmUp;
+
+  /** The value of the node's departure counter before {@code Stage} was sent. */
+  private long stageDepartureValue;
 
   private int chunkCount;
   private long freezeStartNanos;
@@ -217,6 +222,7 @@ final class DonorDriver {
   }
 
   private void sendStage() {
+    stageDepartureValue = context.caches().departureCounter().getCursor().value();
     pipeline.send(new HandoffStage(recipientLabel, attempt));
     pipeline.whenPendingBelow(1, this::copyPoints);
   }
@@ -292,11 +298,17 @@ final class DonorDriver {
               attempt,
               chunkCount,
               cell.createTransfer(),
-              cell.getDepartures().createHistory(context.nanoTime()),
+              createDepartureHistory(),
               true));
       pipeline.whenPendingBelow(
           1, () -> checkState(false, "an activation was merely accepted", attempt));
     }
+  }
+
+  private DepartureHistory createDepartureHistory() {
+    return context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE
+        ? cell.getDepartures().createHistory(stageDepartureValue)
+        : DepartureHistory.createEmpty();
   }
 
   private void proposeFreeze() {

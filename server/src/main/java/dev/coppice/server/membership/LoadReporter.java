@@ -11,12 +11,14 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.health.HealthMonitor;
+import dev.coppice.server.message.DepartureCursor;
 import dev.coppice.server.message.MembershipMessage.NodeReport;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.message.MembershipMessage.ReportReply;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.DepartureCounter;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.List;
 
@@ -164,6 +166,8 @@ public final class LoadReporter {
     isInFlight = true;
     sampler.onReportSent();
     long confirmedMachineNanos = directoryProbe.getConfirmedMachineNanos();
+    DepartureCounter departureCounter = context.caches().departureCounter();
+    DepartureCursor localCursor = departureCounter.getCursor();
     context
         .caller()
         .callLeader(
@@ -182,6 +186,9 @@ public final class LoadReporter {
                   isMapCurrent = true;
                   hasReported = true;
                   lastReportMachineNanos = confirmedMachineNanos;
+                }
+                if (reply.departureCursor() != null) {
+                  departureCounter.recordReport(localCursor, reply.departureCursor());
                 }
                 if (reply.health() != null) {
                   health.updateClusterHealth(reply.health());

@@ -87,12 +87,14 @@ public sealed interface MembershipMessage extends NodeMessage {
    * @param delta null if it is large. The node then fetches it from any node that has it.
    * @param orders urgent orders that the node has not carried out. An overloaded node may be slow
    *     to accept the directory's connection, whereas the report's connection is known to work.
+   * @param departureCursor issued after the report arrived; null from release 0.6.0
    */
   record ReportReply(
       @Nullable MapDelta delta,
       boolean needsCompleteReport,
       List<Operation> orders,
-      @Nullable ClusterHealth health)
+      @Nullable ClusterHealth health,
+      @Added @Nullable DepartureCursor departureCursor)
       implements MembershipMessage {}
 
   /** Forwards an operator's request to the directory. */

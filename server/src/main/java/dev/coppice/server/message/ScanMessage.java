@@ -1,6 +1,5 @@
 package dev.coppice.server.message;
 
-
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.ClientMessage;
 import java.util.List;
@@ -12,12 +11,13 @@ public sealed interface ScanMessage extends NodeMessage {
    * Asks a node for the nearest points of some of its cells within a closed ball.
    *
    * @param lowerBounds for each cell, the radius below which the sender does not need it
-   * @param lookbackNanos how far before its arrival the request needs departure records
+   * @param lookbackNanos stands in for {@code window} between this release and 0.6.0
    * @param timeoutNanos how long after its arrival a scan is still worth starting
    * @param costClass selects the queue; 0 is that of the cheapest queries
    * @param demandCount the queries that this one represents, including those waiting at its client
    * @param isRetry the sender has no better replica, so a scan waits for one that lags
    * @param isLeaseForbidden each cell must be read by ReadIndex
+   * @param window precedes the departures that the query needs; null from release 0.6.0
    */
   record ScanRequest(
       long[] labels,
@@ -30,7 +30,8 @@ public sealed interface ScanMessage extends NodeMessage {
       int costClass,
       int demandCount,
       boolean isRetry,
-      @Added boolean isLeaseForbidden)
+      @Added boolean isLeaseForbidden,
+      @Added @Nullable DepartureWindow window)
       implements ScanMessage {
     public ScanRequest withoutLeases() {
       return new ScanRequest(
@@ -44,7 +45,8 @@ public sealed interface ScanMessage extends NodeMessage {
           costClass,
           demandCount,
           isRetry,
-          true);
+          true,
+          window);
     }
   }
 
@@ -60,9 +62,11 @@ public sealed interface ScanMessage extends NodeMessage {
    *
    * @param cells omits the cells that the other cells' neighbors have excluded
    * @param departures the recent departures whose two vectors both lie in the ball
-   * @param coveredNanos {@code departures} is complete for this long before the reply
+   * @param coveredNanos stands in for {@code hasAllDepartures} between this release and 0.6.0
    * @param scanNanos the request's share of the time of its passes
    * @param delayNanos the node's queueing delay for the request's cost class
+   * @param cursor for the windows of later queries; null from release 0.6.0
+   * @param hasAllDepartures {@code departures} reaches back to a cursor of the request's window
    */
   record ScanReply(
       List<CellOutcome> cells,
@@ -72,6 +76,8 @@ public sealed interface ScanMessage extends NodeMessage {
       long coveredNanos,
       long vectorsScanned,
       long scanNanos,
-      long delayNanos)
+      long delayNanos,
+      @Added @Nullable DepartureCursor cursor,
+      @Added boolean hasAllDepartures)
       implements ScanMessage {}
 }

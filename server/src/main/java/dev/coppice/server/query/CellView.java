@@ -3,7 +3,7 @@ package dev.coppice.server.query;
 import dev.coppice.index.Snapshot;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLoad;
-import dev.coppice.server.cell.DepartureLog;
+import dev.coppice.server.departure.DepartureLog;
 
 /**
  * The leaves and points of a cell at one log index, and the thread-safe parts of the cell that a

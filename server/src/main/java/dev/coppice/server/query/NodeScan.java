@@ -5,6 +5,7 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.server.departure.ReplyDepartures;
 import dev.coppice.server.message.ScanMessage.CellOutcome;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
@@ -45,7 +46,7 @@ final class NodeScan {
     neighbors = new NeighborMerger(request.k(), request.squaredRadius());
     remainingCount = request.labels().length;
     outcomes = new ArrayList<>(remainingCount);
-    departures = new ReplyDepartures(arrivalNanos - request.lookbackNanos());
+    departures = ReplyDepartures.create(scheduler.getContext(), request, arrivalNanos);
   }
 
   /** Drops the scans that have not started. There will be no reply. */
@@ -106,10 +107,12 @@ final class NodeScan {
               neighbors.getIds(),
               neighbors.getSquaredDistances(),
               departures.toList(),
-              nowNanos - departures.getCoveredSinceNanos(),
+              departures.computeCoveredNanos(nowNanos),
               vectorsScanned,
               scanNanos,
-              scheduler.getDelayNanos(request.costClass(), nowNanos)));
+              scheduler.getDelayNanos(request.costClass(), nowNanos),
+              scheduler.getContext().caches().departureCounter().getCursor(),
+              departures.isComplete()));
     }
   }
 }

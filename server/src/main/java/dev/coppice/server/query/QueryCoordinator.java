@@ -5,6 +5,7 @@ import dev.coppice.protocol.message.SearchMessage.BusyReply;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.departure.PeerCursors;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 
@@ -20,6 +21,7 @@ public final class QueryCoordinator {
   private final NodeContext context;
   private final LocalScanner localScanner;
   private final Admission admission;
+  private final PeerCursors peerCursors = new PeerCursors();
   private final long maxActiveBytes;
   private long activeBytes;
 
@@ -48,6 +50,7 @@ public final class QueryCoordinator {
       QueryExecution.start(
           context,
           localScanner,
+          peerCursors,
           request.mayUseLease() ? message : message.withoutLeases(),
           query,
           nowNanos);

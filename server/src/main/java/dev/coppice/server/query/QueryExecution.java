@@ -1,8 +1,6 @@
 package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -15,8 +13,8 @@ import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Outages;
-import dev.coppice.protocol.rpc.PeerState;
-import dev.coppice.raft.ClockDrift;
+import dev.coppice.server.departure.PeerCursors;
+import dev.coppice.server.departure.QueryWindow;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -40,12 +38,6 @@ final class QueryExecution implements ScanDispatcher.Owner {
    * time.
    */
   private static final double REPLY_TIME_SHARE = 0.9;
-
-  /** The first allowance for the transit of a scan and its reply; see {@code DepartureLog}. */
-  private static final long INITIAL_SLACK_NANOS = MILLISECONDS.toNanos(100);
-
-  /** Some of a wide query's many scans are always slow, and a restart would repeat all of them. */
-  private static final long WIDE_SLACK_NANOS = SECONDS.toNanos(1);
 
   private static final long MAX_STALE_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
@@ -88,10 +80,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final SearchRequest message;
   private final Listener listener;
   private final long startNanos;
-  private final long startMillis;
+
   private final long startBallChangeCount;
   private final long deadlineNanos;
-  private final long slackNanos;
+  private final QueryWindow window;
   private final NeighborMerger neighbors;
   private final LeafCoverage coverage;
   private final CellTimeouts timeouts;
@@ -111,7 +103,6 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private long homeDelayNanos;
   private long maxDelayNanos;
 
-  private boolean hasDepartureGap;
   private boolean hasProbed;
 
   /** The caller allows a partial result, and no needed cell has asked it to retry later. */
@@ -126,7 +117,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       SearchRequest message,
       long deadlineNanos,
       CellTimeouts timeouts,
-      long slackNanos,
+      QueryWindow window,
       Listener listener,
       long nowNanos) {
     this.context = context;
@@ -134,22 +125,20 @@ final class QueryExecution implements ScanDispatcher.Owner {
     this.message = message;
     this.deadlineNanos = deadlineNanos;
     this.timeouts = timeouts;
-    this.slackNanos = slackNanos;
+    this.window = window;
     this.listener = listener;
     isPartialPossible = message.allowPartial();
     startNanos = nowNanos;
-    startMillis =
-        context.scheduler().currentTimeMillis()
-            - NANOSECONDS.toMillis(context.nanoTime() - nowNanos);
     startBallChangeCount = context.map().getTree().getBallChangeCount();
     neighbors = new NeighborMerger(message.k(), computeSquaredRadius(message.maxDistance()));
     coverage = new LeafCoverage(context.map(), message.vector());
-    dispatcher = new ScanDispatcher(context, localScanner, this, timeouts, deadlineNanos);
+    dispatcher = new ScanDispatcher(context, localScanner, this, timeouts, window, deadlineNanos);
   }
 
   static void start(
       NodeContext context,
       LocalScanner localScanner,
+      PeerCursors peerCursors,
       SearchRequest message,
       Listener listener,
       long nowNanos) {
@@ -162,7 +151,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             message,
             deadlineNanos,
             new CellTimeouts(context, message, deadlineNanos),
-            INITIAL_SLACK_NANOS,
+            new QueryWindow(context, peerCursors, nowNanos),
             listener,
             nowNanos);
     execution.demandCount = message.demandCount();
@@ -219,7 +208,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   @Override
   public ScanRequest createRequest(
-      long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos) {
+      String address, long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos) {
     int costClass = CostClass.classify(queryNanos, message);
     return new ScanRequest(
         labels,
@@ -227,15 +216,13 @@ final class QueryExecution implements ScanDispatcher.Owner {
         message.vector(),
         message.k(),
         neighbors.getSquaredRadius(),
-        ClockDrift.computeMaxNanos(nowNanos - startNanos)
-            + (CostClass.isMostExpensive(costClass)
-                ? Math.max(slackNanos, WIDE_SLACK_NANOS)
-                : slackNanos),
+        window.computeLookbackNanos(CostClass.isMostExpensive(costClass), nowNanos),
         deadlineNanos - nowNanos,
         costClass,
         isRetry ? 0 : demandCount,
         isRetry,
-        message.isLeaseForbidden());
+        message.isLeaseForbidden(),
+        window.getCursors(address));
   }
 
   @Override
@@ -250,15 +237,6 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
     scannedCellCount += reply.cells().size();
     reply.departures().forEach(coverage::recordDeparture);
-  }
-
-  @Override
-  public void checkDepartures(ScanReply reply, PeerState peer, long nowNanos) {
-    // After a hidden pause, nowNanos - startNanos is less than the age of the query.
-    hasDepartureGap |=
-        peer.hasClockGainedSince(startNanos)
-            || context.rpc().getPauseDetector().hasWallClockGained(startMillis, startNanos);
-    hasDepartureGap |= ClockDrift.computeMaxNanos(nowNanos - startNanos) > reply.coveredNanos();
   }
 
   @Override
@@ -443,7 +421,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private void finishQuery(Long2DoubleMap missingCells) {
     close();
     // One scan is an atomic read; several need the departures since the query started.
-    boolean hasOutdatedReads = (hasDepartureGap && coverage.getScanCount() > 1) || hasDroppedBall();
+    boolean hasOutdatedReads = (window.hasGap() && coverage.getScanCount() > 1) || hasDroppedBall();
     if (hasOutdatedReads && (missingCells.isEmpty() || isPartialPossible)) {
       restartQuery(missingCells);
     } else if (missingCells.isEmpty()) {
@@ -483,9 +461,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
       return;
     }
     context.counters().increment(Counter.QUERY_RESTARTS);
-    long newSlackNanos = Math.min(4 * slackNanos, Limits.MAX_CELL_WAIT_NANOS);
+
     Runnable start =
         () -> {
+          long nowNanos = context.nanoTime();
           var next =
               new QueryExecution(
                   context,
@@ -493,9 +472,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
                   message,
                   deadlineNanos,
                   timeouts,
-                  newSlackNanos,
+                  window.createNextWindow(nowNanos),
                   listener,
-                  context.nanoTime());
+                  nowNanos);
           for (long label : missingCells.keySet()) {
             CellRead read = coverage.getRead(label);
             if (read != null && read.failure != null) {

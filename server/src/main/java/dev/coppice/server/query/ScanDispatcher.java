@@ -12,6 +12,7 @@ import dev.coppice.protocol.rpc.HedgePolicy;
 import dev.coppice.protocol.rpc.NoReply;
 import dev.coppice.protocol.rpc.PeerState;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.departure.QueryWindow;
 import dev.coppice.server.message.ScanMessage.CellOutcome;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
@@ -28,16 +29,14 @@ import org.jspecify.annotations.Nullable;
 final class ScanDispatcher {
   /** The query. The dispatcher never calls it from within {@link #startReads}, except to ask. */
   interface Owner {
-    ScanRequest createRequest(long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos);
+    ScanRequest createRequest(
+        String address, long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos);
 
     /** Returns the estimated CPU time of one scan. */
     long getScanNanos();
 
     /** Takes the neighbors and departures of a reply, whichever reads it ends. */
     void mergeReply(ScanReply reply, long nowNanos);
-
-    /** Checks that the departures of a reply that covers a cell reach back to the query's start. */
-    void checkDepartures(ScanReply reply, PeerState peer, long nowNanos);
 
     /** Continues after reads may have ended. */
     void advanceQuery();
@@ -51,6 +50,7 @@ final class ScanDispatcher {
   private final LocalScanner localScanner;
   private final Owner owner;
   private final CellTimeouts timeouts;
+  private final QueryWindow window;
   private final long deadlineNanos;
   private final List<Attempt> openAttempts = new ArrayList<>(2);
   private boolean isClosed;
@@ -88,12 +88,14 @@ final class ScanDispatcher {
       LocalScanner localScanner,
       Owner owner,
       CellTimeouts timeouts,
+      QueryWindow window,
       long deadlineNanos) {
     this.context = context;
     caller = context.caller();
     this.localScanner = localScanner;
     this.owner = owner;
     this.timeouts = timeouts;
+    this.window = window;
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -237,7 +239,8 @@ final class ScanDispatcher {
       noReplyCount = Math.max(noReplyCount, read.noReplyCount);
     }
     openAttempts.add(attempt);
-    ScanRequest request = owner.createRequest(labels, lowerBounds, isRetry, nowNanos);
+    ScanRequest request =
+        owner.createRequest(assignment.peer.getAddress(), labels, lowerBounds, isRetry, nowNanos);
     attempt.costClass = request.costClass();
     if (!assignment.isLeased || request.isLeaseForbidden()) {
       setTimer(
@@ -333,6 +336,7 @@ final class ScanDispatcher {
     List<CellOutcome> outcomes = List.of();
     if (reply instanceof ScanReply scanReply) {
       if (!attempt.assignment.isLocal) {
+        window.recordCursor(address, scanReply);
         caller.getHedgePolicy().recordAnswer(nowNanos - attempt.sentNanos);
         if (attempt.costClass == 0) {
           attempt.assignment.peer.recordScanDelay(scanReply.delayNanos(), nowNanos);
@@ -352,7 +356,7 @@ final class ScanDispatcher {
       if (failure == null) {
         // Without an outcome, the reply's neighbors have excluded the cell.
         if (outcome != null) {
-          owner.checkDepartures((ScanReply) reply, attempt.assignment.peer, nowNanos);
+          window.checkReply((ScanReply) reply, nowNanos);
           read.leafIds = outcome.leafIds();
           read.scanNumber = read.inFlightScanNumber;
         }

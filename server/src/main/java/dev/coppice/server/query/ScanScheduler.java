@@ -68,6 +68,10 @@ public final class ScanScheduler implements Admission.Delays {
     Stream.generate(Worker::new).limit(parallelism).forEach(idleWorkers::add);
   }
 
+  NodeContext getContext() {
+    return context;
+  }
+
   long getNowNanos() {
     return context.nanoTime();
   }

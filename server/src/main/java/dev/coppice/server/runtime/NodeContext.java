@@ -26,7 +26,10 @@ public record NodeContext(
     Caches caches) {
   /** The budgets and tables that all replicas of the node share. */
   public record Caches(
-      CacheBudget departures, CacheBudget querySamples, RecentWrites recentWrites) {}
+      DepartureCounter departureCounter,
+      CacheBudget departures,
+      CacheBudget querySamples,
+      RecentWrites recentWrites) {}
 
   /** Creates the context of the owner thread, with new caches. */
   public NodeContext(
@@ -52,6 +55,7 @@ public record NodeContext(
         tuning,
         counters,
         new Caches(
+            new DepartureCounter(scheduler),
             new CacheBudget(tuning.writeMemoryBytes() / 2),
             new CacheBudget(tuning.writeMemoryBytes() / 2),
             new RecentWrites(scheduler, tuning)));

@@ -4,6 +4,7 @@ import static dev.coppice.server.cell.CellFixture.DONOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.server.departure.DepartureLog;
 import dev.coppice.server.message.Departure;
 import java.util.List;
 import java.util.Objects;
@@ -21,10 +22,10 @@ final class CellMemoryTest {
 
   @Test
   void departuresStayWithinTheBudgetAndEvictionAdvancesTheHorizon() {
-    long nowNanos = fixture.context.nanoTime();
+    long startValue = fixture.context.caches().departureCounter().getCursor().value();
     for (Cell cell : cells) {
       for (int id = 0; id < 200; id++) {
-        cell.getDepartures().add(new Departure(id, 1, VECTOR, VECTOR, 1), ++nowNanos);
+        cell.getDepartures().addDeparture(new Departure(id, 1, VECTOR, VECTOR, 1));
       }
     }
 
@@ -32,7 +33,7 @@ final class CellMemoryTest {
     for (Cell cell : cells) {
       DepartureLog log = cell.getDepartures();
       int count = log.findInBall(0, VECTOR, 1).size();
-      assertThat(log.getHorizonNanos() > fixture.context.nanoTime()).isEqualTo(count < 200);
+      assertThat(log.getHorizon() > startValue).isEqualTo(count < 200);
       totalCount += count;
     }
     assertThat(totalCount * 2 * VECTOR.length * Float.BYTES).isBetween(limitBytes / 4, limitBytes);

@@ -23,6 +23,7 @@ import dev.coppice.server.cell.CellCommand.StageChunk;
 import dev.coppice.server.cell.CellCommand.Write;
 import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.message.HandoffAttempt;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
@@ -98,13 +99,14 @@ final class CellTest {
 
   @Test
   void handoffCarriesNoVectorThatAPurgeHasDropped() {
-    long nowNanos = fixture.context.nanoTime();
-    donor.getDepartures().add(new Departure(1, 2, new float[] {1}, new float[] {2}, 0), nowNanos);
+    long stageValue = fixture.context.caches().departureCounter().getCursor().value();
+    donor.getDepartures().addDeparture(new Departure(1, 2, new float[] {1}, new float[] {2}, 0));
 
     donor.dropRemovedVectors();
 
-    assertThat(donor.getDepartures().createHistory(nowNanos).departures()).isEmpty();
-    assertThat(donor.getDepartures().getHorizonNanos()).isGreaterThan(nowNanos);
+    DepartureHistory history = donor.getDepartures().createHistory(stageValue);
+    assertThat(history.departures()).isEmpty();
+    assertThat(history.isCompleteSinceStage()).isFalse();
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import dev.coppice.index.InMemorySegmentStorage;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -16,6 +17,9 @@ import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.server.departure.PeerCursors;
+import dev.coppice.server.message.DepartureCursor;
+import dev.coppice.server.message.DepartureWindow;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
 import dev.coppice.server.runtime.Counters;
@@ -43,6 +47,7 @@ class QueryExecutionTest {
   private NodeContext context = createContext();
   private double maxDistance = Double.POSITIVE_INFINITY;
   private int timeoutMillis = 10_000;
+  private final PeerCursors peerCursors = new PeerCursors();
 
   @Test
   void scansOnlyTheCellsThatTheBallMeets() {
@@ -205,7 +210,7 @@ class QueryExecutionTest {
     cluster.scheduler.advanceMillis(1000);
     cluster.scanSquaredDistance = 9;
     cluster.nodes.subList(0, 3).forEach(node -> node.redirectsScans = true);
-    cluster.nodes.subList(3, 12).forEach(node -> node.clockLeadMillis = 5000);
+    dropDepartures(cluster.nodes.subList(3, 12));
     CompletableFuture<Message> reply = startQuery(true, false);
     while (context.counters().get(Counter.QUERY_RESTARTS) == 0 && !reply.isDone()) {
       cluster.scheduler.advanceMillis(1);
@@ -286,15 +291,75 @@ class QueryExecutionTest {
             });
   }
 
-  /** The departures of the second reply reach back to the start only by the paused clock. */
-  @ParameterizedTest
-  @ValueSource(longs = {0, 2000})
-  void restartsAfterAHiddenPauseBetweenItsScans(long pauseMillis) {
-    cluster.scheduler.advanceMillis(1000);
-    cluster.scanSquaredDistance = 9;
-    cluster.nodes.subList(3, 12).forEach(node -> node.clockLeadMillis = pauseMillis);
+  @Test
+  void restartsOnceWithTheCursorsOfItsFirstAttempt() {
+    keepOneReplicaOfTwoCells();
+    dropDepartures(cluster.nodes);
+
     assertThat(runQuery(false, false)).isInstanceOf(SearchReply.class);
-    assertThat(context.counters().get(Counter.QUERY_RESTARTS) > 0).isEqualTo(pauseMillis > 0);
+    assertThat(runQuery(false, false)).isInstanceOf(SearchReply.class);
+
+    assertThat(context.counters().get(Counter.QUERY_RESTARTS)).isEqualTo(1);
+  }
+
+  @Test
+  void singleScanNeedsNoCursor() {
+    cluster.scanSquaredDistance = 0;
+    dropDepartures(cluster.nodes);
+
+    assertThat(runQuery(false, false)).isInstanceOf(SearchReply.class);
+    assertThat(context.counters().get(Counter.QUERY_RESTARTS)).isZero();
+  }
+
+  @Test
+  void echoesNoCursorThatArrivedAfterItsStart() {
+    keepOneReplicaOfTwoCells();
+    ScriptedNode homeNode = cluster.nodes.get(0);
+    ScriptedNode otherNode = cluster.nodes.get(3);
+    otherNode.departureValue = 1;
+    runQuery(false, false);
+    homeNode.latencyMillis = 100;
+    CompletableFuture<Message> slowReply = startQuery(false, false);
+    homeNode.latencyMillis = 1;
+    otherNode.departureValue = 2;
+    CompletableFuture<Message> fastReply = startQuery(false, false);
+    cluster.scheduler.advanceMillis(50);
+    assertThat(fastReply).isDone();
+    assertThat(slowReply).isNotDone();
+
+    cluster.scheduler.advanceMillis(100);
+
+    assertThat(slowReply).isDone();
+    assertThat(otherNode.lastScanRequest)
+        .extracting(ScanRequest::window)
+        .isEqualTo(new DepartureWindow(new DepartureCursor(1, 1), null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.CLOCK_FREE - 1, FeatureLevel.CLOCK_FREE})
+  void acceptsATimedWindowOnlyBelowFeatureLevel4(int featureLevel) {
+    cluster.map.enableFeatureLevel(featureLevel);
+    keepOneReplicaOfTwoCells();
+    cluster.nodes.get(3).hasTimedDepartures = true;
+    timeoutMillis = 500;
+
+    assertThat(runQuery(false, false))
+        .isInstanceOf(
+            featureLevel < FeatureLevel.CLOCK_FREE ? SearchReply.class : ErrorReply.class);
+  }
+
+  /** Makes each query scan cell 0 on node 0, and then cell 1 on node 3. */
+  private void keepOneReplicaOfTwoCells() {
+    cluster.scanSquaredDistance = 1;
+    cluster.map.publishFacts(
+        List.of(
+            new Placement(1, 2, new long[] {1}, new long[0]),
+            new Placement(2, 2, new long[] {4}, new long[0])));
+  }
+
+  /** Lets each of {@code nodes} drop a departure that no earlier cursor covers. */
+  private static void dropDepartures(List<ScriptedNode> nodes) {
+    nodes.forEach(node -> node.departureHorizon = ++node.departureValue);
   }
 
   private void replaceCluster(int cellCount) {
@@ -339,7 +404,8 @@ class QueryExecutionTest {
             reply.complete(message);
           }
         };
-    QueryExecution.start(context, new NoReplicas(), request, listener, context.nanoTime());
+    QueryExecution.start(
+        context, new NoReplicas(), peerCursors, request, listener, context.nanoTime());
     return reply;
   }
 

@@ -36,6 +36,7 @@ import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
+import dev.coppice.server.message.DepartureCursor;
 import dev.coppice.server.message.ScanMessage.CellOutcome;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
@@ -135,7 +136,18 @@ final class ScriptedCluster implements Transport {
 
   final class ScriptedNode implements Connection {
     int latencyMillis = 1;
-    long clockLeadMillis;
+
+    /** The value of the departure counter. */
+    long departureValue;
+
+    /** If positive, a request needs a cursor of at least this value to get all departures. */
+    long departureHorizon;
+
+    /** The node has no cursors, like release 0.6.0. */
+    boolean hasTimedDepartures;
+
+    @Nullable ScanRequest lastScanRequest;
+
     int loadMicros = 100;
     boolean isOverloaded;
     boolean isReplicaUnready;
@@ -159,13 +171,8 @@ final class ScriptedCluster implements Transport {
         openNanos = scheduler.nanoTime() + MILLISECONDS.toNanos(CONNECT_MILLIS);
       }
       var reply =
-          new Envelope(
-              envelope.requestId(),
-              true,
-              0,
-              loadMicros,
-              scheduler.currentTimeMillis() + clockLeadMillis,
-              answer(envelope.message()));
+          new Envelope(envelope.requestId(), true, 0, loadMicros, answer(envelope.message()));
+
       boolean isIgnored =
           (ignoresSearches && envelope.message() instanceof SearchRequest)
               || (ignoresScans && envelope.message() instanceof ScanRequest);
@@ -209,6 +216,7 @@ final class ScriptedCluster implements Transport {
           long workNanos = scan.labels().length * cellScanNanos;
           queueEndNanos = Math.max(queueEndNanos, scheduler.nanoTime()) + workNanos;
           scanRequestCount++;
+          lastScanRequest = scan;
           scannedLabels.addAll(LongArrayList.wrap(scan.labels()));
           var error = scanError == null ? null : new ErrorReply(scanError, "");
           long[] ids = error == null ? new long[] {scan.labels()[0]} : new long[0];
@@ -219,13 +227,20 @@ final class ScriptedCluster implements Transport {
               ids,
               LongStream.of(ids).mapToDouble(_ -> scanSquaredDistance).toArray(),
               List.of(),
-              Long.MAX_VALUE,
+              scan.lookbackNanos(),
               1,
               scanNanos + workNanos,
-              0);
+              0,
+              hasTimedDepartures ? null : new DepartureCursor(1, departureValue),
+              !hasTimedDepartures && hasAllDepartures(scan));
         }
         default -> new OkReply();
       };
+    }
+
+    private boolean hasAllDepartures(ScanRequest scan) {
+      DepartureCursor cursor = requireNonNull(scan.window()).nodeCursor();
+      return departureHorizon <= (cursor == null ? 0 : cursor.value());
     }
 
     private SearchReply createReply(SearchRequest search) {

@@ -1,0 +1,73 @@
+package dev.coppice.server.departure;
+
+import dev.coppice.server.departure.DepartureLog.NumberedDeparture;
+import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.DepartureWindow;
+import dev.coppice.server.message.ScanMessage.ScanRequest;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The departures that one scan reply reports, and whether they reach back to the query's start. */
+public final class ReplyDepartures {
+  /**
+   * A quarter of a frame. Beyond it the oldest records go, which a query is least likely to need.
+   */
+  static final int MAX_BYTES = 16 << 20;
+
+  /** Above every value of the counter, so that the reply carries no departure. */
+  private static final long UNKNOWN_VALUE = Long.MAX_VALUE;
+
+  private final List<NumberedDeparture> records = new ArrayList<>(0);
+  private final long startValue;
+
+  /** The reply has every departure in the ball above this value. */
+  private long horizon;
+
+  /** {@code startValue} is a value of the node's counter that precedes the query, if known. */
+  ReplyDepartures(OptionalLong startValue) {
+    this.startValue = startValue.orElse(UNKNOWN_VALUE);
+    horizon = this.startValue;
+  }
+
+  /** Starts the reply to {@code request}, which has arrived at {@code arrivalNanos}. */
+  public static ReplyDepartures create(
+      NodeContext context, ScanRequest request, long arrivalNanos) {
+    DepartureWindow window = request.window();
+    return new ReplyDepartures(
+        window == null
+            ? TimedDepartureWindow.findStartValue(context.map(), request, arrivalNanos)
+            : context.caches().departureCounter().findValueBefore(window));
+  }
+
+  /** Adds the departures of a cell. Call it after the cell's scan. */
+  public void addFromLog(DepartureLog log, float[] center, double squaredRadius) {
+    records.addAll(log.findInBall(horizon, center, squaredRadius));
+    // The horizon is read last, because the owner thread may drop records at any time.
+    horizon = Math.max(horizon, log.getHorizon());
+    int maxCount = records.isEmpty() ? 0 : MAX_BYTES / records.getFirst().departure().getBytes();
+    if (records.size() > maxCount) {
+      records.sort(Comparator.comparingLong(NumberedDeparture::value).reversed());
+      horizon = Math.max(horizon, records.get(maxCount).value());
+      records.subList(maxCount, records.size()).clear();
+    }
+  }
+
+  public List<Departure> toList() {
+    return records.isEmpty()
+        ? List.of()
+        : records.stream().map(NumberedDeparture::departure).toList();
+  }
+
+  /** Returns whether the reply has every departure in the ball since the query's start. */
+  public boolean isComplete() {
+    return startValue != UNKNOWN_VALUE && horizon == startValue;
+  }
+
+  /** Returns {@code ScanReply.coveredNanos}. */
+  public long computeCoveredNanos(long nowNanos) {
+    return TimedDepartureWindow.computeCoveredNanos(horizon, nowNanos);
+  }
+}
