@@ -67,14 +67,6 @@
                   </excludes>
                 </filter>
                 <filter>
-                  <!-- Test doubles. They are main sources because other modules' tests and the simulator share them. -->
-                  <artifact>dev.coppice:*</artifact>
-                  <excludes>
-                    <exclude>dev/coppice/index/InMemorySegmentStorage*</exclude>
-                    <exclude>dev/coppice/server/storage/InMemoryDisk*</exclude>
-                  </excludes>
-                </filter>
-                <filter>
                   <!-- This variant of the float parser allocates per number under the node's inlining limits (journal/http-gateway.md). -->
                   <artifact>tools.jackson.core:jackson-core</artifact>
                   <excludes><exclude>META-INF/versions/23/**</exclude></excludes>

@@ -12,6 +12,11 @@
 
   <build>
     <plugins>
+      <!-- The tests of other modules use InMemorySegmentStorage. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions><execution><goals><goal>test-jar</goal></goals></execution></executions>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <executions>
