@@ -1,5 +1,7 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.clustering.ClusterFinder;
+import dev.coppice.geometry.clustering.Probe;
 import dev.coppice.geometry.partition.AffinityGraph.Bipartition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,9 +70,9 @@ public final class SplitPlanner {
       double minShare,
       double maxShare,
       RandomGenerator random) {
-    Separator separator = Separator.createForSplit(probes);
+    var separator = CoverSeparator.createForSplit(probes);
     separator.encloseClusters(draft);
-    CenterSeparator centerSeparator = separator.createCenterSeparator();
+    CenterSeparator centerSeparator = separator.getCenterSeparator();
     Optional<Bipartition> undivided =
         new AffinityGraph(centerSeparator.groupLeaves(draft.listLeaves()))
             .findBipartition(minShare, maxShare);
