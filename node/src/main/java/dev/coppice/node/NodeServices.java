@@ -66,6 +66,7 @@ import dev.coppice.server.message.SnapshotMessage.SnapshotSourceRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.Admission;
 import dev.coppice.server.query.CellPublisher;
+import dev.coppice.server.query.OwnerReadBarriers;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.query.ScanScheduler;
 import dev.coppice.server.query.ScanService;
@@ -188,12 +189,19 @@ final class NodeServices implements GroupFactory {
   void startQueryLoops(QueryLoops loops, List<String> seeds) {
     queryLoops = loops;
     ClusterSettings settings = context.getSettings();
+    var publisher =
+        new CellPublisher(
+            context.scheduler(),
+            replicas,
+            label -> recovery.mayBeEvicted() || context.map().getRecovery().isUnreconciled(label),
+            loops.getLoopCount());
+    scanService.setScanListener(publisher::recordScan);
     loops.start(
         new OwnerServices(
             context,
             seeds,
-            new CellPublisher(
-                context.scheduler(), replicas, recovery::mayBeEvicted, loops.getLoopCount()),
+            publisher,
+            new OwnerReadBarriers(replicas),
             replicas.getScrubber()::removeUsers,
             (message, role) -> RequestValidator.isValid(message, role, settings)),
         self);

@@ -163,8 +163,8 @@ final class ReadReplicaPolicy {
   }
 
   /**
-   * Returns how many members the leader of {@code cell} can keep under leases, which would lapse
-   * together. Its CPU time that no scan or write explains is taken to be their cost.
+   * Returns how many members the leader of {@code cell} can keep current and confirm reads for. Its
+   * CPU time that no scan or write explains is taken to be their cost.
    */
   private static double estimateMaxSize(GroupModel cell) {
     NodeModel leader = cell.leader;

@@ -161,7 +161,7 @@ final class Election {
       replica.recordVote(candidateId);
       stopTimer();
       isVoteUnsynced = true;
-      sendGrant(candidateId, request, nowNanos);
+      sendGrant(candidateId, request);
     } else if (replica.getVotedFor() == replica.memberId && phase != Phase.FOLLOWING) {
       boolean isLogEqual =
           replica.log.getLastTerm() == request.lastTerm()
@@ -194,11 +194,11 @@ final class Election {
     ballot.recordContact(voterId, grant.status(), nowNanos);
     if (!grant.isPreVote()) {
       voteLatency.recordGrant(nowNanos);
-      countLateGrant(voterId, grant, nowNanos);
+      countLateGrant(voterId, grant);
     }
     if (phase == (grant.isPreVote() ? Phase.PRE_VOTING : Phase.VOTING)
         && grant.candidateBootId() == replica.getStatus().bootId()) {
-      replica.leaseHorizon.extend(nowNanos, grant.leaseHorizonNanos());
+
       ballot.addGrant(voterId, grant.status(), grant.isPreVote());
       if (grant.isPreVote() && ballot.hasQuorum()) {
         startElection(nowNanos);
@@ -207,11 +207,11 @@ final class Election {
   }
 
   /** Returns to the timed-out election if {@code grant} completes its quorum. */
-  private void countLateGrant(long voterId, VoteGrant grant, long nowNanos) {
+  private void countLateGrant(long voterId, VoteGrant grant) {
     if (timedOutBallot == null || grant.candidateBootId() != replica.getStatus().bootId()) {
       return;
     }
-    replica.leaseHorizon.extend(nowNanos, grant.leaseHorizonNanos());
+
     timedOutBallot.addGrant(voterId, grant.status(), /* isPreVote= */ false);
     if (timedOutBallot.hasQuorum()) {
       ballot.copyRound(timedOutBallot);
@@ -310,7 +310,7 @@ final class Election {
       isProbing = true;
       // The grant would leave together with the vote, and depose the leader that this elects.
       if (!isVoteUnsynced) {
-        sendGrant(candidateId, request, nowNanos);
+        sendGrant(candidateId, request);
       }
     }
   }
@@ -341,13 +341,13 @@ final class Election {
         replica.getStatus());
   }
 
-  private void sendGrant(long candidateId, VoteRequest request, long nowNanos) {
+  private void sendGrant(long candidateId, VoteRequest request) {
     replica.send(
         candidateId,
         new VoteGrant(
             replica.getTerm(),
             request.isPreVote(),
-            replica.leaseHorizon.getRemainingNanos(nowNanos),
+            replica.getLeaseHorizonNanos(),
             request.status().bootId(),
             replica.getStatus()));
   }

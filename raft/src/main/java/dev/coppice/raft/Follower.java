@@ -40,7 +40,7 @@ final class Follower {
     log = replica.log;
   }
 
-  void onAppendRequest(long leaderId, AppendRequest request, long nowNanos) {
+  void onAppendRequest(long leaderId, AppendRequest request) {
     if (term != request.term()) {
       term = request.term();
       sourceId = leaderId;
@@ -54,7 +54,7 @@ final class Follower {
     if (recoveryIndex == 0 && point != null && point.bootId() == replica.getStatus().bootId()) {
       recoveryIndex = point.index();
     }
-    replica.leaseHorizon.extend(nowNanos, request.leaseHorizonNanos());
+
     if (findCommittedConflictIndex(request) != 0) {
       return;
     }
@@ -68,7 +68,7 @@ final class Follower {
         if (entry.index() <= log.getLastIndex()) {
           replica.truncateLog(entry.index());
         }
-        replica.appendEntry(entry, nowNanos);
+        log.append(entry);
       }
     }
     long lastIndex = request.previousIndex() + request.entries().size();
@@ -112,7 +112,7 @@ final class Follower {
   }
 
   /** Replaces the log up to {@code snapshot}, whose index must exceed the commit index. */
-  void installSnapshot(SnapshotMetadata snapshot, long nowNanos) {
+  void installSnapshot(SnapshotMetadata snapshot) {
     replica.counters.increment(Event.SNAPSHOT_INSTALLED);
     if (log.matches(snapshot.index(), snapshot.term())) {
       // The entries after the snapshot may have been acknowledged, so they must stay.
@@ -125,7 +125,7 @@ final class Follower {
     }
     replica.advanceCommitIndex(snapshot.index());
     replica.appliedIndex = snapshot.index();
-    replica.leaseHorizon.onHistoryLost(nowNanos);
+
     replica.durability.requireBarrier();
     unreportedSnapshotIndex = 0;
     isResponseUrgent = true;

@@ -15,10 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private final Replica replica;
   private final Replication replication;
-  private final LeaseTable leases;
+
   private final ReadConfirmer readConfirmer;
   private final RemovalNotifier removalNotifier;
   private final long termStartIndex;
+
+  /** The end of the {@linkplain RaftHost#getLeaseHorizonNanos leases} of earlier terms. */
+  private final long leaseExpiryNanos;
+
+  private boolean awaitsLeaseExpiry;
 
   /** The target of the running leadership transfer, or 0. */
   private long transfereeId;
@@ -45,12 +50,16 @@ final class Leader {
       long nowNanos) {
     this.replica = replica;
     replication = new Replication(replica, ballot, minQuorumTimeoutNanos);
-    leases = new LeaseTable(replica, nowNanos);
-    readConfirmer = new ReadConfirmer(replica, replication, leases, localReads);
+    // The first term after the bootstrap follows no leader.
+    long horizonNanos =
+        replica.getTerm() > PersistentState.BOOTSTRAP_TERM + 1 ? replica.getLeaseHorizonNanos() : 0;
+    leaseExpiryNanos = nowNanos + horizonNanos;
+    awaitsLeaseExpiry = horizonNanos > 0;
+    readConfirmer = new ReadConfirmer(replica, replication, localReads);
     removalNotifier = new RemovalNotifier(replica);
     LongStream unprovenVoters =
         Arrays.stream(replica.getQuorumVoters()).filter(ballot::hasUnprovenGrant);
-    termStartIndex = appendFence(unprovenVoters, nowNanos);
+    termStartIndex = appendFence(unprovenVoters);
     replication.updateMembers();
     for (long voterId : replica.getQuorumVoters()) {
       MemberStatus status = ballot.findGrant(voterId);
@@ -67,6 +76,7 @@ final class Leader {
 
   boolean isReady() {
     return replica.appliedIndex >= termStartIndex
+        && !awaitsLeaseExpiry
         && !isTransfereeConfirmed()
         && !dependsOnErasedVoter();
   }
@@ -82,10 +92,6 @@ final class Leader {
 
   long[] getErasedVoters() {
     return replication.getErasedVoters().clone();
-  }
-
-  long getReportableIndex() {
-    return leases.getReportableIndex();
   }
 
   long getMatchIndex(long memberId) {
@@ -111,9 +117,9 @@ final class Leader {
     return progress == null ? memberId == replica.memberId : progress.isResponsive(nowNanos);
   }
 
-  long appendEntry(byte[] command, @Nullable Configuration configuration, long nowNanos) {
+  long appendEntry(byte[] command, @Nullable Configuration configuration) {
     long index = replica.log.getLastIndex() + 1;
-    replica.appendEntry(new Entry(replica.getTerm(), index, command, configuration), nowNanos);
+    replica.log.append(new Entry(replica.getTerm(), index, command, configuration));
     return index;
   }
 
@@ -121,9 +127,9 @@ final class Leader {
     if (!canReconfigure() || !isSafeChange(proposed, nowNanos)) {
       return false;
     }
-    appendEntry(Entry.EMPTY_COMMAND, proposed, nowNanos);
+    appendEntry(Entry.EMPTY_COMMAND, proposed);
     replication.updateMembers();
-    leases.pruneRemovedMembers(nowNanos);
+
     return true;
   }
 
@@ -134,7 +140,7 @@ final class Leader {
         && isResponsive(memberId, nowNanos)) {
       transfereeId = memberId;
       transferIndex = replica.log.getLastIndex();
-      transferSequence = replication.startConfirmation(false);
+      transferSequence = replication.startConfirmation();
       transferDeadlineNanos = nowNanos + replica.options.maxElectionTimeoutNanos();
       isTransferSent = false;
     }
@@ -144,8 +150,6 @@ final class Leader {
     Progress progress = replication.findProgress(memberId);
     if (progress != null) {
       progress.onResponse(response, nowNanos);
-      leases.onApplied(memberId, response.appliedIndex());
-      leases.recordClock(memberId, response, nowNanos);
     }
   }
 
@@ -159,7 +163,7 @@ final class Leader {
   void onPing(long memberId, long nowNanos) {
     Progress progress = replication.findProgress(memberId);
     if (progress != null) {
-      progress.requestConfirmation(false);
+      progress.requestConfirmation();
     }
     replication.verifyQuorum(nowNanos);
   }
@@ -171,13 +175,12 @@ final class Leader {
     }
   }
 
-  void onReadRequest(long memberId, ReadRequest request, long nowNanos) {
-    readConfirmer.onRequest(memberId, request, nowNanos);
+  void onReadRequest(long memberId, ReadRequest request) {
+    readConfirmer.onRequest(memberId, request);
   }
 
-  void onRemovalResponse(long memberId, long nowNanos) {
+  void onRemovalResponse(long memberId) {
     removalNotifier.onResponse(memberId);
-    leases.release(memberId, nowNanos);
   }
 
   void onConfigurationApplied(Configuration previous, Configuration current) {
@@ -188,29 +191,27 @@ final class Leader {
     return nowNanos >= replication.getQuorumDeadlineNanos();
   }
 
-  /** Advances the commit and reportable indexes, and sends whatever is due. */
+  /** Advances the commit index, and sends whatever is due. */
   void poll(long nowNanos) {
     // An entry after TimeoutNow would make the target of a transfer lose its election.
     if ((replication.needsRecoveryPoint() || hasUnfencedVoter())
         && !(transfereeId != 0 && isTransferSent)) {
-      replication.offerRecoveryPoint(appendFence(replication.streamUnprovenMembers(), nowNanos));
+      replication.offerRecoveryPoint(appendFence(replication.streamUnprovenMembers()));
     }
     advanceCommitIndex();
     if (transfereeId == 0 && areFencesEnabled()) {
-      appendRequestedFences(nowNanos);
+      appendRequestedFences();
     }
     replication.releaseErasedVoters(termStartIndex);
     if (replica.getCommitIndex() >= termStartIndex) {
       readConfirmer.poll(nowNanos);
     }
-    if (replica.appliedIndex >= termStartIndex && !dependsOnErasedVoter()) {
-      leases.poll(nowNanos);
-      if (leases.pollClockRequest(nowNanos)) {
-        replication.startConfirmation(false);
-      }
+    awaitsLeaseExpiry &= nowNanos < leaseExpiryNanos;
+    if (awaitsLeaseExpiry) {
+      replica.scheduleTick(leaseExpiryNanos);
     }
     replication.compactLog(nowNanos);
-    replication.sendAppends(nowNanos, leases);
+    replication.sendAppends(nowNanos);
     removalNotifier.poll(nowNanos);
     pollTransfer(nowNanos);
     replica.scheduleTick(replication.getQuorumDeadlineNanos());
@@ -220,7 +221,7 @@ final class Leader {
    * Appends an empty entry that can serve as a recovery point. It fences {@code unprovenMembers},
    * and the voters that have no fence yet.
    */
-  private long appendFence(LongStream unprovenMembers, long nowNanos) {
+  private long appendFence(LongStream unprovenMembers) {
     long[] fencedIds =
         areFencesEnabled()
             ? LongStream.concat(unprovenMembers, streamUnfencedVoters()).distinct().toArray()
@@ -228,13 +229,12 @@ final class Leader {
     long index = replica.log.getLastIndex() + 1;
     List<RunFence> fences =
         Arrays.stream(fencedIds).mapToObj(id -> new RunFence(id, index, index)).toList();
-    replica.appendEntry(
-        new Entry(replica.getTerm(), index, Entry.EMPTY_COMMAND, null, fences), nowNanos);
+    replica.log.append(new Entry(replica.getTerm(), index, Entry.EMPTY_COMMAND, null, fences));
     return index;
   }
 
   /** A requested fence keeps its member intact, even if that stops before it gets the entry. */
-  private void appendRequestedFences(long nowNanos) {
+  private void appendRequestedFences() {
     for (long voterId : replica.getConfiguration().voters()) {
       Progress progress = replication.findProgress(voterId);
       MemberStatus status = progress == null ? replica.getStatus() : progress.getStatus();
@@ -242,8 +242,7 @@ final class Leader {
           && status.intactIndex() > replica.log.fences.findIndex(voterId)) {
         long index = replica.log.getLastIndex() + 1;
         var fences = List.of(new RunFence(voterId, index, status.intactIndex()));
-        replica.appendEntry(
-            new Entry(replica.getTerm(), index, Entry.EMPTY_COMMAND, null, fences), nowNanos);
+        replica.log.append(new Entry(replica.getTerm(), index, Entry.EMPTY_COMMAND, null, fences));
       }
     }
   }
@@ -313,12 +312,13 @@ final class Leader {
       transfereeId = 0;
       return;
     }
-    // Waiting for the reportable index lets the host acknowledge every write that it proposed.
+    // Waiting for the applied index lets the host acknowledge every write that it proposed.
     long lastIndex = replica.log.getLastIndex();
     if (!isTransferSent
         && isTransfereeConfirmed()
         && getMatchIndex(transfereeId) == lastIndex
-        && getReportableIndex() == lastIndex) {
+        && replica.appliedIndex == lastIndex
+        && !dependsOnErasedVoter()) {
       replica.counters.increment(Event.TRANSFER_SENT);
       replica.send(transfereeId, new TimeoutNow(replica.getTerm()));
       isTransferSent = true;

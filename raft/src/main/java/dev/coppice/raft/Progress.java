@@ -28,8 +28,6 @@ final class Progress {
   /** The leadership transfers to the member that have timed out. */
   int failedTransferCount;
 
-  final ClockRateCheck clockRate = new ClockRateCheck();
-
   private final Replica replica;
   private final RaftLog log;
   private final RaftOptions options;
@@ -170,7 +168,7 @@ final class Progress {
   }
 
   /** Returns whether one window of appends takes the member from {@code index} to the commit. */
-  boolean isNear(long index) {
+  private boolean isNear(long index) {
     long commitIndex = replica.getCommitIndex();
     return !isSnapshotRequired
         && log.getSizeBytes(Math.min(index, commitIndex), commitIndex)
@@ -188,15 +186,15 @@ final class Progress {
   }
 
   /** Makes the next poll send an append, and repeat it until the member has answered. */
-  void requestConfirmation(boolean isDeferrable) {
-    isSendForced |= !isDeferrable;
+  void requestConfirmation() {
+    isSendForced = true;
     isConfirmationRequested = true;
   }
 
   void requestConfirmationIfIdle(long nowNanos) {
     if (awaitingSinceNanos == NO_DEADLINE
         && nowNanos >= lastResponseNanos + options.minElectionTimeoutNanos()) {
-      requestConfirmation(false);
+      requestConfirmation();
     }
   }
 
@@ -207,9 +205,6 @@ final class Progress {
 
   void onResponse(AppendResponse response, long nowNanos) {
     onStatus(response.status());
-    if (response.sentNanos() != 0) {
-      clockRate.recordReading(response.status().bootId(), response.sentNanos(), nowNanos);
-    }
     if (!isSnapshotRequired) {
       probeIntervalNanos = replica.getRetryIntervalNanos();
     }
@@ -254,10 +249,9 @@ final class Progress {
    * Sends whatever is due.
    *
    * @param intervalNanos the minimum time between appends that nothing forces
-   * @param isLeaseHolder whether reporting waits for the member's applied index
    */
-  void poll(long nowNanos, long intervalNanos, boolean isLeaseHolder) {
-    boolean isCommitAwaited = isLeaseHolder || !isRecovered();
+  void poll(long nowNanos, long intervalNanos) {
+    boolean isCommitAwaited = !isRecovered();
     if (nextIndex <= log.getCompactedIndex()) {
       nextIndex = log.getCompactedIndex() + 1;
       isSendForced |= !isSearching;
@@ -276,16 +270,16 @@ final class Progress {
         !isSearching
             && isResponsive(nowNanos)
             && sentCommitIndex < Math.min(replica.getCommitIndex(), nextIndex - 1);
-    boolean isImmediate = isSendForced || isConfirmationRequested;
+
     boolean hasSent = false;
-    if (isImmediate || hasEntries || hasCommit) {
+    if (isSendForced || hasEntries || hasCommit) {
       // A commit index that nothing waits for is delayed, so that the next entry can carry it. It
       // must still arrive before the member pings for it.
       boolean isAwaited =
           hasEntries || isCommitAwaited || sentCommitIndex < log.getConfigurationIndex();
       long dueNanos =
           lastSendNanos + (isAwaited ? intervalNanos : replica.getRetryIntervalNanos() / 2);
-      if (isImmediate || nowNanos >= dueNanos) {
+      if (isSendForced || nowNanos >= dueNanos) {
         do {
           sendAppend(nowNanos, isCommitAwaited);
         } while (canSendEntries(nowNanos));
@@ -348,7 +342,7 @@ final class Progress {
             entries,
             commitIndex,
             log.getCompactedIndex(),
-            replica.leaseHorizon.getRemainingNanos(nowNanos),
+            replica.getLeaseHorizonNanos(),
             isUrgent,
             recoveryPoint),
         !isUrgent && entries.isEmpty());

@@ -10,7 +10,7 @@ import java.util.List;
  * {@code flush}; the running flush completes that work. The other methods must not call the node.
  */
 public interface RaftHost {
-  /** Returns a monotonic time, which must keep advancing while the process is paused. */
+  /** Returns a monotonic time. It decides only when to retry, elect or give up. */
   long nanoTime();
 
   /**
@@ -59,6 +59,15 @@ public interface RaftHost {
     return true;
   }
 
+  /**
+   * Returns for how long a member of release 0.6.0 may still use a read lease that was granted
+   * before now. Votes and appends report this time, and a new leader is not {@linkplain
+   * RaftNode#isReadyLeader ready} until it has passed.
+   */
+  default long getLeaseHorizonNanos() {
+    return 0;
+  }
+
   /** Applies a committed entry. {@link RaftNode#getAppliedIndex} already includes it. */
   void apply(Entry entry);
 
@@ -74,9 +83,6 @@ public interface RaftHost {
 
   /** The leader changed or this member stepped down; {@code leaderId} is 0 if it is unknown. */
   void onLeaderChange(long term, long leaderId);
-
-  /** {@link RaftNode#getReportableIndex} advanced: writes up to it may be acknowledged. */
-  void onReportable(long index);
 
   /** A committed configuration excludes this member. The node is inactive from now on. */
   void onRemoved();

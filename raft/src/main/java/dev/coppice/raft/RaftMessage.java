@@ -28,7 +28,7 @@ public sealed interface RaftMessage {
    *
    * @param sequence increases with every append of this leader; responses echo it
    * @param compactedIndex the leader has no entries up to this index
-   * @param leaseHorizonNanos the time until all leases that the leader knows of have expired
+   * @param leaseHorizonNanos see {@link RaftHost#getLeaseHorizonNanos}
    * @param isUrgent whether to respond at once, as well as when the entries are durable
    * @param recoveryPoint ends the recipient's recovery once it is committed
    */
@@ -51,7 +51,7 @@ public sealed interface RaftMessage {
    * @param sequence the highest sequence accepted in this term
    * @param receivedIndex the log equals the leader's up to this index
    * @param matchIndex the durable prefix of {@code receivedIndex}
-   * @param sentNanos the sender's monotonic time, or 0 from 0.5.0
+   * @param sentNanos the sender's monotonic time, by which a leader of 0.6.0 checks its leases
    */
   record AppendResponse(
       long term,
@@ -83,7 +83,7 @@ public sealed interface RaftMessage {
       long term, boolean isPreVote, long lastIndex, long lastTerm, MemberStatus status)
       implements RaftMessage {}
 
-  /** Grants a vote, and tells when all leases that the voter knows of have expired. */
+  /** Grants a vote, and reports the voter's {@link RaftHost#getLeaseHorizonNanos}. */
   record VoteGrant(
       long term,
       boolean isPreVote,
@@ -104,29 +104,38 @@ public sealed interface RaftMessage {
   /** Makes the target of a leadership transfer start an election without a pre-vote. */
   record TimeoutNow(long term) implements RaftMessage {}
 
-  /**
-   * Asks the leader for a read index, and optionally for a lease.
-   *
-   * @param isDeferrable the request renews a lease long before its expiry, and no read waits for it
-   */
+  /** Asks the leader for a read index. Only release 0.6.0 uses the last two components. */
   record ReadRequest(long term, ReadContext context, long appliedIndex, boolean isDeferrable)
-      implements RaftMessage {}
+      implements RaftMessage {
+    ReadRequest(long term, ReadContext context) {
+      this(term, context, 0, false);
+    }
+  }
 
   /**
-   * Carries a commit index that was confirmed after the request arrived. The index is valid in any
-   * term, the lease only in {@code term}.
+   * Carries a commit index that was confirmed after the request arrived. It is valid in any term.
+   *
+   * @param isLeaseGranted true only between members of release 0.6.0
    */
   record ReadResponse(long term, ReadContext context, long readIndex, boolean isLeaseGranted)
-      implements RaftMessage {}
+      implements RaftMessage {
+    ReadResponse(long term, ReadContext context, long readIndex) {
+      this(term, context, readIndex, false);
+    }
+  }
 
   /**
-   * The part of a read request that the leader echoes, so that the requester stores nothing.
+   * The part of a read request that the leader echoes, so that the requester stores nothing. Only
+   * release 0.6.0 uses the last two components.
    *
    * @param bootId distinguishes the requester from its instances before a restart
    * @param readId the latest read at the time of the request
-   * @param sentNanos the requester's time, from which a lease runs
    */
-  record ReadContext(long bootId, long readId, long sentNanos, boolean isLeaseRequested) {}
+  record ReadContext(long bootId, long readId, long sentNanos, boolean isLeaseRequested) {
+    ReadContext(long bootId, long readId) {
+      this(bootId, readId, 0, false);
+    }
+  }
 
   /**
    * States that the committed configuration with {@code version} excludes the recipient.
@@ -135,7 +144,7 @@ public sealed interface RaftMessage {
    */
   record RemovalNotice(long term, long version, boolean isFormerMember) implements RaftMessage {}
 
-  /** Confirms that the sender has stopped permanently, which releases its lease. */
+  /** Confirms that the sender has stopped permanently. */
   record RemovalResponse(long term) implements RaftMessage {}
 
   /** States that the sender {@linkplain RaftNode#isHalted is halted}, and halts the recipient. */

@@ -22,7 +22,7 @@ public final class RaftNode {
   private boolean isSnapshotUnpersisted;
   private long notifiedTerm;
   private long notifiedLeaderId;
-  private long notifiedReportableIndex;
+
   private boolean isRemovalNotified;
 
   /**
@@ -101,7 +101,7 @@ public final class RaftNode {
           "memberId=%d is not a ready leader in term=%d (leaderId=%d)"
               .formatted(replica.memberId, getTerm(), getLeaderId()));
     }
-    return leader.appendEntry(command, null, host.nanoTime());
+    return leader.appendEntry(command, null);
   }
 
   /**
@@ -213,7 +213,6 @@ public final class RaftNode {
     replica.earlierCommit = position;
     if (position.term() > getTerm()) {
       roles.observeTerm(position.term());
-      replica.leaseHorizon.onHistoryLost(host.nanoTime());
     }
   }
 
@@ -269,7 +268,7 @@ public final class RaftNode {
 
   /**
    * Returns whether this member has yet to see the commit of an entry that was created after its
-   * start. Until then its reads wait, it takes no lease, and it counts less in a {@link Quorum}.
+   * start. Until then its reads wait, and it counts less in a {@link Quorum}.
    */
   public boolean isRecovering() {
     return replica.isRecovering();
@@ -326,29 +325,6 @@ public final class RaftNode {
   }
 
   /**
-   * Returns whether the state machine, as it is now, reflects every entry that any leader has
-   * declared reportable. Committed entries that are not yet reportable may be visible on one lease
-   * holder and not yet on another.
-   */
-  public boolean hasReadLease() {
-    return host.nanoTime() < getLeaseExpiryNanos();
-  }
-
-  /** Returns the time at which {@link #hasReadLease} becomes false, unless there is an input. */
-  public long getLeaseExpiryNanos() {
-    return roles.isActive() ? roles.reads.getLeaseExpiryNanos() : Long.MIN_VALUE;
-  }
-
-  /**
-   * Acquires a lease, or renews it if that is due. Intended to be called on every read.
-   *
-   * @return whether the call needs a {@link #flush}
-   */
-  public boolean requestLease() {
-    return roles.reads.requestLease(host.nanoTime());
-  }
-
-  /**
    * Replaces the log up to a snapshot. If the result is true, the host must, before any other call
    * except getters, replace its state machine, append {@link #getPersistentState} to its WAL as a
    * checkpoint, and call {@link #onSnapshotPersisted}.
@@ -362,7 +338,7 @@ public final class RaftNode {
     Configuration previous = getAppliedConfiguration();
     roles.observeTerm(snapshot.term());
     roles.election.onTermAdvanced();
-    roles.follower.installSnapshot(snapshot, host.nanoTime());
+    roles.follower.installSnapshot(snapshot);
     roles.onConfigurationApplied(previous, snapshot.configuration());
     isSnapshotUnpersisted = true;
     return true;
@@ -410,7 +386,10 @@ public final class RaftNode {
     return roles.getLeader() != null;
   }
 
-  /** Returns whether this member leads, has applied its first entry and is not transferring. */
+  /**
+   * Returns whether this member leads, has applied its first entry and is not transferring. From
+   * then on, the host may acknowledge each entry of this term that it has applied.
+   */
   public boolean isReadyLeader() {
     Leader leader = roles.getLeader();
     return leader != null && leader.isReady();
@@ -452,12 +431,6 @@ public final class RaftNode {
 
   public long getLastIndex() {
     return replica.log.getLastIndex();
-  }
-
-  /** Returns the highest index applied here and by every lease holder; 0 on a non-leader. */
-  public long getReportableIndex() {
-    Leader leader = roles.getLeader();
-    return leader == null ? 0 : leader.getReportableIndex();
   }
 
   /** Returns the size of the uncommitted entries, for the host's admission control. */
@@ -581,18 +554,13 @@ public final class RaftNode {
     if (leaderId != notifiedLeaderId || (leaderId != 0 && getTerm() != notifiedTerm)) {
       notifiedTerm = getTerm();
       notifiedLeaderId = leaderId;
-      notifiedReportableIndex = 0;
+
       isPassRequired = true;
       host.onLeaderChange(notifiedTerm, leaderId);
     }
   }
 
   private void notifyProgress() {
-    if (getReportableIndex() > notifiedReportableIndex) {
-      notifiedReportableIndex = getReportableIndex();
-      isPassRequired = true;
-      host.onReportable(notifiedReportableIndex);
-    }
     long readId = roles.reads.pollReadyReadId();
     if (readId != 0) {
       isPassRequired = true;

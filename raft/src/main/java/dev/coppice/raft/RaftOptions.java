@@ -4,15 +4,13 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Timeouts and limits. The lease settings must be equal on all members of a group.
+ * Timeouts and limits.
  *
  * @param minElectionTimeoutNanos lower bound of the randomized election timeout
  * @param maxElectionTimeoutNanos exclusive upper bound of the randomized election timeout
  * @param maxProbeIntervalNanos limit of the exponential backoff towards an unresponsive member
  * @param intervalPerLearnerNanos with many learners, appends to them are this far apart for each
  *     learner, which bounds the share of the leader's CPU that they take
- * @param isLeaseEnabled whether read leases are granted, and therefore waited for
- * @param leaseDurationNanos lifetime of a lease; it is renewed after a quarter of this time
  * @param maxAppendBytes size limit of one append message, which always holds at least one entry
  * @param maxInflightBytes limit of the unacknowledged entries per member
  * @param maxRetainedBytes limit of the applied entries that are kept for lagging members
@@ -24,8 +22,6 @@ public record RaftOptions(
     long maxElectionTimeoutNanos,
     long maxProbeIntervalNanos,
     long intervalPerLearnerNanos,
-    boolean isLeaseEnabled,
-    long leaseDurationNanos,
     long maxAppendBytes,
     long maxInflightBytes,
     long maxRetainedBytes,
@@ -37,7 +33,7 @@ public record RaftOptions(
     requireAtLeast("maxElectionTimeoutNanos", maxElectionTimeoutNanos, minElectionTimeoutNanos + 1);
     requireAtLeast("maxProbeIntervalNanos", maxProbeIntervalNanos, minElectionTimeoutNanos);
     requireAtLeast("intervalPerLearnerNanos", intervalPerLearnerNanos, 1);
-    requireAtLeast("leaseDurationNanos", leaseDurationNanos, 1_000_000);
+
     requireAtLeast("maxAppendBytes", maxAppendBytes, 1);
     requireAtLeast("maxInflightBytes", maxInflightBytes, maxAppendBytes);
     requireAtLeast("maxRetainedBytes", maxRetainedBytes, 0);
@@ -51,17 +47,10 @@ public record RaftOptions(
         Duration.ofMillis(400).toNanos(),
         Duration.ofSeconds(2).toNanos(),
         TimeUnit.MICROSECONDS.toNanos(300),
-        true,
-        Duration.ofSeconds(1).toNanos(),
         1 << 20,
         4 << 20,
         8 << 20,
         64 << 20);
-  }
-
-  /** Returns the time between two lease requests of a member that serves reads. */
-  public long getLeaseRenewalIntervalNanos() {
-    return leaseDurationNanos / 4;
   }
 
   /** Returns a copy with the given range of election timeouts. */
@@ -71,23 +60,6 @@ public record RaftOptions(
         maxNanos,
         Math.max(maxProbeIntervalNanos, minNanos),
         intervalPerLearnerNanos,
-        isLeaseEnabled,
-        leaseDurationNanos,
-        maxAppendBytes,
-        maxInflightBytes,
-        maxRetainedBytes,
-        maxSnapshotRetainedBytes);
-  }
-
-  /** Returns a copy with the given lease settings. */
-  public RaftOptions withLeases(boolean isEnabled, long durationNanos) {
-    return new RaftOptions(
-        minElectionTimeoutNanos,
-        maxElectionTimeoutNanos,
-        maxProbeIntervalNanos,
-        intervalPerLearnerNanos,
-        isEnabled,
-        durationNanos,
         maxAppendBytes,
         maxInflightBytes,
         maxRetainedBytes,
@@ -102,8 +74,6 @@ public record RaftOptions(
         maxElectionTimeoutNanos,
         maxProbeIntervalNanos,
         intervalPerLearnerNanos,
-        isLeaseEnabled,
-        leaseDurationNanos,
         appendBytes,
         inflightBytes,
         retainedBytes,

@@ -17,7 +17,7 @@ final class Replica {
   final RaftOptions options;
   final RaftLog log;
   final Durability durability;
-  final LeaseHorizon leaseHorizon;
+
   final RaftCounters counters = new RaftCounters();
 
   /** The leader of the current term, or 0 if it is unknown or unresponsive. */
@@ -53,16 +53,13 @@ final class Replica {
     this.options = options;
     log = new RaftLog(state.snapshot(), state.entries());
     durability = new Durability(host, log);
-    leaseHorizon = new LeaseHorizon(options);
+
     term = state.hardState().term();
     votedFor = state.hardState().votedFor();
     isHalted = state.hardState().isHalted();
     appliedIndex = state.snapshot().index();
     commitIndex = Math.max(appliedIndex, state.hardState().commitIndex());
     checkCommitIndex(commitIndex);
-    if (term > PersistentState.BOOTSTRAP_TERM) {
-      leaseHorizon.onHistoryLost(host.nanoTime());
-    }
   }
 
   long getTerm() {
@@ -148,6 +145,10 @@ final class Replica {
 
   boolean isErased(long otherId) {
     return host.isErased(otherId);
+  }
+
+  long getLeaseHorizonNanos() {
+    return host.getLeaseHorizonNanos();
   }
 
   boolean mayLead(boolean areAllRecovering, long[] absentVoters) {
@@ -253,17 +254,6 @@ final class Replica {
           "memberId=%d: commitIndex=%d exceeds lastIndex=%d"
               .formatted(memberId, index, log.getLastIndex()));
     }
-  }
-
-  void appendEntry(Entry entry, long nowNanos) {
-    if (entry.configuration() != null) {
-      for (long previousMemberId : getConfiguration().getMembers()) {
-        if (!entry.configuration().contains(previousMemberId)) {
-          leaseHorizon.onMemberRemoved(nowNanos);
-        }
-      }
-    }
-    log.append(entry);
   }
 
   void truncateLog(long firstIndex) {

@@ -106,9 +106,9 @@ final class Replication {
   }
 
   /** Starts a confirmation round, and returns the sequence that a quorum has to acknowledge. */
-  long startConfirmation(boolean isDeferrable) {
+  long startConfirmation() {
     for (Progress progress : voterProgresses) {
-      progress.requestConfirmation(isDeferrable);
+      progress.requestConfirmation();
     }
     return lastSequence + 1;
   }
@@ -161,7 +161,7 @@ final class Replication {
         });
   }
 
-  void sendAppends(long nowNanos, LeaseTable leases) {
+  void sendAppends(long nowNanos) {
     Configuration configuration = replica.getConfiguration();
     int learnerCount = configuration.learners().length;
     long learnerIntervalNanos =
@@ -172,10 +172,7 @@ final class Replication {
       boolean isVoter = replica.isQuorumVoter(progress.memberId);
       // The first message creates a learner, which nothing would remove if its addition were lost.
       if (isVoter || replica.getCommittedConfiguration().contains(progress.memberId)) {
-        progress.poll(
-            nowNanos,
-            isVoter ? 0 : learnerIntervalNanos,
-            leases.isHolder(progress.memberId, nowNanos));
+        progress.poll(nowNanos, isVoter ? 0 : learnerIntervalNanos);
       }
     }
   }

@@ -72,7 +72,7 @@ final class Roles {
       halt();
     } else if (message instanceof RemovalResponse) {
       if (leader != null) {
-        leader.onRemovalResponse(fromId, nowNanos);
+        leader.onRemovalResponse(fromId);
       }
     } else {
       observeTerm(message.term());
@@ -115,7 +115,7 @@ final class Roles {
     if (leader == null) {
       follower.pollRecovery();
       if (!election.isWon()) {
-        election.poll(nowNanos, reads.hasDemand(nowNanos) || replica.isRecovering());
+        election.poll(nowNanos, reads.hasDemand() || replica.isRecovering());
       }
       if (election.isWon()) {
         becomeLeader(nowNanos);
@@ -124,11 +124,11 @@ final class Roles {
     ReadRequest request = reads.pollRequest(nowNanos);
     if (leader != null) {
       if (request != null) {
-        leader.onReadRequest(replica.memberId, request, nowNanos);
+        leader.onReadRequest(replica.memberId, request);
       }
       leader.poll(nowNanos);
     } else if (request != null) {
-      replica.send(replica.leaderId, request, request.isDeferrable());
+      replica.send(replica.leaderId, request);
     }
   }
 
@@ -141,7 +141,7 @@ final class Roles {
           leader.onAppendRejection(fromId, rejection, nowNanos);
       // Two leaders of one term: a voter has forgotten its vote.
       case AppendRequest _ when isCurrent -> halt();
-      case ReadRequest request -> leader.onReadRequest(fromId, request, nowNanos);
+      case ReadRequest request -> leader.onReadRequest(fromId, request);
       case ReadResponse response -> reads.onResponse(response);
       case Ping _, VoteRequest _, AppendRequest _ -> leader.onPing(fromId, nowNanos);
       default -> {}
@@ -154,7 +154,7 @@ final class Roles {
       case AppendRequest request when isCurrent && follower.provesDivergence(request) -> halt();
       case AppendRequest request when isCurrent -> {
         election.onLeaderContact(fromId, nowNanos);
-        follower.onAppendRequest(fromId, request, nowNanos);
+        follower.onAppendRequest(fromId, request);
       }
       case VoteRequest request when isCurrent -> election.onVoteRequest(fromId, request, nowNanos);
       case VoteGrant grant when isCurrent -> election.onVoteGrant(fromId, grant, nowNanos);

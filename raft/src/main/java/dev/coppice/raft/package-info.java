@@ -18,9 +18,6 @@
  *   <li>Messages and records that no read or write waits for are marked as deferrable, so that the
  *       host can batch them. Learners receive only committed entries.
  *   <li>Snapshots travel outside Raft. The core only tells the host that it needs one.
- *   <li>Any member can hold a read lease. Leases delay neither elections nor commitment, only the
- *       reportable index, up to which the host acknowledges writes. They assume that clock rates
- *       differ by less than 6%.
  * </ul>
  *
  * <p>Safety requires that, at any time, fewer than a majority of the voters have lost durable state

@@ -194,10 +194,10 @@ final class ElectionTest {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 2);
     group.partition(1, 4, 5);
     group.getMember(4).startRead();
-    group.getMember(1).submit(RaftNode::requestLease);
+    group.getMember(1).startRead();
     group.scheduler.runFor(900 * MILLISECOND);
     assertThat(group.getNode(1).isLeader()).isFalse();
-    assertThat(group.getNode(1).hasReadLease()).isFalse();
+    assertThat(group.getMember(1).hasPendingReads()).isTrue();
     assertThat(group.getMember(4).hasPendingReads()).isTrue();
   }
 
@@ -217,9 +217,9 @@ final class ElectionTest {
   }
 
   @Test
-  void transferReportsPendingWritesAndAvoidsLeaseWait() {
+  void transferReportsPendingWrites() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 1);
-    group.acquireLease(4);
+
     group.submitWrite(1, 10);
     long lastIndex = group.getNode(1).getLastIndex();
     group.getMember(1).submit(node -> node.transferLeadership(2));

@@ -83,24 +83,12 @@ final class MembershipTest {
   }
 
   @Test
-  void removedHolderReleasesItsLease() {
+  void unreachableRemovedReaderDelaysNoWrite() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 1);
-    group.acquireLease(4);
-    proposeConfiguration(group, new long[] {1, 2, 3}, new long[0]);
-    assertThat(group.writeUntilReported(1)).isLessThan(10 * MILLISECOND);
-  }
-
-  @Test
-  void unreachableRemovedHolderDelaysNextLeader() {
-    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 1);
-    group.acquireLease(4);
+    group.readUntilReady(4);
     group.partition(4);
     proposeConfiguration(group, new long[] {1, 2, 3}, new long[0]);
-    group.scheduler.runFor(10 * MILLISECOND);
-    group.getMember(1).crash();
-    group.getMember(1).restart();
-    group.writeUntilReported(1, 2, 3);
-    assertThat(group.getNode(4).hasReadLease()).isFalse();
+    assertThat(group.writeUntilReported(1)).isLessThan(10 * MILLISECOND);
   }
 
   @Test

@@ -191,19 +191,6 @@ final class RaftNodeTest {
   }
 
   @Test
-  void haltNoticeEndsALease() {
-    receiveAppend(2, 1, 1);
-    node.requestLease();
-    completeWrites();
-    ReadContext context = ((ReadRequest) host.messages.getLast()).context();
-    node.step(2, new ReadResponse(2, context, 1, true));
-    node.flush();
-    assertThat(node.hasReadLease()).isTrue();
-    node.step(3, new HaltNotice(1));
-    assertThat(node.hasReadLease()).isFalse();
-  }
-
-  @Test
   void readResponseFromBeforeRestartIsIgnored() {
     receiveAppend(2, 1, 1);
     node.requestRead();
@@ -367,9 +354,6 @@ final class RaftNodeTest {
 
     @Override
     public void onLeaderChange(long term, long leaderId) {}
-
-    @Override
-    public void onReportable(long index) {}
 
     @Override
     public void onRemoved() {

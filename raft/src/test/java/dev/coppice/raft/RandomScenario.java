@@ -27,7 +27,6 @@ final class RandomScenario {
   /** The fault bound: how many members may have lost state and not yet recovered. */
   private final int maxLostCount;
 
-  private final double leaseProbability;
   private boolean isFaultPhase = true;
 
   /** Members keep their intact indexes from some time on, and move between machines. */
@@ -48,7 +47,6 @@ final class RandomScenario {
     int voterCount = group.getNode(1).getConfiguration().voters().length;
     maxLostCount =
         random.nextInt(3) == 0 ? 0 : Math.min(voterCount / 2, isMembershipChanging ? 1 : 2);
-    leaseProbability = chooseElement(0, 2, 20, 100) / 100.0;
     network.latencyNanos = chooseElement(0, 0, 0, 5, 50) * MILLISECOND;
     network.lossProbability = chooseElement(0, 0, 2, 20) / 100.0;
     network.duplicationProbability = chooseElement(0, 2, 20) / 100.0;
@@ -80,7 +78,6 @@ final class RandomScenario {
     long appendBytes = chooseElement(1, 500, 100_000);
     long retainedBytes = chooseElement(0, 1000, 1_000_000);
     return RaftOptions.createDefault()
-        .withLeases(random.nextInt(4) > 0, chooseElement(200, 1000, 3000) * MILLISECOND)
         .withByteLimits(
             appendBytes,
             appendBytes * chooseElement(1, 8) + 2000,
@@ -118,8 +115,6 @@ final class RandomScenario {
       for (long i = chooseElement(1, 1, 1, 5); i > 0; i--) {
         group.submitWrite(memberId, random.nextInt(1, 200));
       }
-    } else if (random.nextDouble() < leaseProbability) {
-      member.submit(RaftNode::requestLease);
     } else if (random.nextInt(10) > 0) {
       member.startRead();
     } else {

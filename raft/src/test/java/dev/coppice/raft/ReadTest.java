@@ -8,9 +8,12 @@ import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.ReadContext;
 import dev.coppice.raft.RaftMessage.ReadRequest;
+import dev.coppice.raft.RaftMessage.ReadResponse;
+import dev.coppice.raft.RaftMessage.VoteGrant;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
-/** ReadIndex and leases in a simulated group. Durations are virtual. */
+/** ReadIndex in a simulated group. Durations are virtual. */
 final class ReadTest {
 
   @Test
@@ -42,9 +45,9 @@ final class ReadTest {
     member.startRead();
     group.waitUntil("election", () -> group.findLeader().isPresent());
     SimulatedMember leader = group.findLeader().orElseThrow();
-    leader.submit(RaftNode::requestLease);
+    leader.startRead();
     group.scheduler.runFor(200 * MILLISECOND);
-    assertThat(leader.node.hasReadLease()).isFalse();
+    assertThat(leader.hasPendingReads()).isTrue();
     assertThat(member.hasPendingReads()).isTrue();
     group.network.healLinks();
     group.waitUntilIdle();
@@ -52,89 +55,85 @@ final class ReadTest {
   }
 
   @Test
-  void readsContinueThroughFailover() {
-    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 1);
-    group.acquireLease(4);
-    group.getMember(1).crash();
-    for (int i = 0; i < 3000; i++) {
-      assertThat(group.getNode(4).hasReadLease()).as("lease after %d ms", i).isTrue();
-      group.getMember(4).submit(RaftNode::requestLease);
-      group.scheduler.runFor(MILLISECOND);
-    }
+  void newLeaderAcknowledgesNothingWithinTheLeaseHorizonButConfirmsReads() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    group.getMember(2).leaseHorizonNanos = SECOND;
+    group.getMember(1).submit(node -> node.transferLeadership(2));
+    group.waitUntil("election", () -> group.getNode(2).isLeader());
+    // The wait outlasts the end of the upgrade.
+    group.getMember(2).leaseHorizonNanos = 0;
+
+    assertThat(group.readUntilReady(3)).isLessThan(20 * MILLISECOND);
+    assertThat(group.writeUntilReported(2)).isBetween(950 * MILLISECOND, 1150 * MILLISECOND);
   }
 
   @Test
-  void newLeaderLearnsOfLeaseFromVoter() {
+  void votesAndAppendsReportTheLeaseHorizonAndNoLeaseIsGranted() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
-    group.partition(3);
-    group.acquireLease(1);
-    group.network.healLinks();
-    group.partition(1);
-    group.getMember(2).submit(RaftNode::suspectLeader);
-    group.getMember(3).submit(RaftNode::campaign);
-    group.waitUntil("election", () -> group.getNode(3).isLeader());
-    group.writeUntilReported(3);
-    assertThat(group.getNode(1).hasReadLease()).isFalse();
+    group.getMembers().forEach(member -> member.leaseHorizonNanos = SECOND);
+    var messages = new ArrayList<RaftMessage>();
+    group.network.filter = (_, _, message) -> !messages.add(message);
+    group.getMember(1).submit(node -> node.transferLeadership(2));
+    group.waitUntilIdle();
+    var leaseRequest =
+        new ReadRequest(group.getNode(2).getTerm(), new ReadContext(1, 0, 1, true), 9, true);
+    group.getMember(2).submit(node -> node.step(3, leaseRequest));
+    group.waitUntilIdle();
+
+    assertThat(messages)
+        .filteredOn(VoteGrant.class::isInstance)
+        .extracting("leaseHorizonNanos")
+        .containsOnly(SECOND);
+    assertThat(messages)
+        .filteredOn(AppendRequest.class::isInstance)
+        .extracting("leaseHorizonNanos")
+        .containsOnly(SECOND);
+    assertThat(messages)
+        .filteredOn(ReadResponse.class::isInstance)
+        .extracting("isLeaseGranted")
+        .containsExactly(false);
   }
 
   @Test
-  void failoverWithoutRecentLeasesDoesNotWait() {
+  void failoverDoesNotWaitForTheFailedReader() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
-    group.acquireLease(1);
-    group.scheduler.runFor(2 * SECOND);
+    group.readUntilReady(1);
     group.getMember(1).crash();
     assertThat(group.writeUntilReported(2, 3)).isLessThan(450 * MILLISECOND);
   }
 
   @Test
-  void holderThatReceivesNoEntriesIsNotRenewed() {
+  void readerThatReceivesNoEntriesDelaysNoWriteAndServesNoRead() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 1);
-    group.acquireLease(4);
+    group.readUntilReady(4);
     group.network.filter = (_, toId, message) -> toId == 4 && message instanceof AppendRequest;
-    group.submitWrite(1, 10);
-    for (int i = 0; i < 150; i++) {
-      group.getMember(4).submit(RaftNode::requestLease);
-      group.scheduler.runFor(10 * MILLISECOND);
-    }
-    assertThat(group.getNode(4).hasReadLease()).isFalse();
-    assertThat(group.checker.getReportedIndex()).isEqualTo(group.getNode(1).getLastIndex());
+    assertThat(group.writeUntilReported(1)).isLessThan(10 * MILLISECOND);
+    group.getMember(4).startRead();
+    group.scheduler.runFor(2 * SECOND);
+    assertThat(group.getMember(4).hasPendingReads()).isTrue();
   }
 
   @Test
-  void disabledLeasesCauseNoWait() {
-    RaftOptions options = RaftOptions.createDefault().withLeases(false, SECOND);
-    SimulatedGroup group = SimulatedGroup.createIdle(1, options, 3, 0);
-    group.getMember(2).submit(RaftNode::requestLease);
+  void writesResumePromptlyAfterAllRestart() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    group.getMember(2).startRead();
     group.waitUntilIdle();
-    assertThat(group.getNode(2).hasReadLease()).isFalse();
+
     group.getMembers().forEach(SimulatedMember::crash);
     group.getMembers().forEach(SimulatedMember::restart);
     assertThat(group.writeUntilReported(1, 2, 3)).isLessThan(450 * MILLISECOND);
   }
 
   @Test
-  void disabledLeasesCauseNoWaitAfterTwoOfThreeRestart() {
-    RaftOptions options = RaftOptions.createDefault().withLeases(false, SECOND);
-    SimulatedGroup group = SimulatedGroup.createIdle(1, options, 3, 0);
+  void writesResumePromptlyAfterTwoOfThreeRestart() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
     group.getMembers().forEach(SimulatedMember::keepIntactIndex);
-    group.getMember(2).submit(RaftNode::requestLease);
+    group.getMember(2).startRead();
     group.waitUntilIdle();
     group.getMembers().forEach(SimulatedMember::crash);
     group.getMember(2).restart();
     group.getMember(3).restart();
     assertThat(group.writeUntilReported(2, 3)).isLessThan(450 * MILLISECOND);
-  }
-
-  @Test
-  void unansweredRenewalsDoNotProlongTheWaitOfTheNextLeader() {
-    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
-    group.acquireLease(2);
-    long grantNanos = group.scheduler.getNowNanos();
-    group.getMember(1).crash();
-    group.scheduler.runFor(300 * MILLISECOND);
-    group.getMember(2).submit(RaftNode::requestLease);
-    group.writeUntilReported(2, 3);
-    assertThat(group.scheduler.getNowNanos() - grantNanos).isLessThan(1100 * MILLISECOND);
   }
 
   @Test

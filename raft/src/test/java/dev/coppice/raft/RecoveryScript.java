@@ -60,8 +60,7 @@ enum RecoveryScript {
   }
 
   void run(long seed) {
-    RaftOptions options = RaftOptions.createDefault().withLeases(false, SECOND);
-    SimulatedGroup group = SimulatedGroup.createIdle(seed, options, voterCount, 0);
+    SimulatedGroup group = SimulatedGroup.createIdle(seed, voterCount, 0);
     group.scheduler.runFor(SECOND);
     script.accept(group);
   }

@@ -53,36 +53,13 @@ final class ReplicationTest {
   }
 
   @Test
-  void writeWithoutLeaseHoldersNeedsOneUrgentRoundTripPerFollower() {
+  void writeNeedsOneUrgentRoundTripPerFollower() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 5, 0);
     group.urgentMessageCount = 0;
     group.writeUntilReported(1);
     group.waitUntilIdle();
     assertThat(group.urgentMessageCount).isEqualTo(2 * 4);
     assertThat(group.getNode(5).getAppliedIndex()).isEqualTo(group.getNode(1).getLastIndex());
-  }
-
-  @Test
-  void learnerWithLeaseNeedsOneUrgentRoundTripPerWrite() {
-    SimulatedGroup group = SimulatedGroup.createIdle(1, 1, 1);
-    group.acquireLease(2);
-    group.urgentMessageCount = 0;
-    group.writeUntilReported(1);
-    assertThat(group.getNode(2).getAppliedIndex()).isEqualTo(group.getNode(1).getLastIndex());
-    group.waitUntilIdle();
-    assertThat(group.urgentMessageCount).isEqualTo(2);
-  }
-
-  @Test
-  void earlyLeaseRenewalNeedsNoUrgentMessage() {
-    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
-    group.acquireLease(2);
-    group.scheduler.runFor(300 * MILLISECOND);
-    group.urgentMessageCount = 0;
-    group.getMember(2).submit(RaftNode::requestLease);
-    group.scheduler.runFor(900 * MILLISECOND);
-    assertThat(group.getNode(2).hasReadLease()).isTrue();
-    assertThat(group.urgentMessageCount).isZero();
   }
 
   @Test

@@ -159,11 +159,6 @@ final class SimulatedGroup {
     return waitUntil("read on memberId=" + memberId, () -> !member.hasPendingReads());
   }
 
-  void acquireLease(long memberId) {
-    getMember(memberId).submit(RaftNode::requestLease);
-    waitUntil("lease on memberId=" + memberId, () -> getNode(memberId).hasReadLease());
-  }
-
   void waitUntilIdle() {
     waitUntil("quiescence", scheduler::isIdle);
   }

@@ -4,7 +4,6 @@ import static dev.coppice.raft.SafetyChecker.require;
 import static dev.coppice.raft.Scheduler.MICROSECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 
-import dev.coppice.raft.RaftMessage.AppendResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,7 @@ final class SimulatedMember implements RaftHost {
   /** A read must observe every entry that was applied anywhere before it started. */
   private record PendingRead(long readId, long minIndex) {}
 
-  /** Two clocks differ by at most twice this, which is just inside the core's margin. */
+  /** The default deviation of a clock's rate, which keeps the timeouts near their values. */
   private static final double MAX_CLOCK_DRIFT = 0.03;
 
   final long memberId;
@@ -25,8 +24,8 @@ final class SimulatedMember implements RaftHost {
   RaftNode node;
   boolean canSendToLearners = true;
 
-  /** False for a member of 0.5.0, whose responses have no {@code sentNanos}. */
-  boolean reportsClock = true;
+  /** The result of {@link #getLeaseHorizonNanos}. */
+  long leaseHorizonNanos;
 
   /** Runs inside the host callbacks, to exercise reentrant calls. */
   Runnable callbackHook = () -> {};
@@ -59,6 +58,7 @@ final class SimulatedMember implements RaftHost {
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
   private final List<Consumer<RaftNode>> deferredInputs = new ArrayList<>();
   private long stateMachineIndex;
+  private long readyTerm;
   private long tickDeadlineNanos;
   private boolean isRunning;
   private boolean isPaused;
@@ -230,15 +230,6 @@ final class SimulatedMember implements RaftHost {
     clockOffsetNanos += nowNanos - nanoTime();
   }
 
-  /** Checks that a lease read at this instant would see every reported write. */
-  void checkLease() {
-    if (isRunning && node.hasReadLease() && stateMachineIndex < group.checker.getReportedIndex()) {
-      throw new AssertionError(
-          "memberId=%d holds a lease at index=%d with reportedIndex=%d"
-              .formatted(memberId, stateMachineIndex, group.checker.getReportedIndex()));
-    }
-  }
-
   @Override
   public long nanoTime() {
     return clockOffsetNanos + (long) (scheduler.getNowNanos() * clockRate);
@@ -246,18 +237,7 @@ final class SimulatedMember implements RaftHost {
 
   @Override
   public void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
-    RaftMessage sentMessage =
-        !reportsClock && message instanceof AppendResponse response
-            ? new AppendResponse(
-                response.term(),
-                response.sequence(),
-                response.receivedIndex(),
-                response.matchIndex(),
-                response.appliedIndex(),
-                response.status(),
-                /* sentNanos= */ 0)
-            : message;
-    group.send(memberId, toMemberId, sentMessage, isDeferrable);
+    group.send(memberId, toMemberId, message, isDeferrable);
   }
 
   @Override
@@ -326,10 +306,8 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
-  public void onReportable(long index) {
-    group.checker.onReported(index);
-    group.getMembers().forEach(SimulatedMember::checkLease);
-    callbackHook.run();
+  public long getLeaseHorizonNanos() {
+    return leaseHorizonNanos;
   }
 
   @Override
@@ -360,8 +338,20 @@ final class SimulatedMember implements RaftHost {
       require(!node.isHalted(), "memberId=%d halted", memberId);
       hasLostState =
           hasLostState && (node.isRecovering() || disk.getDurableState().hardState().isEmpty());
-      checkLease();
+      reportWrites();
       scheduleTick();
+    }
+  }
+
+  /**
+   * A host acknowledges what it applies between becoming a ready leader and the end of its term.
+   */
+  private void reportWrites() {
+    if (node.isReadyLeader()) {
+      readyTerm = node.getTerm();
+    }
+    if (node.isLeader() && node.getTerm() == readyTerm) {
+      group.checker.onReported(stateMachineIndex);
     }
   }
 

@@ -35,7 +35,7 @@ final class ClockRateTest {
   void fastClocksOfTwoVotersCauseNoStaleRead() {
     boolean isStale = isFollowerReadStale(/* isThirdVoterFast= */ true);
 
-    KnownIssue.expectFailure(() -> assertThat(isStale).isFalse());
+    assertThat(isStale).isFalse();
   }
 
   @Test

@@ -179,16 +179,6 @@ final class PauseTest {
     checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
   }
 
-  @Test
-  void senderUsesLeasesAgainAfterItsClockWasSetBack() {
-    writePoint(1);
-    cluster.clientProcess.shiftWallClock(-SECONDS.toNanos(30));
-    readForSeconds(2);
-    long leaseReadCount = getLeaseReadCount();
-    acquireLease();
-    assertThat(getLeaseReadCount()).isGreaterThan(leaseReadCount);
-  }
-
   /** The client's clock leads or lags by more than the pause. */
   @ParameterizedTest
   @CsvSource({"-30, 2", "30, 2", "-30, 6", "30, 6"})
@@ -196,9 +186,9 @@ final class PauseTest {
     writePoint(1);
     follower.process.shiftWallClock(-SECONDS.toNanos(leadSeconds));
     readForSeconds(5);
-    long leaseReadCount = getLeaseReadCount();
+
     acquireLease();
-    assertThat(getLeaseReadCount()).isGreaterThan(leaseReadCount);
+
     checkReadAfterHiddenPause(SECONDS.toNanos(pauseSeconds), false);
   }
 
@@ -215,21 +205,6 @@ final class PauseTest {
     }
     acquireLease();
     checkReadAfterHiddenPause(SECONDS.toNanos(pauseSeconds), false);
-  }
-
-  @Test
-  void searchWithoutLeasesIsConfirmedByTheLeader() {
-    writePoint(1);
-    acquireLease();
-    long leaseReadCount = getLeaseReadCount();
-    var request = new SearchRequest(new float[] {0}, 1, false, 1000).withoutLeases();
-    assertThat(cluster.await(() -> cluster.call(follower.address, request)))
-        .isInstanceOf(SearchReply.class);
-    assertThat(getLeaseReadCount()).isEqualTo(leaseReadCount);
-  }
-
-  private long getLeaseReadCount() {
-    return follower.node.getContext().counters().get(Counter.LEASE_READS);
   }
 
   private void readForSeconds(int durationSeconds) {
@@ -286,7 +261,7 @@ final class PauseTest {
       readFromFollower();
       cluster.events.runFor(MILLISECONDS.toNanos(20));
     }
-    Counter counter = isMultiCore ? Counter.QUERY_LOOP_SCANS : Counter.LEASE_READS;
+    Counter counter = isMultiCore ? Counter.QUERY_LOOP_SCANS : Counter.SCANS;
     assertThat(follower.node.getContext().counters().get(counter)).isPositive();
   }
 

@@ -31,7 +31,7 @@ final class SimulationTest {
     "STALLED_COPY, 1, checkpoints",
     "STEADY_STATE, 4, client_exact_searches",
     "HOT_CELL, 1, client_exact_searches",
-    "CUT_OFF_REPLICA, 8, client_requests_failed lease_reads index_reads",
+    "CUT_OFF_REPLICA, 8, client_requests_failed index_reads",
     "LAGGING_REPLICAS, 4, client_exact_searches",
     "STALE_REPLICA, 4, fault_kill",
     "LOST_DISK, 8, fault_empty_disk fault_old_disk voters_demoted voters_promoted",

@@ -99,7 +99,7 @@ final class UndetectableFaultTest {
     Message reply = searchNode(reader, follower);
 
     boolean isStale = reply instanceof SearchReply result && result.squaredDistances()[0] == 1;
-    expectFailure(() -> assertThat(isStale).isFalse());
+    assertThat(isStale).isFalse();
   }
 
   private void isolateFromNodes(Server server, int durationSeconds) {

@@ -38,8 +38,8 @@ public record ReplicaReport(
    * @param emptyScanRatio the share of sampled scans for which the cell held no neighbor
    * @param unsplittablePointCount the point count at which a size split last found no predicate, or
    *     0
-   * @param maxMemberCount how many members the leader expects to keep current and under leases, or
-   *     0 if it has no estimate
+   * @param maxMemberCount how many members the leader expects to keep current, or 0 if it has no
+   *     estimate
    */
   public record LeaderReport(
       long term,

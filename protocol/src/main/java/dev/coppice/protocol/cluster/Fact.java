@@ -77,7 +77,8 @@ public sealed interface Fact {
 
     /**
      * Returns whether the cell has so many read replicas that callers should not use its voters.
-     * Those then have time for the copies, leases and writes on which all others depend.
+     * Those then have time for the copies, read confirmations and writes on which all others
+     * depend.
      */
     public boolean hasIdleVoters() {
       return learnerNodeIds.length >= MIN_LEARNERS_FOR_IDLE_VOTERS;

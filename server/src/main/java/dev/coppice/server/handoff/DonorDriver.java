@@ -149,12 +149,8 @@ final class DonorDriver {
     isFreezeProposed = true;
     isFrozen = true;
     context.counters().increment(Counter.HANDOFFS_RESUMED);
-    // Until the seal is reportable, a lease holder may still serve the leaves.
-    replica.whenReportable(
-        () -> {
-          openFrozenStream();
-          sendStage();
-        });
+    openFrozenStream();
+    sendStage();
   }
 
   void stop() {
@@ -376,7 +372,9 @@ final class DonorDriver {
     }
   }
 
-  /** The reply to the seal, even to a repeated one, shows that no replica serves the leaves. */
+  /**
+   * The reply to the seal, even to a repeated one, shows that no later query reads the leaves here.
+   */
   private void proposeSeal() {
     replica.propose(
         new Seal(handoff.handoffId()).encode(),

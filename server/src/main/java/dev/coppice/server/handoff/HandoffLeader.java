@@ -202,14 +202,7 @@ public final class HandoffLeader implements CellLeader.Operations {
     List<TreeNode> nodes = LeafCollector.planCollapse(context, cell);
     if (!nodes.isEmpty()) {
       context.counters().increment(Counter.SUBTREES_REBUILT);
-      byte[] command = new Reshape(regions.epoch(), nodes, List.of()).encode();
-      // The regions may include a later activation that some lease holder has not applied yet.
-      replica.whenReportable(
-          () -> {
-            if (!isClosed) {
-              replica.propose(command, _ -> {});
-            }
-          });
+      replica.propose(new Reshape(regions.epoch(), nodes, List.of()).encode(), _ -> {});
     }
   }
 
@@ -238,7 +231,7 @@ public final class HandoffLeader implements CellLeader.Operations {
 
   /**
    * Asks an unresponsive donor whether the handoff is open. A donor finishes only after the
-   * activation, and once its seal is reportable. A handoff that is closed there was therefore
+   * activation, and once its seal is committed. A handoff that is closed there was therefore
    * aborted if it is still staged here, and may take writes if it is activated.
    */
   private void queryAttemptState(HandoffAttempt attempt) {

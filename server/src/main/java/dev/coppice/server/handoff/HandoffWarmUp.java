@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The recipient's voters first index the staged points. Its read replicas are added only then,
  * so that they copy finished segments from each other instead of receiving every point from the
- * leader. The donor's replicas are asked last: each holds a lease, so the seal waits for the
- * slowest.
+ * leader. The donor's replicas are asked last: each must apply the seal before it scans again.
  *
  * <p>It affects only latency, so each of its two stages has a timeout.
  */

@@ -50,9 +50,7 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
     if (nodes.isEmpty()) {
       next.run();
     } else {
-      // The regions may include an activation that some lease holder has not applied yet.
-      replica.whenReportable(
-          () -> reshapeSubtree(new Reshape(regions.epoch(), nodes, List.of()), next));
+      reshapeSubtree(new Reshape(regions.epoch(), nodes, List.of()), next);
     }
   }
 

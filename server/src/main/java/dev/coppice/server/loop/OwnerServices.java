@@ -3,6 +3,7 @@ package dev.coppice.server.loop;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.query.CellPublisher;
+import dev.coppice.server.query.ReadBarriers;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -19,5 +20,6 @@ public record OwnerServices(
     NodeContext context,
     List<String> seeds,
     CellPublisher publisher,
+    ReadBarriers barriers,
     LongConsumer onCorruptFile,
     BiPredicate<Message, Role> validator) {}

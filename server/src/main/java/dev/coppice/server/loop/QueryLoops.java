@@ -12,8 +12,8 @@ import java.util.List;
  * The query loops of a node, as its owner thread sees them (journal/query-loops.md).
  *
  * <p>They own all inbound connections. Each runs a query from its request to its reply if the home
- * cell is local, leased and cheap to scan. Every other request reaches the owner thread as if that
- * had read it, so a message must not be modified once it has been sent.
+ * cell is local, published and cheap to scan. Every other request reaches the owner thread as if
+ * that had read it, so a message must not be modified once it has been sent.
  */
 public final class QueryLoops {
   final Loop ownerLoop;

@@ -74,7 +74,13 @@ final class QueryServices {
             context, fileId -> queryLoop.submitToOwner(() -> owner.onCorruptFile().accept(fileId)));
     var admission = new Admission(thread.loop(), scheduler);
     scanner =
-        new PublishedScanner(context, owner.publisher(), scheduler, admission, this::callOwner);
+        new PublishedScanner(
+            context,
+            owner.publisher(),
+            scheduler,
+            admission,
+            new ForwardedReadBarriers(queryLoop, owner.barriers()),
+            this::callOwner);
     coordinator = new QueryCoordinator(context, scanner, admission);
     sampler = new LoopSampler(context, admission);
     rpc.setLoadSupplier(admission::getLoad);
@@ -86,9 +92,8 @@ final class QueryServices {
     return owner.validator().test(message, role)
         && switch (message) {
           case SearchRequest search ->
-              !search.isLeaseForbidden()
-                  && scanner.canScan(context.map().getTree().findLeaf(search.vector()).owner());
-          case ScanRequest scan -> !scan.isLeaseForbidden() && scanner.canScan(scan.labels());
+              scanner.canScan(context.map().getTree().findLeaf(search.vector()).owner());
+          case ScanRequest scan -> scanner.canScan(scan.labels());
           default -> false;
         };
   }
@@ -96,8 +101,7 @@ final class QueryServices {
   private void dispatchRequest(Request request) {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
-      case ScanRequest scan ->
-          scanner.startScan(request.mayUseLease() ? scan : scan.withoutLeases(), request::reply);
+      case ScanRequest scan -> scanner.startScan(scan, request::reply);
       default -> callOwner(request.getMessage(), request::reply);
     }
   }

@@ -13,8 +13,8 @@ final class LeaderCapacity {
 
   private static final double REFERENCE_DIMENSION = 64;
 
-  /** Writes can wait for a busy leader, but leases lapse, so their time counts this many times. */
-  private static final double LEASE_HEADROOM_FACTOR = 2;
+  /** A leader must have time for this many messages per member and second, writes aside. */
+  private static final double MIN_MESSAGE_RATE = 8;
 
   /** Floods of writes come in large batches, whose points cost less than {@link #WRITE_NANOS}. */
   private static final double MIN_AVAILABLE_CORES = 0.5;
@@ -27,12 +27,11 @@ final class LeaderCapacity {
    * @param messageNanos what a request and its reply cost this node
    * @param writeRate the points per second that are written to the cell
    */
-  static int estimateMaxMemberCount(
-      double messageNanos, long leaseRenewalIntervalNanos, double writeRate, int dimension) {
-    double leaseCores = LEASE_HEADROOM_FACTOR * messageNanos / leaseRenewalIntervalNanos;
+  static int estimateMaxMemberCount(double messageNanos, double writeRate, int dimension) {
+    double messageCores = MIN_MESSAGE_RATE * messageNanos / 1e9;
     double replicationCores =
         writeRate * REPLICATION_NANOS * Math.max(1, dimension / REFERENCE_DIMENSION) / 1e9;
     double availableCores = Math.max(MIN_AVAILABLE_CORES, 1 - writeRate * WRITE_NANOS / 1e9);
-    return Math.max(1, (int) (availableCores / (leaseCores + replicationCores)));
+    return Math.max(1, (int) (availableCores / (messageCores + replicationCores)));
   }
 }

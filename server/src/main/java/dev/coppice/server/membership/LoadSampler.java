@@ -298,7 +298,6 @@ final class LoadSampler {
           role.getOperations().getUnsplittablePointCount(),
           LeaderCapacity.estimateMaxMemberCount(
               getSteadyMessageNanos(),
-              context.tuning().raft().getLeaseRenewalIntervalNanos(),
               getRates(cell.getLabel()).writeRate(),
               context.getSettings().dimension()));
     }

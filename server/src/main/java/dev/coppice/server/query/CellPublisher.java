@@ -2,7 +2,6 @@ package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.replica.Replica;
@@ -13,19 +12,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes the replicas that hold a read lease to the query loops, and renews the leases that they
- * use (journal/query-loops.md).
+ * Publishes the replicas that were scanned recently to the query loops (journal/query-loops.md).
  *
- * <p>A write is acknowledged only after each lease holder has reported it as applied. A replica is
- * published again in each turn that changes it, and nothing leaves the owner thread before the end
- * of a turn. So while a published lease is valid, the published view has every acknowledged write.
+ * <p>A replica is published again in each turn in which it applies an entry, and no callback leaves
+ * the owner thread before the end of a turn. So a view has all that a read barrier has waited for.
  */
 public final class CellPublisher {
-  /** Far below the quarter of a lease after which its renewal is due. */
+  /** A cell without a scan for this long is withdrawn, which saves the views of its writes. */
+  private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
   private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   /** Longer scans gain more by sharing passes in the owner thread's queue than the detour costs. */
@@ -36,7 +35,7 @@ public final class CellPublisher {
 
   private final Scheduler scheduler;
   private final ReplicaSet replicas;
-  private final BooleanSupplier mayBeEvicted;
+  private final LongPredicate isBlocked;
   private final long maxCheapScanNanos;
   private final Map<Long, PublishedCell> cellsByLabel = new ConcurrentHashMap<>();
 
@@ -46,14 +45,28 @@ public final class CellPublisher {
   private volatile LongSet servingGroupIds = LongSet.of();
   private boolean isSweepScheduled;
 
-  /** Takes over the change listener of {@code replicas}. */
+  /**
+   * Takes over the change listener of {@code replicas}.
+   *
+   * @param isBlocked tests whether a recovery forbids the scans of a label
+   */
   public CellPublisher(
-      Scheduler scheduler, ReplicaSet replicas, BooleanSupplier mayBeEvicted, int loopCount) {
+      Scheduler scheduler, ReplicaSet replicas, LongPredicate isBlocked, int loopCount) {
     this.scheduler = scheduler;
     this.replicas = replicas;
-    this.mayBeEvicted = mayBeEvicted;
+    this.isBlocked = isBlocked;
     maxCheapScanNanos = Math.max(MIN_SHARED_SCAN_NANOS, OWNER_SCAN_NANOS * loopCount);
-    replicas.setChangeListener(replica -> publishCell(replica.getGroupId()));
+    replicas.setChangeListener(this::updateCell);
+  }
+
+  /** Publishes a cell that the owner thread is asked to scan. */
+  public void recordScan(long label) {
+    PublishedCell published = cellsByLabel.get(label);
+    if (published == null) {
+      publishCell(label);
+    } else {
+      published.lastScanNanos = scheduler.nanoTime();
+    }
   }
 
   /** Thread-safe. */
@@ -66,31 +79,34 @@ public final class CellPublisher {
     return servingGroupIds.contains(label);
   }
 
-  private void publishCell(long groupId) {
-    if (!Ids.isCell(groupId)) {
-      return;
+  private void updateCell(Replica replica) {
+    PublishedCell published = cellsByLabel.get(replica.getGroupId());
+    if (published != null
+        && (published.appliedIndex != replica.getAppliedIndex() || !replica.isServing())) {
+      publishCell(replica.getGroupId());
     }
+  }
+
+  private void publishCell(long groupId) {
     Replica replica = replicas.getServing(groupId);
     PublishedCell published = cellsByLabel.get(groupId);
     // A cell without leaves may be awaiting its activation, for which only the owner holds scans.
     if (replica == null
         || !(replica.getMachine() instanceof Cell cell)
         || cell.getRegions().leafIds().length == 0
-        || mayBeEvicted.getAsBoolean()) {
+        || isBlocked.test(groupId)) {
       withdrawCell(groupId);
       return;
     }
     if (published == null || !published.getCell().equals(cell)) {
       withdrawCell(groupId);
-      if (replica.getLeaseExpiryNanos() <= scheduler.nanoTime()) {
-        return;
-      }
       published = new PublishedCell(cell);
-      cellsByLabel.put(groupId, published);
+      published.lastScanNanos = scheduler.nanoTime();
       scheduleSweep();
     }
-    published.updateLease(
-        replica.getLeaseExpiryNanos(), cell.getLoad().getMeanScanNanos() < maxCheapScanNanos);
+    published.updateView(
+        replica.getAppliedIndex(), cell.getLoad().getMeanScanNanos() < maxCheapScanNanos);
+    cellsByLabel.putIfAbsent(groupId, published);
     published.releaseReplacedViews();
   }
 
@@ -125,9 +141,9 @@ public final class CellPublisher {
           Replica replica = replicas.getServing(label);
           if (passCount > 0 && replica != null) {
             published.getCell().getPoints().recordScans(passCount);
-            replica.requestLease();
+            published.lastScanNanos = nowNanos;
           }
-          if (passCount > 0 || published.hasLease(nowNanos)) {
+          if (nowNanos - published.lastScanNanos < IDLE_TIMEOUT_NANOS) {
             publishCell(label);
           } else {
             withdrawCell(label);

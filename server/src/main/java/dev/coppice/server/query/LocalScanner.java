@@ -8,15 +8,15 @@ import java.util.function.Consumer;
 public interface LocalScanner {
   /** What a scan of a local replica would wait for. */
   enum Readiness {
-    /** Only for its queue, so it needs no timeout and no hedge. */
-    LEASED,
-    /** For a ReadIndex round. */
-    NEEDS_BARRIER,
+    /** For a confirmation and its queue. A first attempt is redirected if the former stalls. */
+    READY,
+    /** For the owner thread, which may hold it for any time. */
+    UNPUBLISHED,
     /** The replica is absent, is being copied or lags. */
     NOT_READY
   }
 
-  Readiness getReadiness(long label, long nowNanos);
+  Readiness getReadiness(long label);
 
   /** Counts queries that were refused before their home scan, so that the planner sees them. */
   void recordDemand(long label, int demandCount);

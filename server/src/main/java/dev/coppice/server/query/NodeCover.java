@@ -36,8 +36,8 @@ final class NodeCover {
     final boolean isLocal;
     final List<CellRead> reads = new ArrayList<>(4);
 
-    /** The node is the local one, and holds a lease for each of the cells. */
-    boolean isLeased;
+    /** False if the node is the local one, and itself redirects each read that stalls. */
+    boolean needsTimer;
 
     private double waitMicros;
     private double sustainedWaitMicros;
@@ -49,12 +49,12 @@ final class NodeCover {
     Assignment(PeerState peer, boolean isLocal) {
       this.peer = peer;
       this.isLocal = isLocal;
-      isLeased = isLocal;
+      needsTimer = !isLocal;
     }
 
     void addRead(CellRead read) {
       reads.add(read);
-      isLeased &= read.localReadiness == Readiness.LEASED;
+      needsTimer |= read.localReadiness != Readiness.READY || read.isRetry;
     }
   }
 
@@ -111,7 +111,7 @@ final class NodeCover {
         continue;
       }
       if (isLocal) {
-        read.localReadiness = localScanner.getReadiness(read.label, nowNanos);
+        read.localReadiness = localScanner.getReadiness(read.label);
         if (read.localReadiness == Readiness.NOT_READY && !read.isRetry) {
           continue;
         }

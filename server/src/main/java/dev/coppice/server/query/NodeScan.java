@@ -24,6 +24,9 @@ final class NodeScan {
 
   final ScanRequest request;
 
+  /** The cells that wait in a {@link ScanConfirmer}. */
+  int unconfirmedCount;
+
   private final ScanScheduler scheduler;
   private final long arrivalNanos;
   private final Consumer<Message> onReply;

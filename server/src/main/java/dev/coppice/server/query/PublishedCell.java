@@ -8,13 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The latest state and read lease of one replica, which the owner thread writes and the query loops
- * read.
- *
- * <p>The owner replaces the view before it extends the lease. A reader that has found the lease
- * valid therefore acquires a view that contains everything that the lease requires.
- */
+/** The latest state of one replica, which the owner thread writes and the query loops read. */
 final class PublishedCell implements ScanTarget {
   /** A view and its acquisitions. */
   private final class Version {
@@ -32,15 +26,15 @@ final class PublishedCell implements ScanTarget {
   private final List<Version> replacedVersions = new ArrayList<>();
   private @Nullable Version current;
   private int passCount;
-  private volatile long leaseExpiryNanos = Long.MIN_VALUE;
   private volatile boolean isCheap;
+
+  /** The applied index of the current view. Only the owner thread uses it and the next field. */
+  long appliedIndex;
+
+  long lastScanNanos;
 
   PublishedCell(Cell cell) {
     this.cell = cell;
-  }
-
-  boolean hasLease(long nowNanos) {
-    return nowNanos < leaseExpiryNanos;
   }
 
   /** Returns whether the scans of the cell are too short for the owner thread to schedule. */
@@ -78,15 +72,15 @@ final class PublishedCell implements ScanTarget {
   }
 
   /** Publishes the cell's current state. */
-  void updateLease(long newLeaseExpiryNanos, boolean newIsCheap) {
+  void updateView(long newAppliedIndex, boolean newIsCheap) {
     replaceView(CellView.create(cell, cell.getPoints().acquireSharedSnapshot()));
     isCheap = newIsCheap;
-    leaseExpiryNanos = newLeaseExpiryNanos;
+    appliedIndex = newAppliedIndex;
   }
 
   /** Ends the publication permanently. Scans that have not started fail. */
   void withdraw() {
-    leaseExpiryNanos = Long.MIN_VALUE;
+
     replaceView(null);
   }
 

@@ -9,13 +9,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The scans of a query loop. It runs those of cheap, leased cells, and the owner thread the rest.
+ * The scans of a query loop. It runs those of cheap, published cells, and the owner thread the
+ * rest.
  */
 public final class PublishedScanner implements LocalScanner {
   private final NodeContext context;
   private final CellPublisher publisher;
   private final ScanScheduler scheduler;
   private final Admission admission;
+  private final ScanConfirmer confirmer;
   private final BiConsumer<ScanRequest, Consumer<Message>> ownerScanner;
 
   public PublishedScanner(
@@ -23,23 +25,25 @@ public final class PublishedScanner implements LocalScanner {
       CellPublisher publisher,
       ScanScheduler scheduler,
       Admission admission,
+      ReadBarriers barriers,
       BiConsumer<ScanRequest, Consumer<Message>> ownerScanner) {
     this.context = context;
     this.publisher = publisher;
     this.scheduler = scheduler;
     this.admission = admission;
     this.ownerScanner = ownerScanner;
+    confirmer = new ScanConfirmer(context, scheduler, barriers);
   }
 
   /** Returns whether this loop would now scan all of the cells itself. */
   public boolean canScan(long... labels) {
-    return findCheapCells(labels, context.nanoTime()) != null;
+    return findCheapCells(labels) != null;
   }
 
-  private PublishedCell @Nullable [] findCheapCells(long[] labels, long nowNanos) {
+  private PublishedCell @Nullable [] findCheapCells(long[] labels) {
     var cells = new PublishedCell[labels.length];
     for (int index = 0; index < labels.length; index++) {
-      PublishedCell cell = findLeasedCell(labels[index], nowNanos);
+      PublishedCell cell = publisher.findCell(labels[index]);
       if (cell == null || !cell.isCheap()) {
         return null;
       }
@@ -48,21 +52,12 @@ public final class PublishedScanner implements LocalScanner {
     return cells;
   }
 
-  private @Nullable PublishedCell findLeasedCell(long label, long nowNanos) {
-    PublishedCell cell = publisher.findCell(label);
-    return cell != null
-            && cell.hasLease(nowNanos)
-            && !context.rpc().getPauseDetector().mayHaveHiddenPause()
-        ? cell
-        : null;
-  }
-
   @Override
-  public Readiness getReadiness(long label, long nowNanos) {
-    if (findLeasedCell(label, nowNanos) != null) {
-      return Readiness.LEASED;
+  public Readiness getReadiness(long label) {
+    if (publisher.findCell(label) != null) {
+      return confirmer.isStalled(label) ? Readiness.NOT_READY : Readiness.READY;
     }
-    return publisher.isServing(label) ? Readiness.NEEDS_BARRIER : Readiness.NOT_READY;
+    return publisher.isServing(label) ? Readiness.UNPUBLISHED : Readiness.NOT_READY;
   }
 
   @Override
@@ -75,10 +70,9 @@ public final class PublishedScanner implements LocalScanner {
 
   @Override
   public Runnable startScan(ScanRequest message, Consumer<Message> onReply) {
-    // The reads take effect now, so the leases need not outlast the scans.
+
     long nowNanos = context.nanoTime();
-    PublishedCell[] cells =
-        message.isLeaseForbidden() ? null : findCheapCells(message.labels(), nowNanos);
+    PublishedCell[] cells = findCheapCells(message.labels());
     if (cells == null) {
       ownerScanner.accept(message, onReply);
       return () -> {};
@@ -91,10 +85,10 @@ public final class PublishedScanner implements LocalScanner {
       context.counters().increment(Counter.SCANS_SHED);
       context.scheduler().defer(() -> refuseCells(scan));
     } else {
-      context.counters().add(Counter.LEASE_READS, cells.length);
+
       context.counters().add(Counter.QUERY_LOOP_SCANS, cells.length);
       for (int cellIndex = 0; cellIndex < cells.length; cellIndex++) {
-        scheduler.add(cells[cellIndex], new QueuedScan(scan, cellIndex, nowNanos));
+        confirmer.addScan(cells[cellIndex], scan, cellIndex);
       }
     }
     return scan::cancel;

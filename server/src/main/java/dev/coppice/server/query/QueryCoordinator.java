@@ -45,12 +45,7 @@ public final class QueryCoordinator {
           context.map().getTree().findLikelyLeaf(message.vector()).owner(), message.demandCount());
       query.onReply(new BusyReply(query.createFeedback(scanNanos, 0, true).pauseMicros()));
     } else {
-      QueryExecution.start(
-          context,
-          localScanner,
-          request.mayUseLease() ? message : message.withoutLeases(),
-          query,
-          nowNanos);
+      QueryExecution.start(context, localScanner, message, query, nowNanos);
     }
   }
 

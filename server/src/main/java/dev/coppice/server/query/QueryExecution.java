@@ -185,8 +185,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       localScanner.recordDemand(homeLabel, demandCount);
       close();
       listener.onReply(new BusyReply(/* pauseMicros= */ 0, /* isReplicaUnready= */ true));
-    } else if (timeouts.isCutOffVoter(homeLabel, startNanos)
-        && localScanner.getReadiness(homeLabel, startNanos) != LocalScanner.Readiness.LEASED) {
+    } else if (timeouts.isCutOffVoter(homeLabel, startNanos)) {
       // A wait would leave a query with a short timeout no time for another coordinator.
       close();
       context.synchronizer().refresh(null);
@@ -200,14 +199,14 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   /**
-   * Returns whether this node is a read replica of the cell, but waits for its copy or a lease.
-   * Forwarding its queries would flood the voters, for which it waits.
+   * Returns whether this node is a read replica of the cell, but waits for its copy or a
+   * confirmation. Forwarding its queries would flood the voters, for which it waits.
    */
   private boolean isUnreadyReadReplica(long label) {
     Placement placement = context.map().getPlacement(label);
     return placement != null
         && LongArrayList.wrap(placement.learnerNodeIds()).contains(context.nodeId())
-        && localScanner.getReadiness(label, startNanos) == LocalScanner.Readiness.NOT_READY;
+        && localScanner.getReadiness(label) == LocalScanner.Readiness.NOT_READY;
   }
 
   @Override

@@ -121,7 +121,7 @@ final class ScanDispatcher {
 
   /** Reads the home cell locally if possible, because the client has chosen this node by load. */
   void startHomeRead(CellRead read, long nowNanos) {
-    read.localReadiness = localScanner.getReadiness(read.label, nowNanos);
+    read.localReadiness = localScanner.getReadiness(read.label);
     if (read.localReadiness == Readiness.NOT_READY) {
       startReads(List.of(read), Integer.MAX_VALUE, nowNanos);
       return;
@@ -239,7 +239,7 @@ final class ScanDispatcher {
     openAttempts.add(attempt);
     ScanRequest request = owner.createRequest(labels, lowerBounds, isRetry, nowNanos);
     attempt.costClass = request.costClass();
-    if (!assignment.isLeased || request.isLeaseForbidden()) {
+    if (assignment.needsTimer) {
       setTimer(
           attempt,
           caller.getHedgePolicy().getDelayNanos()

@@ -1,7 +1,5 @@
 package dev.coppice.server.query;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -14,29 +12,18 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes scan requests through admission and the read barriers to the {@link ScanScheduler}. */
+/** Takes scan requests through admission to the {@link ScanConfirmer}, on the owner thread. */
 public final class ScanService implements LocalScanner {
-  /** A replica whose read barrier has let no scan pass for this long lags or has no leader. */
-  private static final long STALL_NANOS = MILLISECONDS.toNanos(20);
-
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final ScanScheduler scheduler;
   private final Admission admission;
-  private final Map<Replica, BarrierWait> barrierWaits = new HashMap<>();
-
-  /** The scans that wait at one replica's read barrier. */
-  private static final class BarrierWait {
-    int scanCount;
-    long progressNanos;
-  }
+  private final ScanConfirmer confirmer;
+  private LongConsumer scanListener = _ -> {};
 
   private record OwnedReplica(Replica replica) implements ScanTarget {
     @Override
@@ -49,6 +36,16 @@ public final class ScanService implements LocalScanner {
     public ClientMessage createReadFailure() {
       return (ClientMessage) replica.createReadFailure();
     }
+
+    @Override
+    public void enqueueScan(ScanScheduler scheduler, QueuedScan scan) {
+      getCell(replica)
+          .runWhenActivated(
+              () ->
+                  scheduler.add(
+                      this,
+                      new QueuedScan(scan.nodeScan(), scan.cellIndex(), scheduler.getNowNanos())));
+    }
   }
 
   public ScanService(
@@ -57,23 +54,24 @@ public final class ScanService implements LocalScanner {
     this.replicas = replicas;
     this.scheduler = scheduler;
     this.admission = admission;
+    confirmer = new ScanConfirmer(context, scheduler, new OwnerReadBarriers(replicas));
+  }
+
+  /** Sets the listener that receives the label of each cell that this thread is asked to scan. */
+  public void setScanListener(LongConsumer scanListener) {
+    this.scanListener = scanListener;
   }
 
   /** Serves another node's request. */
   public void handleScanRequest(ScanRequest message, Request request) {
-    startScan(request.mayUseLease() ? message : message.withoutLeases(), request::reply);
+    startScan(message, request::reply);
   }
 
   @Override
-  public Readiness getReadiness(long label, long nowNanos) {
-    Replica replica = replicas.getServing(label);
-    if (replica == null || isUnreconciled(label)) {
-      return Readiness.NOT_READY;
-    }
-    if (replica.requestLease()) {
-      return Readiness.LEASED;
-    }
-    return isStalled(replica, nowNanos) ? Readiness.NOT_READY : Readiness.NEEDS_BARRIER;
+  public Readiness getReadiness(long label) {
+    return replicas.getServing(label) == null || isUnreconciled(label) || confirmer.isStalled(label)
+        ? Readiness.NOT_READY
+        : Readiness.READY;
   }
 
   @Override
@@ -92,11 +90,11 @@ public final class ScanService implements LocalScanner {
     if (isRefused) {
       context.counters().increment(Counter.SCANS_SHED);
     }
-    IntSet blockedIndexes = new IntArraySet();
+
     for (int cellIndex = 0; cellIndex < message.labels().length; cellIndex++) {
       long label = message.labels()[cellIndex];
       Replica replica = replicas.getServing(label);
-      if (replica == null || (!message.isRetry() && isStalled(replica, nowNanos))) {
+      if (replica == null) {
         deferFailure(scan, cellIndex, replicas.createRedirect(label));
         continue;
       }
@@ -110,18 +108,14 @@ public final class ScanService implements LocalScanner {
       getCell(replica).getLoad().recordOfferedScans(message.demandCount());
       if (isRefused) {
         deferFailure(scan, cellIndex, createRefusal(label));
-      } else if (!message.isLeaseForbidden() && replica.tryReadUnderLease()) {
-        enqueueScan(replica, scan, cellIndex);
       } else {
-        blockedIndexes.add(cellIndex);
-        awaitBarrier(replica, scan, cellIndex, blockedIndexes, nowNanos);
+        scanListener.accept(label);
+        confirmer.addScan(new OwnedReplica(replica), scan, cellIndex);
       }
     }
-    watchBlockedScans(scan, blockedIndexes);
     return scan::cancel;
   }
 
-  /** Such a cell requests no lease, so the query loops do not scan it either. */
   private boolean isUnreconciled(long label) {
     return context.map().getRecovery().isUnreconciled(label);
   }
@@ -131,67 +125,8 @@ public final class ScanService implements LocalScanner {
         ErrorCode.OVERLOADED, "the scan queue of a node that holds cell " + label + " is full");
   }
 
-  /** Keeps a cell without a majority from holding back the results of the request's other cells. */
-  private void watchBlockedScans(NodeScan scan, IntSet blockedIndexes) {
-    long[] labels = scan.request.labels();
-    if (blockedIndexes.isEmpty() || labels.length == 1) {
-      return;
-    }
-    Runnable check =
-        () -> {
-          if (blockedIndexes.size() == labels.length) {
-            watchBlockedScans(scan, blockedIndexes);
-            return;
-          }
-          for (int cellIndex : blockedIndexes.toIntArray()) {
-            deferFailure(scan, cellIndex, replicas.createRedirect(labels[cellIndex]));
-          }
-          blockedIndexes.clear();
-        };
-    context.scheduler().schedule(2 * STALL_NANOS, check);
-  }
-
   private void deferFailure(NodeScan scan, int cellIndex, Message failure) {
     context.scheduler().defer(() -> scan.failCell(cellIndex, (ClientMessage) failure));
-  }
-
-  private boolean isStalled(Replica replica, long nowNanos) {
-    BarrierWait wait = barrierWaits.isEmpty() ? null : barrierWaits.get(replica);
-    return wait != null && nowNanos - wait.progressNanos > STALL_NANOS;
-  }
-
-  private void awaitBarrier(
-      Replica replica, NodeScan scan, int cellIndex, IntSet blockedIndexes, long nowNanos) {
-    BarrierWait wait = barrierWaits.computeIfAbsent(replica, _ -> new BarrierWait());
-    if (wait.scanCount++ == 0) {
-      wait.progressNanos = nowNanos;
-    }
-    replica.read(
-        isReady -> {
-          if (--wait.scanCount == 0) {
-            barrierWaits.remove(replica);
-          }
-          if (isReady) {
-            wait.progressNanos = context.nanoTime();
-          }
-          if (!blockedIndexes.remove(cellIndex)) {
-            return;
-          }
-          if (isReady) {
-            enqueueScan(replica, scan, cellIndex);
-          } else {
-            deferFailure(scan, cellIndex, replica.createReadFailure());
-          }
-        });
-  }
-
-  private void enqueueScan(Replica replica, NodeScan scan, int cellIndex) {
-    getCell(replica)
-        .runWhenActivated(
-            () ->
-                scheduler.add(
-                    new OwnedReplica(replica),
-                    new QueuedScan(scan, cellIndex, context.nanoTime())));
   }
 
   private static Cell getCell(Replica replica) {

@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
  */
 interface ScanTarget {
   /**
-   * Returns a state that is at least as new as at any earlier read barrier, or null if the replica
+   * Returns a state that is at least as new as at any earlier confirmation, or null if the replica
    * can no longer be read.
    */
   @Nullable CellView acquireView();
 
   /** Returns the outcome of a scan for which {@link #acquireView} has returned null. */
   ClientMessage createReadFailure();
+
+  /** Passes a confirmed scan to {@code scheduler}. */
+  default void enqueueScan(ScanScheduler scheduler, QueuedScan scan) {
+    scheduler.add(this, scan);
+  }
 }

@@ -8,7 +8,7 @@ import dev.coppice.server.runtime.NodeContext;
  * failure. Each group would otherwise start its own timeout only when a request needs its leader,
  * and a write would wait for two of them in turn (journal/failover.md).
  *
- * <p>A wrong suspicion costs at most an election. Leases do not depend on it.
+ * <p>A wrong suspicion costs at most an election.
  */
 final class LeaderMonitor {
   private final ReplicaSet replicas;

@@ -18,7 +18,7 @@ final class ProposalQueue {
 
   private record Submitted(long term, long index, long timeNanos, Consumer<Message> onReply) {}
 
-  private record Applied(long index, Runnable onReportable, Runnable onFailure) {}
+  private record Applied(Message reply, Consumer<Message> onReply) {}
 
   private static final ErrorReply TERM_ENDED =
       new ErrorReply(
@@ -42,10 +42,6 @@ final class ProposalQueue {
 
   void add(byte[] command, Consumer<Message> onReply) {
     waiting.add(new Waiting(command, onReply));
-  }
-
-  void whenReportable(Runnable task) {
-    applied.add(new Applied(raft.getAppliedIndex(), task, () -> {}));
   }
 
   /**
@@ -77,23 +73,20 @@ final class ProposalQueue {
     Submitted first = submitted.peek();
     if (first != null && first.index() == entry.index() && first.term() == entry.term()) {
       submitted.remove();
-      applied.add(
-          new Applied(
-              entry.index(),
-              () -> first.onReply().accept(reply),
-              () -> first.onReply().accept(TERM_ENDED)));
+      applied.add(new Applied(reply, first.onReply()));
     }
   }
 
-  void completeUpTo(long reportableIndex) {
-    while (!applied.isEmpty() && applied.element().index() <= reportableIndex) {
-      applied.remove().onReportable().run();
+  void acknowledgeApplied() {
+    while (!applied.isEmpty()) {
+      Applied proposal = applied.remove();
+      proposal.onReply().accept(proposal.reply());
     }
   }
 
   void failAll() {
     while (!applied.isEmpty()) {
-      applied.remove().onFailure().run();
+      applied.remove().onReply().accept(TERM_ENDED);
     }
     while (!submitted.isEmpty()) {
       submitted.remove().onReply().accept(TERM_ENDED);

@@ -31,7 +31,7 @@ final class RaftOutbox {
   /** Keeps a batch of large appends well below the frame limit. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
-  /** Four deferred hops, as in a lease renewal, must take less than the retry interval of Raft. */
+  /** A deferred append and its deferred response must take less than the retry interval of Raft. */
   private static final long TICK_PERIOD_MILLIS = 24;
 
   /**

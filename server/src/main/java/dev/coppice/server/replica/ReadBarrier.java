@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 
-/** Holds reads until a lease or a ReadIndex round shows that the local state is current. */
+/** Holds reads until a ReadIndex round shows that the local state is current. */
 final class ReadBarrier {
   /** Outlasts the step-down of a leader that receives nothing, and the election after it. */
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(2500);
@@ -23,38 +23,18 @@ final class ReadBarrier {
 
   private final NodeContext context;
   private final RaftNode raft;
-  private final boolean isLeaseEnabled;
+
   private final Runnable scheduleFlush;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private boolean isCheckScheduled;
   private boolean isOutageKnown;
   private boolean isClosed;
 
-  ReadBarrier(NodeContext context, RaftNode raft, boolean isLeaseEnabled, Runnable scheduleFlush) {
+  ReadBarrier(NodeContext context, RaftNode raft, Runnable scheduleFlush) {
     this.context = context;
     this.raft = raft;
-    this.isLeaseEnabled = isLeaseEnabled;
+
     this.scheduleFlush = scheduleFlush;
-  }
-
-  boolean tryReadUnderLease() {
-    boolean hasLease = requestLease();
-    if (hasLease) {
-      context.counters().increment(Counter.LEASE_READS);
-    }
-    return hasLease;
-  }
-
-  /** Asks for a lease or its renewal, and returns whether one is valid now. */
-  boolean requestLease() {
-    if (!isLeaseEnabled || isClosed || context.rpc().getPauseDetector().mayHaveHiddenPause()) {
-      return false;
-    }
-    if (raft.requestLease()) {
-      scheduleFlush.run();
-    }
-    // The read takes effect now, so the lease need not outlast the scan that follows.
-    return raft.hasReadLease();
   }
 
   void awaitReadIndex(Consumer<Boolean> onDone) {

@@ -158,7 +158,7 @@ final class Reconfigurer {
     }
     boolean isTransferring =
         offerLeadership(voter -> Ids.getNodeId(voter) == preferredLeader)
-            || (surplusVoter.isPresent() && offerLeadershipToTargetVoter(current));
+            || (surplusVoter.isPresent() && offerLeadership(this::isTargetVoter));
     // A voter whose disk is full, or that is stopping, responds but never takes over.
     return !isTransferring && !offeredVoters.isEmpty();
   }
@@ -167,8 +167,7 @@ final class Reconfigurer {
    * Probes the members that have sent nothing since the order, and returns whether there is none.
    *
    * <p>A failure unbalances the leaders, so the planner orders transfers before it knows of it. A
-   * new leader would wait for the failed member's lease once more, and a transfer to that member
-   * would take place at its return, when it is slowest.
+   * transfer to the failed member would take place at its return, when it is slowest.
    */
   private boolean probeMembers(Configuration current) {
     long elapsedNanos = scheduler.nanoTime() - startNanos;
@@ -180,18 +179,6 @@ final class Reconfigurer {
       }
     }
     return areAllActive;
-  }
-
-  /**
-   * The newest voter comes last: after a snapshot it would delay writes until all leases have
-   * expired.
-   */
-  private boolean offerLeadershipToTargetVoter(Configuration current) {
-    long newestIncarnation =
-        Arrays.stream(current.voters()).map(Ids::getIncarnation).max().orElse(0);
-    return offerLeadership(
-            voter -> isTargetVoter(voter) && Ids.getIncarnation(voter) < newestIncarnation)
-        || offerLeadership(this::isTargetVoter);
   }
 
   private boolean offerLeadership(LongPredicate isEligible) {

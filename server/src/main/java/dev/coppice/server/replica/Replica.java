@@ -19,7 +19,6 @@ import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftHost;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
-import dev.coppice.raft.RaftOptions;
 import dev.coppice.raft.RecoveryState;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.ReplicationMessage.RaftPacket;
@@ -72,15 +71,9 @@ public final class Replica {
     this.context = owner.context;
     this.groupId = groupId;
     this.machine = machine;
-    boolean isLeaseEnabled = Ids.isCell(groupId) && context.getSettings().isLeaseEnabled();
-    RaftOptions options = context.tuning().raft();
     raft =
         new RaftNode(
-            memberId,
-            state,
-            options.withLeases(isLeaseEnabled, options.leaseDurationNanos()),
-            new Host(),
-            context.scheduler().getRandom());
+            memberId, state, context.tuning().raft(), new Host(), context.scheduler().getRandom());
     if (context.getSettings().isDiskTrusted()) {
       raft.trustDisk();
       raft.randomizeTerms();
@@ -93,7 +86,7 @@ public final class Replica {
     if (owner.areRunFencesEnabled()) {
       raft.enableRunFences();
     }
-    readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
+    readBarrier = new ReadBarrier(context, raft, this::scheduleFlush);
     proposals = new ProposalQueue(context.scheduler(), raft);
     leadership = new Leadership(owner, this, proposals, readBarrier);
     timer = new DeadlineTimer(context.scheduler(), this::scheduleFlush);
@@ -110,6 +103,10 @@ public final class Replica {
 
   public long getTerm() {
     return raft.getTerm();
+  }
+
+  public long getAppliedIndex() {
+    return raft.getAppliedIndex();
   }
 
   public long getCommitIndex() {
@@ -211,7 +208,7 @@ public final class Replica {
 
   /**
    * Proposes a command as the leader. {@code onReply} gets the state machine's reply once the entry
-   * may be acknowledged, or {@code OUTCOME_UNKNOWN} if the term ends first.
+   * is applied, or {@code OUTCOME_UNKNOWN} if the term ends first.
    */
   public void propose(byte[] command, Consumer<Message> onReply) {
     checkState(getLeaderRole() != null, "proposal without a leader role (groupId)", groupId);
@@ -220,35 +217,11 @@ public final class Replica {
   }
 
   /**
-   * Runs {@code task} once all that this leader has applied may be acknowledged, unless its term
-   * ends.
-   */
-  public void whenReportable(Runnable task) {
-    proposals.whenReportable(task);
-    scheduleFlush();
-  }
-
-  /**
    * Passes true to {@code onDone} once the state machine reflects every write that was acknowledged
-   * before this call, without relying on a lease; or false if the group seems to lack a majority.
+   * before this call; or false if the group seems to lack a majority.
    */
   public void read(Consumer<Boolean> onDone) {
     readBarrier.awaitReadIndex(onDone);
-  }
-
-  /** Returns true if a lease lets a read take effect now. Otherwise call {@link #read}. */
-  public boolean tryReadUnderLease() {
-    return readBarrier.tryReadUnderLease();
-  }
-
-  /** Returns whether a read could start under a lease, without starting one. */
-  public boolean requestLease() {
-    return readBarrier.requestLease();
-  }
-
-  /** See {@link RaftNode#getLeaseExpiryNanos}. */
-  public long getLeaseExpiryNanos() {
-    return raft.getLeaseExpiryNanos();
   }
 
   /** As {@link #read}, but answers {@code request} itself if the read fails. */
@@ -423,7 +396,7 @@ public final class Replica {
     reportHalt();
     leadership.updateRole();
     if (getLeaderRole() != null) {
-      proposals.completeUpTo(raft.getReportableIndex());
+      proposals.acknowledgeApplied();
       if (proposals.canSubmit()) {
         scheduleFlush();
       }
@@ -551,8 +524,8 @@ public final class Replica {
     }
 
     @Override
-    public void onReportable(long index) {
-      // The flush that calls this method completes the proposals afterwards.
+    public long getLeaseHorizonNanos() {
+      return Ids.isCell(groupId) ? owner.leaseHorizon.getRemainingNanos() : 0;
     }
 
     @Override

@@ -12,7 +12,6 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Workers;
-import dev.coppice.raft.ClockDrift;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftMessage;
@@ -71,6 +70,7 @@ public final class ReplicaSet {
   final RaftOutbox outbox;
   public final SnapshotBudget snapshotBudget;
   final LeaderMonitor leaderMonitor;
+  final LegacyLeaseHorizon leaseHorizon;
   final DemotedVoterCheck demotedVoterCheck;
   private final StoreMaintainer maintainer;
   private final Scrubber scrubber;
@@ -99,8 +99,6 @@ public final class ReplicaSet {
   private boolean areRunFencesEnabled;
   private boolean isReserveCheckScheduled;
   private boolean isStopping;
-  private boolean hadLeaseAtStop;
-  private long leaseEndNanos = Long.MIN_VALUE;
 
   public ReplicaSet(NodeContext context, NodeStore store, GroupFactory factory) {
     this.context = context;
@@ -131,6 +129,7 @@ public final class ReplicaSet {
     demotedVoterCheck = new DemotedVoterCheck(context, membershipLease);
     erasureRule = new ErasureRule(this);
     leaderMonitor = new LeaderMonitor(this);
+    leaseHorizon = new LegacyLeaseHorizon(context.scheduler(), context.map()::getFeatureLevel);
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
     reserveMonitor = new ReserveMonitor(store, memory);
@@ -158,7 +157,7 @@ public final class ReplicaSet {
 
   /**
    * Sets the listener that receives a replica before the end of each turn in which it may have
-   * applied an entry, installed a snapshot, gained or lost a lease, or closed.
+   * applied an entry, installed a snapshot, or closed.
    */
   public void setChangeListener(Consumer<Replica> changeListener) {
     this.changeListener = changeListener;
@@ -413,6 +412,7 @@ public final class ReplicaSet {
 
   /** Runs the periodic work of all replicas, and keeps the WAL short. */
   public void tick() {
+    leaseHorizon.tick();
     enableRunFencesIfSupported();
     long[] groupIds = uncreatedGroupIds.toLongArray();
     uncreatedGroupIds.clear();
@@ -485,22 +485,12 @@ public final class ReplicaSet {
 
   /**
    * Stops serving reads and gives leadership away. Returns true once no other voter could take
-   * more, and the node's leases have expired, for which writes would otherwise wait after its exit.
+   * more.
    */
   public boolean handOverLeadership() {
-    boolean isFirstCall = !isStopping;
     isStopping = true;
     onStructureChanged(); // The planner must not order the leaderships back.
-    hadLeaseAtStop |=
-        replicas.values().stream().anyMatch(replica -> replica.getRaft().hasReadLease());
-    boolean isTransferred = transferAllLeaderships();
-    // A new leader counts every member as a holder for the lifetime of a lease.
-    if (hadLeaseAtStop && (isFirstCall || !isTransferred)) {
-      leaseEndNanos =
-          context.nanoTime()
-              + ClockDrift.computeMaxNanos(context.tuning().raft().leaseDurationNanos());
-    }
-    return isTransferred && context.nanoTime() >= leaseEndNanos;
+    return transferAllLeaderships();
   }
 
   /** An attempt stops a group's writes until it times out, as it does if no disk is better. */

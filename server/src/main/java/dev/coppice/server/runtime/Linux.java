@@ -80,7 +80,8 @@ public final class Linux {
 
   /**
    * Returns a monotonic time that, unlike {@link System#nanoTime}, keeps running while the machine
-   * is suspended, so that a lease expires meanwhile. On other systems it is {@code nanoTime}.
+   * is suspended, so that a membership lease expires meanwhile. On other systems it is {@code
+   * nanoTime}.
    */
   public static long readBootTimeNanos() {
     if (!IS_LINUX) {

@@ -10,7 +10,7 @@ import dev.coppice.raft.RaftOptions;
  * The sizes and intervals of a node. Production uses the defaults; the simulator shrinks them so
  * that a small run reaches flushes, snapshots and log truncation.
  *
- * @param raft the options of cells; other groups differ only in having no leases
+ * @param raft the options of all groups
  * @param minWalBytes the WAL size above which old checkpoints are rewritten
  * @param chunkBytes the size of one message of a snapshot, a handoff or a batch of writes
  * @param writeMemoryBytes the limit of each kind of heap that writes take on a node: buffered rows,

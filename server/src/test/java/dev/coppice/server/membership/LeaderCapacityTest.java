@@ -6,11 +6,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class LeaderCapacityTest {
-  private static final long RENEWAL_INTERVAL_NANOS = 250_000_000;
 
   @ParameterizedTest
   @CsvSource({
-    // Leases alone get half a core.
+    // Messages alone get half a core.
     "300000, 0, 64, 416",
     // A real leader of 77 read replicas was at 70 to 90% with these writes.
     "100000, 5000, 64, 76",
@@ -20,11 +19,9 @@ final class LeaderCapacityTest {
     "100000, 1000000, 64, 1",
     "0, 0, 64, 2147483647"
   })
-  void countsLeasesAndReplicatedBytes(
+  void countsMessagesAndReplicatedBytes(
       double messageNanos, double writeRate, int dimension, int expectedCount) {
-    assertThat(
-            LeaderCapacity.estimateMaxMemberCount(
-                messageNanos, RENEWAL_INTERVAL_NANOS, writeRate, dimension))
+    assertThat(LeaderCapacity.estimateMaxMemberCount(messageNanos, writeRate, dimension))
         .isEqualTo(expectedCount);
   }
 }

@@ -351,7 +351,7 @@ class QueryExecutionTest {
 
   private static final class NoReplicas implements LocalScanner {
     @Override
-    public Readiness getReadiness(long label, long nowNanos) {
+    public Readiness getReadiness(long label) {
       return Readiness.NOT_READY;
     }
 

@@ -1,0 +1,21 @@
+package dev.coppice.server.query;
+
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The read barriers of a node's replicas, for callers on the owner thread. */
+public record OwnerReadBarriers(ReplicaSet replicas) implements ReadBarriers {
+  @Override
+  public void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone) {
+    Replica replica = replicas.find(label);
+    if (replica == null) {
+      onDone.accept(replicas.createRedirect(label));
+    } else {
+      replica.read(
+          isReady -> onDone.accept(isReady ? null : (ClientMessage) replica.createReadFailure()));
+    }
+  }
+}
