@@ -2,6 +2,7 @@ package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.clustering.Probe;
 import java.util.function.Consumer;
 
 /**
@@ -14,5 +15,10 @@ public record QueryBall(float[] center, double radius, boolean isUseful) {
   /** Calls {@code visitor} with each leaf of {@code tree} that this query must read. */
   void visitLeaves(RoutingTree tree, Consumer<TreeNode> visitor) {
     tree.findLeaves(center, radius * radius, (leaf, _) -> visitor.accept(leaf));
+  }
+
+  /** Returns a probe that belongs to no cluster. */
+  Probe toProbe(boolean isCounted) {
+    return new Probe(center, radius, Probe.NO_CLUSTER, isCounted);
   }
 }

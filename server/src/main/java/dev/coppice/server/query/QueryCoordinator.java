@@ -47,13 +47,7 @@ public final class QueryCoordinator {
           context.map().getTree().findLikelyLeaf(message.vector()).owner(), message.demandCount());
       query.onReply(new BusyReply(query.createFeedback(scanNanos, 0, true).pauseMicros()));
     } else {
-      QueryExecution.start(
-          context,
-          localScanner,
-          peerCursors,
-          request.mayUseLease() ? message : message.withoutLeases(),
-          query,
-          nowNanos);
+      QueryExecution.start(context, localScanner, peerCursors, message, query, nowNanos);
     }
   }
 

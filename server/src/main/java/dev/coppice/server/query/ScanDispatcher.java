@@ -123,7 +123,7 @@ final class ScanDispatcher {
 
   /** Reads the home cell locally if possible, because the client has chosen this node by load. */
   void startHomeRead(CellRead read, long nowNanos) {
-    read.localReadiness = localScanner.getReadiness(read.label, nowNanos);
+    read.localReadiness = localScanner.getReadiness(read.label);
     if (read.localReadiness == Readiness.NOT_READY) {
       startReads(List.of(read), Integer.MAX_VALUE, nowNanos);
       return;
@@ -242,7 +242,7 @@ final class ScanDispatcher {
     ScanRequest request =
         owner.createRequest(assignment.peer.getAddress(), labels, lowerBounds, isRetry, nowNanos);
     attempt.costClass = request.costClass();
-    if (!assignment.isLeased || request.isLeaseForbidden()) {
+    if (assignment.needsTimer) {
       setTimer(
           attempt,
           caller.getHedgePolicy().getDelayNanos()
