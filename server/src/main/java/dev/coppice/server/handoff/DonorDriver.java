@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.Cell;
@@ -17,6 +18,7 @@ import dev.coppice.server.cell.CellCommand.Freeze;
 import dev.coppice.server.cell.CellCommand.Seal;
 import dev.coppice.server.cell.MovingPoints;
 import dev.coppice.server.cell.OutgoingHandoff;
+import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.message.HandoffAttempt;
 import dev.coppice.server.message.HandoffMessage.HandoffActivate;
 import dev.coppice.server.message.HandoffMessage.HandoffChunk;
@@ -90,6 +92,9 @@ final class DonorDriver {
   /** Null for a frozen handoff of an earlier leader, whose leaves are read-only until it ends. */
   private @Nullable HandoffWarmUp warmUp;
 
+  /** The value of the node's departure counter before {@code Stage} was sent. */
+  private long stageDepartureValue;
+
   private int chunkCount;
   private long freezeStartNanos;
   private boolean isFreezeProposed;
@@ -149,12 +154,8 @@ final class DonorDriver {
     isFreezeProposed = true;
     isFrozen = true;
     context.counters().increment(Counter.HANDOFFS_RESUMED);
-    // Until the seal is reportable, a lease holder may still serve the leaves.
-    replica.whenReportable(
-        () -> {
-          openFrozenStream();
-          sendStage();
-        });
+    openFrozenStream();
+    sendStage();
   }
 
   void stop() {
@@ -217,6 +218,7 @@ final class DonorDriver {
   }
 
   private void sendStage() {
+    stageDepartureValue = context.caches().departureCounter().getCursor().value();
     pipeline.send(new HandoffStage(recipientLabel, attempt));
     pipeline.whenPendingBelow(1, this::copyPoints);
   }
@@ -292,11 +294,17 @@ final class DonorDriver {
               attempt,
               chunkCount,
               cell.createTransfer(),
-              cell.getDepartures().createHistory(context.nanoTime()),
+              createDepartureHistory(),
               true));
       pipeline.whenPendingBelow(
           1, () -> checkState(false, "an activation was merely accepted", attempt));
     }
+  }
+
+  private DepartureHistory createDepartureHistory() {
+    return context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE
+        ? cell.getDepartures().createHistory(stageDepartureValue)
+        : DepartureHistory.createEmpty();
   }
 
   private void proposeFreeze() {
@@ -376,7 +384,9 @@ final class DonorDriver {
     }
   }
 
-  /** The reply to the seal, even to a repeated one, shows that no replica serves the leaves. */
+  /**
+   * The reply to the seal, even to a repeated one, shows that no later query reads the leaves here.
+   */
   private void proposeSeal() {
     replica.propose(
         new Seal(handoff.handoffId()).encode(),
