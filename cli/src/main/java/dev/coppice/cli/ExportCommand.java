@@ -29,8 +29,8 @@ import picocli.CommandLine.Spec;
       "Write all points of a live cluster to a directory or a file, as a backup that 'import'"
           + " restores.",
       "The export has each point once and reflects every write that was acknowledged before it"
-          + " began. A directory is written in parallel parts and can be resumed. A file is"
-          + " replaced only when the export is complete."
+          + " began. A directory is written in parallel parts and can be resumed. An earlier export"
+          + " in a file is replaced only when the new one is complete."
     },
     footer = {
       "  coppice export backup-0108 --resume",
@@ -55,6 +55,9 @@ final class ExportCommand implements Callable<Integer> {
       description = "Continue an unfinished export in the directory, and keep its intact parts.")
   private boolean isResumed;
 
+  @Option(names = "--overwrite", description = "Replace a file that is not an earlier export.")
+  private boolean overwritesFile;
+
   @Option(
       names = "--parallel",
       paramLabel = "N",
@@ -73,6 +76,10 @@ final class ExportCommand implements Callable<Integer> {
     if (isFile && isResumed) {
       throw new IllegalArgumentException(
           "--resume needs a directory, but %s names a file".formatted(output));
+    }
+    if (!isFile && overwritesFile) {
+      throw new IllegalArgumentException(
+          "--overwrite needs a file, but %s names a directory".formatted(output));
     }
     Report report;
     try (CoppiceClient client = connection.connect()) {
@@ -123,7 +130,8 @@ final class ExportCommand implements Callable<Integer> {
   /** Sets {@code lastShardIndex} to the ID shard of each batch that it has written. */
   private Report writeFile(CoppiceClient client, AtomicInteger lastShardIndex) throws IOException {
     String startedAt = Instant.now().toString();
-    try (PointWriter writer = PointWriter.create(output, client.getSettings().dimension());
+    try (PointWriter writer =
+            PointWriter.create(output, client.getSettings().dimension(), overwritesFile);
         ProgressBar progress = startProgress(client)) {
       client.export(
           batch -> {

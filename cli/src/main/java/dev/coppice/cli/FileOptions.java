@@ -1,8 +1,10 @@
 package dev.coppice.cli;
 
+import dev.coppice.formats.ComponentOrder;
 import dev.coppice.formats.FileFormat;
 import dev.coppice.formats.ReadOptions;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,8 +43,33 @@ final class FileOptions {
       description = "The column or key that holds each vector as a list.")
   private @Nullable String vectorColumn;
 
+  @Option(
+      names = "--ignore-columns",
+      paramLabel = "NAME",
+      split = ",",
+      description = "The columns, keys, datasets or arrays that are not read.")
+  private List<String> ignoredColumns = List.of();
+
+  @Option(
+      names = "--component-order",
+      paramLabel = "name|file",
+      description =
+          "Sort columns such as z,y,x or v2,v1 by name, or keep the order of the file (default:"
+              + " refuse them if the two differ).")
+  private @Nullable ComponentOrder componentOrder;
+
+  /** A query stores nothing, so it may drop ids and columns, and round integers. */
+  ReadOptions toQueryOptions(int dimension) {
+    return toReadOptions(dimension, null, true, "test", true, true);
+  }
+
   ReadOptions toReadOptions(
-      int dimension, @Nullable Path idsFile, boolean ignoresIds, String defaultDataset) {
+      int dimension,
+      @Nullable Path idsFile,
+      boolean ignoresIds,
+      String defaultDataset,
+      boolean ignoresOtherColumns,
+      boolean roundsIntegers) {
     return new ReadOptions(
         dimension,
         format,
@@ -52,6 +79,10 @@ final class FileOptions {
         defaultDataset,
         hasHeader,
         idColumn,
-        vectorColumn);
+        vectorColumn,
+        ignoredColumns,
+        ignoresOtherColumns,
+        componentOrder,
+        roundsIntegers);
   }
 }

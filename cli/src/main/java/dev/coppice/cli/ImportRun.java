@@ -32,6 +32,7 @@ final class ImportRun {
   private final PointSource source;
   private final ProgressBar progress;
   private final @Nullable Path checkpointFile;
+  private final boolean forbidsOverwrite;
   private final BulkImporter importer;
   private final CRC32C inputChecksum = new CRC32C();
   private @Nullable ImportCheckpoint checkpoint;
@@ -48,7 +49,8 @@ final class ImportRun {
     this.source = source;
     this.progress = progress;
     this.checkpointFile = checkpointFile;
-    importer = new BulkImporter(client, progress::stepBy, source.hasImplicitIds());
+    forbidsOverwrite = source.getSummary().overwriteOption() != null;
+    importer = new BulkImporter(client, progress::stepBy, forbidsOverwrite);
   }
 
   /** Returns the number of rows that the checkpoint let it skip. */
@@ -57,7 +59,7 @@ final class ImportRun {
     progress.setExtraMessage("validating");
     float[] sample = validateAndSample();
     // A checkpoint is created only after this check.
-    if (source.hasImplicitIds() && (checkpointFile == null || !Files.exists(checkpointFile))) {
+    if (forbidsOverwrite && (checkpointFile == null || !Files.exists(checkpointFile))) {
       progress.setExtraMessage("checking ids");
       new RowIdChecker(client).checkNoOverwrite(source);
     }
@@ -87,12 +89,15 @@ final class ImportRun {
     } catch (CoppiceException e) {
       if (e.getCause() instanceof CoppiceException cause
           && cause.getCode() == ErrorCode.INVALID_ARGUMENT
-          && source.hasImplicitIds()) {
+          && forbidsOverwrite) {
         // Another run would meet the same conflict. Exit code 2 would mean that nothing is stored.
         throw new IOException(
-            ("the file has no ids, and a row index would overwrite another point (%s); at least %d"
-                    + " of %d rows are stored; pass --ids, or --row-ids to overwrite")
-                .formatted(cause.getMessage(), progress.getCurrent(), rowCount),
+            "%s; at least %d of %d rows are stored"
+                .formatted(
+                    RowIdChecker.describeConflict(
+                        source, "another point (%s)".formatted(cause.getMessage())),
+                    progress.getCurrent(),
+                    rowCount),
             e);
       }
       throw new CoppiceException(

@@ -111,8 +111,7 @@ final class QueryCommand implements Callable<Integer> {
   private void searchFile(CoppiceClient client, Path file) throws IOException {
     int dimension = client.getSettings().dimension();
     Deque<CompletableFuture<SearchResult>> results = new ArrayDeque<>();
-    try (var reader =
-        new PointReader(file, fileOptions.toReadOptions(dimension, null, true, "test"))) {
+    try (var reader = new PointReader(file, fileOptions.toQueryOptions(dimension))) {
       reader.forEachBatch(
           0,
           batch -> {

@@ -3,6 +3,7 @@ package dev.coppice.cli;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.PointSource;
+import dev.coppice.formats.SourceSummary;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Keeps an import whose ids default to row indexes from overwriting other points. An id that
+ * Keeps an import whose ids default to row numbers from overwriting other points. An id that
  * already has its row's vector is no conflict, so an interrupted import can run again. It also
  * finds rows that a checkpoint counts as stored, but that are missing or have another vector.
  */
@@ -34,9 +35,17 @@ final class RowIdChecker {
   /** Throws if the cluster has another vector under any id of {@code source}. */
   void checkNoOverwrite(PointSource source) {
     if (!isClusterEmpty()) {
-      source.forEachBatch(
-          0, batch -> startLookups(batch, batch.ids().length, RowIdChecker::checkLookup));
-      lookups.forEach(RowIdChecker::checkLookup);
+      Consumer<Lookup> checkResult =
+          lookup -> {
+            if (hasOtherVector(lookup)) {
+              throw new IllegalArgumentException(
+                  describeConflict(
+                      source, "the point with id=" + Long.toUnsignedString(lookup.id())));
+            }
+          };
+      source.forEachBatch(0, batch -> startLookups(batch, batch.ids().length, checkResult));
+      lookups.forEach(checkResult);
+      lookups.clear();
     }
   }
 
@@ -119,12 +128,9 @@ final class RowIdChecker {
         .anyMatch(index -> stored[index] != lookup.vector()[index]);
   }
 
-  private static void checkLookup(Lookup lookup) {
-    if (hasOtherVector(lookup)) {
-      throw new IllegalArgumentException(
-          ("the file has no ids, and its row index would overwrite the point with id=%d; pass"
-                  + " --ids, or --row-ids to overwrite")
-              .formatted(lookup.id()));
-    }
+  static String describeConflict(PointSource source, String point) {
+    SourceSummary summary = source.getSummary();
+    return "the ids are row numbers, from %s, and one would overwrite %s; give the rows ids of their own, as with --ids, or pass %s to overwrite"
+        .formatted(summary.idSource(), point, summary.overwriteOption());
   }
 }

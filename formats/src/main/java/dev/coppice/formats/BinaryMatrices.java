@@ -17,11 +17,16 @@ final class BinaryMatrices {
   private BinaryMatrices() {}
 
   /** Opens a .npy file. An array with one axis is one vector, unless {@code dimension} is 1. */
-  static Matrix openNpy(NpyArray array, int dimension) {
+  static Matrix openNpy(NpyArray array, ReadOptions options) {
+    int dimension = options.dimension();
     if (array.getRank() == 1 && dimension > 1 && array.getRowCount() == dimension) {
-      return new Matrix(1, dimension, (_, _, target) -> array.readRows(0, dimension, target));
+      return new Matrix(
+          1, dimension, (_, _, target) -> readNpyRows(array, 0, dimension, target, options));
     }
-    return new Matrix(array.getRowCount(), array.getColumnCount(), array::readRows);
+    return new Matrix(
+        array.getRowCount(),
+        array.getColumnCount(),
+        (firstRow, count, target) -> readNpyRows(array, firstRow, count, target, options));
   }
 
   /** Opens a file of rows {@code dimension i32 | components f32}, all little-endian. */
@@ -57,6 +62,23 @@ final class BinaryMatrices {
         dimension,
         (firstRow, count, target) ->
             MemorySegment.copy(data, FLOAT, firstRow * rowBytes, target, 0, count * dimension));
+  }
+
+  private static void readNpyRows(
+      NpyArray array, long firstRow, int count, float[] target, ReadOptions options) {
+    array.readRows(firstRow, count, target);
+    if (array.getType().isFloatingPoint()) {
+      return;
+    }
+    int columnCount = array.getColumnCount();
+    for (int index = 0; index < count * columnCount; index++) {
+      if (IntegerRounding.needsCheck(target[index], options)) {
+        IntegerRounding.checkComponent(
+            target[index],
+            array.formatInteger(firstRow + index / columnCount, index % columnCount),
+            options);
+      }
+    }
   }
 
   private static Matrix openPrefixedRows(MemorySegment file, String extension, int componentBytes) {

@@ -1,14 +1,18 @@
 package dev.coppice.formats;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses among named columns, keys or arrays, by the same rules for every format. */
+/**
+ * Assigns the named columns, keys or arrays of one file, by the same rules for every format. Each
+ * is the ids, a part of the vectors, or ignored on request.
+ */
 final class Columns {
   static final int NONE = -1;
 
@@ -16,9 +20,50 @@ final class Columns {
       Pattern.compile("(?i:|index|__index_level_0__|uu?id|(.*[_ -])?ids?)|.*[a-z]I[dD]s?")
           .asMatchPredicate();
 
-  private static final Pattern NUMBERED_NAME = Pattern.compile("(\\D*)(\\d{1,9})");
+  /** The names that pandas and R give an index that has none. */
+  private static final Predicate<String> IS_UNNAMED_INDEX =
+      Pattern.compile("|Unnamed: 0|__index_level_\\d+__").asMatchPredicate();
 
-  private Columns() {}
+  /** A file of ann-benchmarks has queries and their answers beside the points. */
+  private static final List<String> BENCHMARK_DATASETS =
+      List.of("train", "test", "neighbors", "distances");
+
+  /** Every line of JSON may have new keys. */
+  private static final int MAX_LISTED_NAME_COUNT = 100;
+
+  /** The id column or {@link #NONE}, and the other columns in the order of the components. */
+  record Components(int idColumn, List<Integer> vectorColumns) {}
+
+  private final ReadOptions options;
+  private final Set<String> ignoredNames = new LinkedHashSet<>();
+  private @Nullable IdColumn idColumn;
+  private boolean isHeaderMissing;
+
+  Columns(ReadOptions options) {
+    this.options = options;
+  }
+
+  ReadOptions getOptions() {
+    return options;
+  }
+
+  @Nullable IdColumn getIdColumn() {
+    return idColumn;
+  }
+
+  /** Returns the first {@link #MAX_LISTED_NAME_COUNT} names whose values are not read. */
+  List<String> getIgnoredNames() {
+    return List.copyOf(ignoredNames);
+  }
+
+  boolean isHeaderMissing() {
+    return isHeaderMissing;
+  }
+
+  /** Records that the first row of a CSV file counts as a point, although no option says so. */
+  void markHeaderMissing() {
+    isHeaderMissing = true;
+  }
 
   /** Returns the index of the only column that is named {@code name}, the value of an option. */
   static int findNamed(List<String> names, String option, String name) {
@@ -33,76 +78,89 @@ final class Columns {
 
   /**
    * Returns the id column, or {@link #NONE}, among columns that may hold anything. There a name
-   * such as owner_id need not identify the row, so any possible id but {@code defaultName} is an
-   * error that asks for an option.
+   * such as owner_id need not identify the row, so only {@code defaultName} needs no option.
    */
-  static int findIdAmongFields(
-      List<String> names, String defaultName, IntPredicate hasIntegers, ReadOptions options) {
+  int selectDeclaredId(List<String> names, String defaultName) {
+    int column = options.ignoresIds() ? NONE : findDeclaredId(names, defaultName);
+    if (column != NONE) {
+      selectId(names.get(column), IdColumn.Origin.DECLARED);
+    }
+    return column;
+  }
+
+  void selectId(String name, IdColumn.Origin origin) {
     if (options.ignoresIds()) {
-      return NONE;
+      addIgnoredName(name);
+    } else {
+      idColumn = new IdColumn(name, origin);
     }
-    if (options.idColumn() != null) {
-      return findNamed(names, "--id-column", options.idColumn());
-    }
-    if (names.stream().anyMatch(defaultName::equalsIgnoreCase)) {
-      return findNamed(names, "--id-column", defaultName);
-    }
-    for (int column = 0; column < names.size() && options.idsFile() == null; column++) {
-      if (IS_ID_NAME.test(names.get(column)) || hasIntegers.test(column)) {
-        throw new IllegalArgumentException(
-            "%s could hold the ids; pass --id-column NAME, or --row-ids to use the row index"
-                .formatted(TextValues.quote(names.get(column))));
+  }
+
+  /** Returns the id column, or {@link #NONE}, and ignores all others but {@code vectorColumn}. */
+  int selectIdBesideList(List<String> names, int vectorColumn) {
+    int column = selectDeclaredId(names, "id");
+    ignoreColumns(
+        IntStream.range(0, names.size())
+            .filter(other -> other != column && other != vectorColumn)
+            .mapToObj(names::get)
+            .toList());
+    return column;
+  }
+
+  /** Assigns the columns of a table in which all but the ids hold the vector. */
+  Components selectComponents(List<String> names) {
+    int declaredColumn = findDeclaredId(names, "id");
+    var vectorColumns = new ArrayList<Integer>();
+    var idColumns = new ArrayList<Integer>();
+    for (int column = 0; column < names.size(); column++) {
+      String name = names.get(column);
+      if (column == declaredColumn) {
+        idColumns.add(column);
+      } else if (options.isIgnored(name)
+          || (declaredColumn != NONE && IS_UNNAMED_INDEX.test(name))) {
+        addIgnoredName(name);
+      } else if (options.idColumn() == null && (IS_ID_NAME.test(name) || isFrameIndex(name))) {
+        idColumns.add(column);
+      } else {
+        vectorColumns.add(column);
       }
     }
-    return NONE;
-  }
-
-  /** Returns the id column, or {@link #NONE}, where all other columns hold the vector. */
-  static int findIdAmongComponents(List<String> names, ReadOptions options) {
-    int[] idColumns =
-        options.idColumn() == null
-            ? findMatches(names, IS_ID_NAME)
-            : new int[] {findNamed(names, "--id-column", options.idColumn())};
     // A vector occupies either one column per component, or one column with a list.
-    int otherCount = names.size() - idColumns.length;
-    if (idColumns.length > 1 || (otherCount != options.dimension() && otherCount != 1)) {
+    if (idColumns.size() > 1
+        || (vectorColumns.size() != options.dimension() && vectorColumns.size() != 1)) {
       throw new IllegalArgumentException(
-          ("the header %s has %d columns, of which %d look like ids, but the cluster has"
-                  + " dimension=%d; remove other rows and columns, or pass --id-column or"
-                  + " --vector-column")
-              .formatted(quoteNames(names), names.size(), idColumns.length, options.dimension()));
+          ("the header %s has %d columns, of which %d look like ids and %d like components, but the"
+                  + " cluster has dimension=%d; remove any title, or pass --id-column NAME,"
+                  + " --vector-column NAME or --ignore-columns NAME,...")
+              .formatted(
+                  quoteNames(names),
+                  names.size(),
+                  idColumns.size(),
+                  vectorColumns.size(),
+                  options.dimension()));
     }
-    checkComponentOrder(
-        names.stream()
-            .filter(name -> idColumns.length == 0 || !name.equals(names.get(idColumns[0])))
-            .toList());
-    return idColumns.length == 0 ? NONE : idColumns[0];
-  }
-
-  /** With names such as x1,x10,x2, either the position or the number could be the component. */
-  private static void checkComponentOrder(List<String> names) {
-    List<Matcher> matches = names.stream().map(NUMBERED_NAME::matcher).toList();
-    if (!matches.stream().allMatch(Matcher::matches)
-        || matches.stream().map(match -> match.group(1)).distinct().count() != 1) {
-      return;
+    int column = idColumns.isEmpty() ? NONE : idColumns.getFirst();
+    if (column != NONE) {
+      IdColumn.Origin inferredOrigin =
+          isFrameIndex(names.get(column))
+              ? IdColumn.Origin.FRAME_INDEX
+              : IdColumn.Origin.ID_LIKE_NAME;
+      selectId(
+          names.get(column), column == declaredColumn ? IdColumn.Origin.DECLARED : inferredOrigin);
     }
-    int[] numbers = matches.stream().mapToInt(match -> Integer.parseInt(match.group(2))).toArray();
-    int[] sorted = IntStream.of(numbers).sorted().toArray();
-    boolean isConsecutive =
-        IntStream.range(0, sorted.length).allMatch(index -> sorted[index] == sorted[0] + index);
-    if (isConsecutive && !Arrays.equals(numbers, sorted)) {
-      throw new IllegalArgumentException(
-          "the columns %s are not in the order of their numbers; reorder or rename them"
-              .formatted(quoteNames(names)));
-    }
+    int[] order =
+        ComponentOrder.sortColumns(
+            vectorColumns.stream().map(names::get).toList(), options.componentOrder());
+    return new Components(column, IntStream.of(order).mapToObj(vectorColumns::get).toList());
   }
 
   /** Returns the array with the vectors: the named one, or else the only one that is not ids. */
-  static String findDataset(List<String> names, ReadOptions options) {
+  String findDataset(List<String> names) {
     if (options.dataset() == null) {
       List<String> candidates =
           names.stream()
               .filter(name -> !IS_ID_NAME.test(name) && !name.equals(options.idColumn()))
+              .filter(name -> !options.isIgnored(name))
               .toList();
       if (candidates.size() == 1 && !List.of("train", "test").contains(candidates.getFirst())) {
         return candidates.getFirst();
@@ -116,8 +174,84 @@ final class Columns {
     return name;
   }
 
+  /**
+   * Like {@link #ignoreColumns}, for the arrays beside the one that is named {@code vectorName}.
+   */
+  void ignoreDatasets(List<String> names, String vectorName) {
+    boolean isBenchmark =
+        (vectorName.equals("train") && names.contains("test"))
+            || (vectorName.equals("test") && names.contains("train"));
+    Predicate<String> isBenchmarkData = name -> isBenchmark && BENCHMARK_DATASETS.contains(name);
+    names.stream().filter(isBenchmarkData).forEach(this::addIgnoredName);
+    ignoreColumns(names.stream().filter(isBenchmarkData.negate()).toList());
+  }
+
+  /** Throws unless the values of all {@code names} may be dropped. Select the ids first. */
+  void ignoreColumns(List<String> names) {
+    boolean hasIds = idColumn != null || options.idsFile() != null || options.ignoresIds();
+    List<String> lostNames = names.stream().filter(name -> !canIgnore(name, hasIds)).toList();
+    if (lostNames.isEmpty()) {
+      names.forEach(this::addIgnoredName);
+      return;
+    }
+    String list =
+        quoteArgument(
+            String.join(
+                ",", lostNames.subList(0, Math.min(lostNames.size(), MAX_LISTED_NAME_COUNT))));
+    throw new IllegalArgumentException(
+        hasIds
+            ? ("%1$s would not be stored, because a point has only an id and a vector; pass"
+                    + " --ignore-columns %1$s, or --ignore-other-columns")
+                .formatted(list)
+            : ("%1$s could hold the ids, and would not be stored; pass --id-column NAME or --ids"
+                    + " FILE, or --ignore-columns %1$s to use the row index as the id")
+                .formatted(list));
+  }
+
   static String quoteNames(List<String> names) {
     return TextValues.quote(String.join(",", names));
+  }
+
+  /** Quotes {@code value} for a shell, in full. */
+  static String quoteArgument(String value) {
+    return "'" + value.replaceAll("\\p{Cntrl}", " ").replace("'", "'\\''") + "'";
+  }
+
+  /** Without {@code hasIds}, any column could hold the ids, so each must be named. */
+  private boolean canIgnore(String name, boolean hasIds) {
+    int separatorIndex = Math.max(name.lastIndexOf('/'), name.lastIndexOf('@'));
+    boolean isIdName =
+        IS_ID_NAME.test(name.substring(separatorIndex + 1))
+            || name.equalsIgnoreCase(options.idColumn());
+    return options.isIgnored(name)
+        || (hasIds && (options.ignoresOtherColumns() || IS_UNNAMED_INDEX.test(name)))
+        || (options.ignoresIds() && isIdName)
+        || isInIgnoredGroup(name);
+  }
+
+  /** HDF5 objects have names such as group/dataset and group@attribute. */
+  private boolean isInIgnoredGroup(String name) {
+    return options.ignoredColumns().stream()
+        .anyMatch(group -> name.startsWith(group + "/") || name.startsWith(group + "@"));
+  }
+
+  private int findDeclaredId(List<String> names, String defaultName) {
+    if (options.idColumn() != null) {
+      return findNamed(names, "--id-column", options.idColumn());
+    }
+    return names.stream().anyMatch(defaultName::equalsIgnoreCase) && !options.isIgnored(defaultName)
+        ? findNamed(names, "--id-column", defaultName)
+        : NONE;
+  }
+
+  private void addIgnoredName(String name) {
+    if (ignoredNames.size() < MAX_LISTED_NAME_COUNT) {
+      ignoredNames.add(name);
+    }
+  }
+
+  private static boolean isFrameIndex(String name) {
+    return IS_UNNAMED_INDEX.test(name) || name.equalsIgnoreCase("index");
   }
 
   private static int[] findMatches(List<String> names, Predicate<String> matchesName) {

@@ -1,6 +1,7 @@
 package dev.coppice.formats;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -11,11 +12,19 @@ import org.apache.commons.lang3.math.NumberUtils;
  * The meaning of the columns of a CSV file.
  *
  * @param header the column names, or an empty list
- * @param vectorColumn the column that holds each vector as a list, or {@link Columns#NONE} if every
- *     column but the id holds components
+ * @param columnCount the fields of a row, if {@code vectorColumns} is not empty
+ * @param vectorColumns the columns in the order of the components, or an empty list if every field
+ *     but the id holds components, in the order of the row
+ * @param isListColumn whether the only vector column holds lists, which may lack brackets
  * @param isIdColumnInferred whether only the row length suggests that the first column holds ids
  */
-record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean isIdColumnInferred) {
+record CsvLayout(
+    List<String> header,
+    int columnCount,
+    int idColumn,
+    List<Integer> vectorColumns,
+    boolean isListColumn,
+    boolean isIdColumnInferred) {
   private static final Predicate<String> IS_NUMERIC =
       Pattern.compile("(?is)[-+\u2212]?([.,]?\\d.*|nan|inf(inity)?)|\\[.*").asMatchPredicate();
   static final Predicate<String> IS_INTEGER = Pattern.compile("-?\\d+").asMatchPredicate();
@@ -46,11 +55,11 @@ record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean is
     }
     // Data frames name their columns 0, 1, 2, ... by default.
     List<String> numbers = firstRow.stream().filter(Columns.IS_ID_NAME.negate()).toList();
+    List<String> selectedNames = listSelectedNames(options);
     boolean selectsByNumber =
-        options.hasColumnNames()
-            && Stream.of(options.idColumn(), options.vectorColumn())
-                .allMatch(column -> column == null || column.matches("[1-9]\\d*"));
-    if (options.hasColumnNames() && !selectsByNumber && !firstRow.stream().allMatch(IS_NUMERIC)) {
+        !selectedNames.isEmpty()
+            && selectedNames.stream().allMatch(name -> name.matches("[1-9]\\d*"));
+    if (!selectedNames.isEmpty() && !selectsByNumber && !firstRow.stream().allMatch(IS_NUMERIC)) {
       return true;
     }
     if (!couldBeColumnNumbers(numbers, secondRow) && !couldBeAxisValues(numbers, secondRow)) {
@@ -94,54 +103,85 @@ record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean is
     return List.of();
   }
 
-  static CsvLayout parseHeader(List<String> names, List<String> firstRow, ReadOptions options) {
-    if (options.vectorColumn() == null) {
-      return new CsvLayout(
-          names, Columns.findIdAmongComponents(names, options), Columns.NONE, false);
+  static CsvLayout parseHeader(List<String> names, Columns columns) {
+    String vectorName = columns.getOptions().vectorColumn();
+    if (vectorName != null) {
+      int vectorColumn = Columns.findNamed(names, "--vector-column", vectorName);
+      int idColumn = columns.selectIdBesideList(names, vectorColumn);
+      return new CsvLayout(names, names.size(), idColumn, List.of(vectorColumn), true, false);
     }
-    int vectorColumn = Columns.findNamed(names, "--vector-column", options.vectorColumn());
-    int idColumn =
-        Columns.findIdAmongFields(
-            names,
-            "id",
-            column ->
-                column != vectorColumn
-                    && column < firstRow.size()
-                    && TextValues.isId(firstRow.get(column)),
-            options);
-    return new CsvLayout(names, idColumn, vectorColumn, false);
+    Columns.Components components = columns.selectComponents(names);
+    boolean usesAllInOrder =
+        components
+            .vectorColumns()
+            .equals(
+                IntStream.range(0, names.size())
+                    .filter(column -> column != components.idColumn())
+                    .boxed()
+                    .toList());
+    return new CsvLayout(
+        names,
+        names.size(),
+        components.idColumn(),
+        usesAllInOrder ? List.of() : components.vectorColumns(),
+        false,
+        false);
   }
 
   /** Returns the layout of a file without names, where the options give column numbers. */
-  static CsvLayout inferFromRow(List<String> firstRow, ReadOptions options) {
-    if (options.hasColumnNames()) {
+  static CsvLayout inferFromRow(List<String> firstRow, int recordSize, Columns columns) {
+    ReadOptions options = columns.getOptions();
+    if (!listSelectedNames(options).isEmpty()) {
+      // An empty last field is a column only if the options ignore it.
+      int columnCount =
+          options.isIgnored(Integer.toString(recordSize))
+                  || (options.ignoresOtherColumns() && options.vectorColumn() != null)
+              ? recordSize
+              : firstRow.size();
       List<String> numbers =
-          IntStream.rangeClosed(1, firstRow.size()).mapToObj(Integer::toString).toList();
-      CsvLayout layout = parseHeader(numbers, firstRow, options);
-      return new CsvLayout(List.of(), layout.idColumn, layout.vectorColumn, false);
+          IntStream.rangeClosed(1, columnCount).mapToObj(Integer::toString).toList();
+      CsvLayout layout = parseHeader(numbers, columns);
+      return new CsvLayout(
+          List.of(),
+          columnCount,
+          layout.idColumn,
+          layout.vectorColumns,
+          layout.isListColumn,
+          false);
     }
     int valueCount = firstRow.stream().mapToInt(field -> splitField(field).length).sum();
     if (valueCount != options.dimension() + 1 || firstRow.getFirst().startsWith("[")) {
-      return new CsvLayout(List.of(), Columns.NONE, Columns.NONE, false);
+      return new CsvLayout(List.of(), 0, Columns.NONE, List.of(), false, false);
     }
     if (!IS_INTEGER.test(firstRow.getFirst())) {
       throw new IllegalArgumentException(
-          "the row has %d values, but the cluster has dimension=%d; if one is the id, pass --id-column NUMBER"
+          "the row has %d values, but the cluster has dimension=%d; pass --id-column NUMBER or --ignore-columns NUMBER"
               .formatted(valueCount, options.dimension()));
     }
-    return new CsvLayout(List.of(), 0, Columns.NONE, !firstRow.getLast().startsWith("["));
+    columns.selectId("1", IdColumn.Origin.POSITION);
+    return new CsvLayout(List.of(), 0, 0, List.of(), false, !firstRow.getLast().startsWith("["));
   }
 
   static boolean hasNumber(List<String> fields) {
     return fields.stream().anyMatch(IS_NUMERIC);
   }
 
-  /** Returns the vector components in {@code field}, which is not the id. */
-  String[] splitComponents(int column, String field) {
-    if (vectorColumn == Columns.NONE) {
-      return splitField(field);
-    }
-    return column == vectorColumn ? TextValues.splitList(field) : new String[0];
+  /** Returns whether some column holds neither the id nor components. */
+  boolean hasIgnoredColumn() {
+    return !vectorColumns.isEmpty()
+        && vectorColumns.size() + (idColumn == Columns.NONE ? 0 : 1) < columnCount;
+  }
+
+  /** Returns the vector components in {@code field}. */
+  String[] splitComponents(String field) {
+    return isListColumn ? TextValues.splitList(field) : splitField(field);
+  }
+
+  private static List<String> listSelectedNames(ReadOptions options) {
+    return Stream.concat(
+            Stream.of(options.idColumn(), options.vectorColumn()).filter(Objects::nonNull),
+            options.ignoredColumns().stream())
+        .toList();
   }
 
   private static String[] splitField(String field) {

@@ -12,28 +12,31 @@ import org.apache.commons.csv.CSVException;
  * Parses delimited text with one vector per row. The first rows determine the {@link CsvLayout}.
  */
 final class CsvParser {
+  private final Columns columns;
   private final ReadOptions options;
   private final RowSpool spool;
   private final CsvRows rows;
   private final CsvNumbers numbers;
   private final EmptyColumnCheck emptyColumnCheck;
-  private final NumericHeaderCheck numericHeaderCheck = new NumericHeaderCheck();
   private long lineNumber;
+  private long rowCount;
   private boolean hasListField;
   private boolean couldLastColumnBeIds = true;
 
-  private CsvParser(ReadOptions options, RowSpool spool, CsvRows rows) {
-    this.options = options;
+  private CsvParser(Columns columns, RowSpool spool, CsvRows rows) {
+    this.columns = columns;
+    options = columns.getOptions();
     this.spool = spool;
     this.rows = rows;
     numbers = new CsvNumbers(rows.getDelimiter());
     emptyColumnCheck = new EmptyColumnCheck(options);
   }
 
-  static void parseRows(BufferedReader input, ReadOptions options, RowSpool spool)
-      throws IOException {
-    // Beside a named vector column, the first column may hold any text.
-    var parser = new CsvParser(options, spool, new CsvRows(input, options.vectorColumn() == null));
+  static void parseRows(BufferedReader input, Columns columns, RowSpool spool) throws IOException {
+    // An ignored column may hold any text, also at the start of a line.
+    ReadOptions options = columns.getOptions();
+    boolean allowsComments = options.vectorColumn() == null && options.ignoredColumns().isEmpty();
+    var parser = new CsvParser(columns, spool, new CsvRows(input, allowsComments));
     try {
       parser.parseFile();
     } catch (IllegalArgumentException e) {
@@ -62,17 +65,18 @@ final class CsvParser {
         CsvLayout.findCommentedHeader(rows.getLeadingComment(), firstRow, options);
     CsvLayout layout;
     if (commentedHeader.isEmpty() && CsvLayout.isHeader(firstRow, row, options)) {
-      layout = CsvLayout.parseHeader(firstRow, row, options);
+      layout = CsvLayout.parseHeader(firstRow, columns);
       emptyColumnCheck.addHeader(layout, firstRowHasTrailingDelimiter);
     } else {
       if (commentedHeader.isEmpty()) {
-        layout = CsvLayout.inferFromRow(firstRow, options);
+        layout = CsvLayout.inferFromRow(firstRow, firstRecordSize, columns);
       } else {
-        layout = CsvLayout.parseHeader(commentedHeader, firstRow, options);
+        layout = CsvLayout.parseHeader(commentedHeader, columns);
         emptyColumnCheck.addHeader(layout, rows.getLeadingComment().matches(".*[;|,]"));
       }
       checkRowIndex(layout, followsEmptyRecord);
       checkFieldCount(layout, firstRow.size());
+      checkNoMissingField(layout, firstRecordSize);
       parseDataRow(layout, firstRow);
       emptyColumnCheck.addRow(layout, firstRow, firstRowHasTrailingDelimiter);
     }
@@ -83,13 +87,28 @@ final class CsvParser {
       // Trailing empty fields count unless the first row has them too.
       checkFieldCount(
           layout, rows.getRecordSize() > firstRecordSize ? rows.getRecordSize() : row.size());
+      checkNoMissingField(layout, rows.getRecordSize());
       parseDataRow(layout, row);
       emptyColumnCheck.addRow(layout, row, rows.hasTrailingDelimiter());
     }
     emptyColumnCheck.checkRows();
     lineNumber = firstLineNumber;
-    if (options.hasHeader() == null && layout.header().isEmpty() && !hasListField) {
-      numericHeaderCheck.checkFirstRow(rows.isOnlyFirstRowQuoted());
+    if (layout.hasIgnoredColumn() && rows.hasRemovedComment()) {
+      throw new IllegalArgumentException(
+          "a line that starts with '# ' could be a comment or a row; remove it, or pass"
+              + " --ignore-columns '' to read it as a row");
+    }
+    if (options.hasHeader() == null && layout.header().isEmpty()) {
+      // R quotes column names, but no numbers.
+      if (rows.isOnlyFirstRowQuoted()
+          && rowCount > 1
+          && !hasListField
+          && !layout.hasIgnoredColumn()) {
+        throw new IllegalArgumentException(
+            "only this row is quoted, so it could be a header or a point; pass --header or"
+                + " --no-header");
+      }
+      columns.markHeaderMissing();
     }
     if (layout.isIdColumnInferred() && couldLastColumnBeIds) {
       throw new IllegalArgumentException(
@@ -122,42 +141,61 @@ final class CsvParser {
               .formatted(fieldCount, layout.header().size()));
     }
     // An unquoted delimiter or an unnamed row name shifts the later columns.
-    if (!layout.header().isEmpty()
-        && fieldCount > layout.header().size()
-        && (layout.idColumn() > 0 || layout.vectorColumn() != Columns.NONE)) {
+    if ((!layout.vectorColumns().isEmpty() || (!layout.header().isEmpty() && layout.idColumn() > 0))
+        && fieldCount > layout.columnCount()) {
       throw new IllegalArgumentException(
-          "the row has %d fields, but the header has %d; name every column, and quote fields that contain the delimiter"
-              .formatted(fieldCount, layout.header().size()));
+          "the row has %d fields, but the %s has %d; name every column, and quote fields that contain the delimiter"
+              .formatted(
+                  fieldCount,
+                  layout.header().isEmpty() ? "first row" : "header",
+                  layout.columnCount()));
+    }
+  }
+
+  /** After a missing field, the value of an ignored column would shift into a component. */
+  private static void checkNoMissingField(CsvLayout layout, int recordSize) {
+    if (!layout.isListColumn() && layout.hasIgnoredColumn() && recordSize < layout.columnCount()) {
+      throw new IllegalArgumentException(
+          "the row has %d of %d fields".formatted(recordSize, layout.columnCount()));
     }
   }
 
   private void parseDataRow(CsvLayout layout, List<String> fields) throws IOException {
-    OptionalLong id = OptionalLong.empty();
-    var vector = new FloatArrayList(options.dimension());
-    for (int column = 0; column < fields.size(); column++) {
-      try {
-        if (column != layout.idColumn()) {
-          String[] components = layout.splitComponents(column, fields.get(column));
-          boolean isList = components.length > 1;
-          hasListField |= isList;
-          for (String text : components) {
-            vector.add(numbers.parseComponent(text, isList));
-          }
-        } else if (!options.ignoresIds()) {
-          id = OptionalLong.of(TextValues.parseId(fields.get(column)));
-        }
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            "column %d: %s".formatted(column + 1, e.getMessage()), e);
-      }
-    }
     if (layout.idColumn() >= fields.size()) {
       throw new IllegalArgumentException(
           "the id in column %d is missing".formatted(layout.idColumn() + 1));
     }
+    OptionalLong id = OptionalLong.empty();
+    var vector = new FloatArrayList(options.dimension());
+    List<Integer> vectorColumns = layout.vectorColumns();
+    int column = layout.idColumn();
+    try {
+      if (column != Columns.NONE && !options.ignoresIds()) {
+        id = OptionalLong.of(TextValues.parseId(fields.get(column)));
+      }
+      int count = vectorColumns.isEmpty() ? fields.size() : vectorColumns.size();
+      for (int index = 0; index < count; index++) {
+        column = vectorColumns.isEmpty() ? index : vectorColumns.get(index);
+        if (column != layout.idColumn()) {
+          addComponents(
+              layout.splitComponents(column < fields.size() ? fields.get(column) : ""), vector);
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("column %d: %s".formatted(column + 1, e.getMessage()), e);
+    }
     spool.addRow(id, vector);
-    numericHeaderCheck.addRow(vector);
+    rowCount++;
     float lastValue = vector.getFloat(vector.size() - 1);
     couldLastColumnBeIds &= lastValue >= 0 && lastValue == Math.rint(lastValue);
+  }
+
+  private void addComponents(String[] components, FloatArrayList vector) {
+    boolean isList = components.length > 1;
+    hasListField |= isList;
+    for (String text : components) {
+      vector.add(
+          IntegerRounding.checkComponent(numbers.parseComponent(text, isList), text, options));
+    }
   }
 }

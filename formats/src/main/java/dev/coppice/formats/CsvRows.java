@@ -28,6 +28,7 @@ final class CsvRows {
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final LongSet commentLineNumbers = new LongOpenHashSet();
+  private boolean hasRemovedComment;
   private boolean hasLeadingBlankLine;
   private String leadingComment = "";
   private boolean hasSkippedRecord;
@@ -67,7 +68,7 @@ final class CsvRows {
             ? blankLines.contains(" ".repeat(StringUtils.countMatches(unquoted, ' ')))
             : blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
     hasLeadingBlankLine = !blankLines.isEmpty();
-    isOnlyFirstRowQuoted = firstLine.strip().startsWith("\"") && firstLine.strip().endsWith("\"");
+    isOnlyFirstRowQuoted = firstLine.contains("\"");
     parser =
         CSVFormat.DEFAULT
             .builder()
@@ -103,6 +104,11 @@ final class CsvRows {
     return result;
   }
 
+  /** Returns whether a line below the first row has counted as a comment. */
+  boolean hasRemovedComment() {
+    return hasRemovedComment;
+  }
+
   /** Returns the field count of the last row, including its trailing empty fields. */
   int getRecordSize() {
     return recordSize;
@@ -113,7 +119,7 @@ final class CsvRows {
     return hasTrailingDelimiter;
   }
 
-  /** Returns whether the first row is within quotes, and no later line that was read has any. */
+  /** Returns whether the first row has quotes, and no later line that was read has any. */
   boolean isOnlyFirstRowQuoted() {
     return isOnlyFirstRowQuoted;
   }
@@ -199,6 +205,7 @@ final class CsvRows {
         lineNumber++;
         if (removesComments && isComment(line)) {
           commentLineNumbers.add(lineNumber);
+          hasRemovedComment = true;
           line = "";
         }
         isOnlyFirstRowQuoted = isOnlyFirstRowQuoted && !line.contains("\"");

@@ -30,7 +30,10 @@ final class EmptyColumnCheck {
   void addRow(CsvLayout layout, List<String> fields, boolean hasTrailingDelimiter) {
     boolean hasIdColumnNumber = options.idColumn() != null && layout.header().isEmpty();
     couldLackComponent &=
-        hasTrailingDelimiter && layout.vectorColumn() == Columns.NONE && !hasIdColumnNumber;
+        hasTrailingDelimiter
+            && !layout.isListColumn()
+            && !layout.hasIgnoredColumn()
+            && !hasIdColumnNumber;
     if (!couldLackComponent) {
       return;
     }

@@ -10,7 +10,6 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.FilenameUtils;
@@ -48,16 +47,18 @@ record ExportTrailer(int vectorChecksum, int idChecksum) {
     Files.write(vectorPath, buffer.array(), APPEND);
   }
 
+  static boolean isPresent(MemorySegment file) {
+    return file.byteSize() >= BYTES
+        && file.asSlice(file.byteSize() - MAGIC.length).mismatch(MemorySegment.ofArray(MAGIC)) < 0;
+  }
+
   /** Returns the trailer of a .npy file, after it has verified the vectors, if there is one. */
   static Optional<ExportTrailer> read(MemorySegment file) {
+    if (!isPresent(file)) {
+      return Optional.empty();
+    }
     long offset = file.byteSize() - BYTES;
-    if (offset < 0) {
-      return Optional.empty();
-    }
     byte[] bytes = file.asSlice(offset).toArray(ValueLayout.JAVA_BYTE);
-    if (!Arrays.equals(bytes, BYTES - MAGIC.length, BYTES, MAGIC, 0, MAGIC.length)) {
-      return Optional.empty();
-    }
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
     var trailer = new ExportTrailer(buffer.getInt(), buffer.getInt());
     int version = buffer.getInt();

@@ -4,8 +4,6 @@ import io.jhdf.HdfFile;
 import io.jhdf.api.Attribute;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.Group;
-import io.jhdf.api.Link;
-import io.jhdf.api.Node;
 import io.jhdf.dataset.CompactDataset;
 import io.jhdf.dataset.DatasetBase;
 import io.jhdf.dataset.DatasetReader;
@@ -37,11 +35,17 @@ final class Hdf5Files {
     return callLibrary(() -> new HdfFile(path));
   }
 
-  static FileContent openContent(HdfFile file, ReadOptions options) throws IOException {
+  static FileContent openContent(HdfFile file, Columns columns) throws IOException {
+    ReadOptions options = columns.getOptions();
     checkComplete(file);
-    String name = callLibrary(() -> findVectorName(file, options));
+    String name = callLibrary(() -> findVectorName(file, columns));
     Dataset vectors = callLibrary(() -> openVectors(file, name, options));
-    Dataset ids = callLibrary(() -> findIds(file, name, vectors, options));
+    Dataset ids = callLibrary(() -> findIds(file, name, vectors, columns));
+    // The ids may be beside the target of an external link.
+    boolean lacksIds = ids == null && options.idsFile() == null && !options.ignoresIds();
+    List<HdfFile> files = lacksIds ? List.of(file, vectors.getHdfFile()) : List.of(file);
+    columns.ignoreDatasets(
+        callLibrary(() -> Hdf5Inventory.listUnusedNames(files, vectors, ids)), name);
     warnAboutDistance(file);
     long[] shape = vectors.getDimensionsAsLong();
     BiFunction<Long, Integer, Object> reader = createReader(vectors);
@@ -49,7 +53,8 @@ final class Hdf5Files {
         new Matrix(
             shape[0],
             (int) shape[1],
-            (firstRow, count, target) -> copyFloats(reader.apply(firstRow, count), target)),
+            (firstRow, count, target) ->
+                copyFloats(reader.apply(firstRow, count), target, options)),
         ids == null ? null : readIds(ids, shape[0]));
   }
 
@@ -80,11 +85,11 @@ final class Hdf5Files {
     }
   }
 
-  private static String findVectorName(HdfFile file, ReadOptions options) {
-    String name = options.dataset();
+  private static String findVectorName(HdfFile file, Columns columns) {
+    String name = columns.getOptions().dataset();
     return name != null && name.contains("/")
         ? name
-        : Columns.findDataset(List.copyOf(file.getChildren().keySet()), options);
+        : columns.findDataset(List.copyOf(file.getChildren().keySet()));
   }
 
   private static Dataset openVectors(HdfFile file, String name, ReadOptions options) {
@@ -102,70 +107,34 @@ final class Hdf5Files {
 
   /** Looks for the ids in the group of {@code vectorName}, which may be a link. */
   private static @Nullable Dataset findIds(
-      HdfFile file, String vectorName, Dataset vectors, ReadOptions options) {
+      HdfFile file, String vectorName, Dataset vectors, Columns columns) {
+    ReadOptions options = columns.getOptions();
     if (options.ignoresIds()) {
       return null;
     }
     long rowCount = vectors.getDimensionsAsLong()[0];
     String idName = options.idColumn();
     if (idName != null && idName.contains("/")) {
+      columns.selectId(idName, IdColumn.Origin.DECLARED);
       return checkIds(file.getDatasetByPath(idName), rowCount);
     }
     String groupPath = vectorName.substring(0, Math.max(0, vectorName.lastIndexOf('/')));
     String datasetName = vectorName.substring(vectorName.lastIndexOf('/') + 1);
     Group group = groupPath.isEmpty() ? file : (Group) file.getByPath(groupPath);
-    List<Node> others =
-        group.getChildren().values().stream()
-            .filter(node -> !node.getName().equals(datasetName))
-            .toList();
-    int index =
-        Columns.findIdAmongFields(
-            others.stream().map(Node::getName).toList(),
-            "ids",
-            other -> couldHoldIds(others.get(other), rowCount),
-            options);
-    if (index != Columns.NONE) {
-      return checkIds(group.getDatasetByPath(others.get(index).getName()), rowCount);
-    }
-    if (options.idsFile() == null) {
-      checkNoIds(vectors.getParent(), rowCount);
-      checkNoIds(file, rowCount);
-      for (Group ancestor = group; ancestor != null; ancestor = ancestor.getParent()) {
-        checkNoIds(ancestor, rowCount);
-      }
-      Hdf5IdSearch.checkNoCandidates(List.of(file, vectors.getHdfFile()), rowCount);
-    }
-    return null;
-  }
-
-  /** Ids in another group may or may not belong to the vectors. */
-  private static void checkNoIds(Group group, long rowCount) {
-    for (Node node : group.getChildren().values()) {
-      if (node.getName().equalsIgnoreCase("ids") || couldHoldIds(node, rowCount)) {
-        throw new IllegalArgumentException(
-            ("%s in %s could hold the ids; pass --id-column PATH or --ids, or --row-ids to use the"
-                    + " row index")
-                .formatted(node.getPath(), node.getHdfFile().getName()));
-      }
-    }
-  }
-
-  private static boolean couldHoldIds(Node node, long rowCount) {
-    try {
-      Node target = node instanceof Link link && !link.isBrokenLink() ? link.getTarget() : node;
-      return target instanceof Dataset dataset && hasOneIntegerPerRow(dataset, rowCount);
-    } catch (StackOverflowError _) {
-      // jhdf follows a cycle of links without a limit.
-      return false;
-    }
+    List<String> otherNames =
+        group.getChildren().keySet().stream().filter(name -> !name.equals(datasetName)).toList();
+    int index = columns.selectDeclaredId(otherNames, "ids");
+    return index == Columns.NONE
+        ? null
+        : checkIds(group.getDatasetByPath(otherNames.get(index)), rowCount);
   }
 
   private static Dataset checkIds(Dataset ids, long rowCount) {
     checkInlineType(ids);
     if (!hasOneIntegerPerRow(ids, rowCount)) {
       throw new IllegalArgumentException(
-          "%s does not hold one integer for each of the %d vectors; pass --row-ids to ignore it"
-              .formatted(ids.getPath(), rowCount));
+          "%s does not hold one integer for each of the %d vectors; pass --ignore-columns %s"
+              .formatted(ids.getPath(), rowCount, Columns.quoteArgument(ids.getName())));
     }
     return ids;
   }
@@ -174,11 +143,11 @@ final class Hdf5Files {
     long[] shape = dataset.getDimensionsAsLong();
     return (Arrays.equals(shape, new long[] {rowCount})
             || Arrays.equals(shape, new long[] {rowCount, 1}))
-        && (hasSharedType(dataset) || isInteger(dataset));
+        && isInteger(dataset);
   }
 
   /** jhdf parses the reference to such a type as if it were the type. */
-  static boolean hasSharedType(Dataset dataset) {
+  private static boolean hasSharedType(Dataset dataset) {
     return ((DatasetBase) dataset)
         .getHeader()
         .getMessageOfType(DataTypeMessage.class)
@@ -224,7 +193,7 @@ final class Hdf5Files {
   }
 
   /** Returns the function from a first row and a row count to a flat array of their elements. */
-  static BiFunction<Long, Integer, Object> createReader(Dataset dataset) {
+  private static BiFunction<Long, Integer, Object> createReader(Dataset dataset) {
     long[] shape = dataset.getDimensionsAsLong();
     // A link may lead to another file.
     checkComplete(dataset.getHdfFile());
@@ -258,13 +227,14 @@ final class Hdf5Files {
                     dataset.getHdfFile().getHdfBackingStorage()));
   }
 
-  private static void copyFloats(Object elements, float[] target) {
+  private static void copyFloats(Object elements, float[] target, ReadOptions options) {
     if (elements instanceof float[] values) {
       System.arraycopy(values, 0, target, 0, values.length);
       return;
     }
     for (int index = 0; index < Array.getLength(elements); index++) {
-      target[index] = ((Number) Array.get(elements, index)).floatValue();
+      var element = (Number) Array.get(elements, index);
+      target[index] = IntegerRounding.checkComponent(element.floatValue(), element, options);
     }
   }
 

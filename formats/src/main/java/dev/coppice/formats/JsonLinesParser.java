@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -21,17 +22,33 @@ final class JsonLinesParser {
   private static final ObjectReader READER =
       Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
-  private JsonLinesParser() {}
+  private final Columns columns;
+  private final ReadOptions options;
+  private final RowSpool spool;
+  private final JsonLinesChecksum checksum = new JsonLinesChecksum();
 
-  static void parseRows(BufferedReader input, ReadOptions options, RowSpool spool)
-      throws IOException {
-    var checksum = new JsonLinesChecksum();
+  /** Most lines have the keys of the line before, which need no new assignment. */
+  private @Nullable List<String> assignedKeys;
+
+  private int idIndex;
+
+  private JsonLinesParser(Columns columns, RowSpool spool) {
+    this.columns = columns;
+    this.spool = spool;
+    options = columns.getOptions();
+  }
+
+  static void parseRows(BufferedReader input, Columns columns, RowSpool spool) throws IOException {
+    new JsonLinesParser(columns, spool).parseLines(input);
+  }
+
+  private void parseLines(BufferedReader input) throws IOException {
     long lineNumber = 0;
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       lineNumber++;
       try (JsonParser parser = READER.createParser(line)) {
         while (parser.nextToken() != null) {
-          parseRow(parser, options, spool, checksum);
+          parseRow(parser);
         }
       } catch (JacksonException e) {
         throw TextValues.addLineNumber(
@@ -44,9 +61,7 @@ final class JsonLinesParser {
     checksum.checkComplete();
   }
 
-  private static void parseRow(
-      JsonParser parser, ReadOptions options, RowSpool spool, JsonLinesChecksum checksum)
-      throws IOException {
+  private void parseRow(JsonParser parser) throws IOException {
     String vectorKey = requireNonNullElse(options.vectorColumn(), "vector");
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       if (options.hasColumnNames()) {
@@ -77,9 +92,7 @@ final class JsonLinesParser {
       checksum.startExport(values.get(versionIndex));
     }
     if (vector != null) {
-      int idIndex =
-          Columns.findIdAmongFields(
-              keys, "id", index -> couldHoldId(keys.get(index), values.get(index)), options);
+      assignKeys(keys);
       OptionalLong id =
           idIndex == Columns.NONE
               ? OptionalLong.empty()
@@ -97,6 +110,29 @@ final class JsonLinesParser {
     }
   }
 
+  private void assignKeys(List<String> keys) {
+    if (keys.equals(assignedKeys)) {
+      return;
+    }
+    idIndex = columns.selectDeclaredId(keys, "id");
+    String idPath = idIndex == Columns.NONE ? null : keys.get(idIndex);
+    var unusedKeys = new ArrayList<String>();
+    String unusedPrefix = null;
+    for (String key : keys) {
+      boolean isUsed =
+          (idPath != null && (idPath + ".").startsWith(key + "."))
+              || key.equals(JsonLinesChecksum.VERSION_KEY)
+              || key.equals(JsonLinesChecksum.CHECKSUM_KEY);
+      // The key of an object stands for its fields, which follow it.
+      if (!isUsed && (unusedPrefix == null || !key.startsWith(unusedPrefix))) {
+        unusedKeys.add(key);
+        unusedPrefix = key + ".";
+      }
+    }
+    columns.ignoreColumns(unusedKeys);
+    assignedKeys = keys;
+  }
+
   /** Adds the current value, and the fields of a nested object under paths such as meta.id. */
   private static void collectFields(
       JsonParser parser, String path, List<String> keys, List<String> values) {
@@ -112,19 +148,15 @@ final class JsonLinesParser {
     }
   }
 
-  private static boolean couldHoldId(String path, String value) {
-    return TextValues.isId(value)
-        || Columns.IS_ID_NAME.test(path.substring(path.lastIndexOf('.') + 1));
-  }
-
-  private static FloatArrayList parseVector(JsonParser parser) {
+  private FloatArrayList parseVector(JsonParser parser) {
     if (parser.currentToken() != JsonToken.START_ARRAY) {
       throw new IllegalArgumentException(
           "expected an array of numbers, found " + TextValues.quote(parser.getString()));
     }
     var vector = new FloatArrayList();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      vector.add(TextValues.parseComponent(parser.getString()));
+      String text = parser.getString();
+      vector.add(IntegerRounding.checkComponent(TextValues.parseComponent(text), text, options));
     }
     return vector;
   }

@@ -4,7 +4,9 @@ import dev.coppice.formats.npy.NpyArray;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
@@ -17,7 +19,7 @@ final class NpzFiles {
 
   private NpzFiles() {}
 
-  static FileContent openContent(Path path, ReadOptions options) throws IOException {
+  static FileContent openContent(Path path, Columns columns) throws IOException {
     try (var archive = new ZipFile(path.toFile())) {
       List<String> names =
           archive.stream()
@@ -25,12 +27,19 @@ final class NpzFiles {
               .filter(name -> name.endsWith(EXTENSION))
               .map(name -> name.substring(0, name.length() - EXTENSION.length()))
               .toList();
-      String vectorName = Columns.findDataset(names, options);
+      if (Set.copyOf(names).size() < names.size()) {
+        throw new IllegalArgumentException("the archive repeats the name of an array: " + names);
+      }
+      String vectorName = columns.findDataset(names);
       List<String> others = names.stream().filter(name -> !name.equals(vectorName)).toList();
-      // Only extracting an array would show its type, so each other one counts as possible ids.
-      int idIndex = Columns.findIdAmongFields(others, "ids", _ -> true, options);
+      int idIndex = columns.selectDeclaredId(others, "ids");
+      var unusedNames = new ArrayList<>(others);
+      if (idIndex != Columns.NONE) {
+        unusedNames.remove(idIndex);
+      }
+      columns.ignoreDatasets(unusedNames, vectorName);
       Matrix vectors =
-          BinaryMatrices.openNpy(extractArray(archive, vectorName), options.dimension());
+          BinaryMatrices.openNpy(extractArray(archive, vectorName), columns.getOptions());
       return new FileContent(
           vectors,
           idIndex == Columns.NONE

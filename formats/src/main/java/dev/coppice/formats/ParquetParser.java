@@ -2,7 +2,6 @@ package dev.coppice.formats;
 
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -17,7 +16,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.math.BigInteger;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -48,13 +46,15 @@ final class ParquetParser {
 
   private ParquetParser() {}
 
-  static void parseRows(Path path, ReadOptions options, RowSpool spool) throws IOException {
+  static void parseRows(Path path, Columns columns, RowSpool spool) throws IOException {
+    ReadOptions options = columns.getOptions();
     var input = new MappedParquetFile(String.valueOf(path.getFileName()), mapContent(path));
     try (ParquetFileReader file = ParquetFileReader.open(input)) {
       ParquetConcatenation.checkSingleFile(input.content(), file.getFileMetaData());
-      Layout layout = findLayout(file.getFileSchema().getRootNode().children(), options);
+      Layout layout = findLayout(file.getFileSchema().getRootNode().children(), columns);
       if (layout.idField() == null && !options.ignoresIds() && options.idsFile() == null) {
-        checkPandasIndex(file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"));
+        checkPandasIndex(
+            file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"), options);
       }
       checkRepetitionTypes(file.getFileMetaData(), layout);
       ColumnProjection projection = createProjection(file.getFileSchema(), layout);
@@ -66,7 +66,7 @@ final class ParquetParser {
         for (long rowIndex = 0; rows.hasNext(); rowIndex++) {
           rows.next();
           try {
-            parseRow(rows, layout, spool);
+            parseRow(rows, layout, spool, options);
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("row %d: %s".formatted(rowIndex, e.getMessage()), e);
           }
@@ -116,14 +116,18 @@ final class ParquetParser {
         : ColumnProjection.columns(names.toArray(String[]::new));
   }
 
-  private static Layout findLayout(List<SchemaNode> fields, ReadOptions options) {
+  private static Layout findLayout(List<SchemaNode> fields, Columns columns) {
+    ReadOptions options = columns.getOptions();
     List<String> names = fields.stream().map(SchemaNode::name).toList();
-    List<SchemaNode> lists = fields.stream().filter(field -> findElement(field) != null).toList();
+    List<SchemaNode> lists =
+        fields.stream()
+            .filter(field -> findElement(field) != null && !options.isIgnored(field.name()))
+            .toList();
     if (options.vectorColumn() == null && lists.isEmpty()) {
-      int idColumn = Columns.findIdAmongComponents(names, options);
-      var components = new ArrayList<>(fields);
-      SchemaNode idField = idColumn == Columns.NONE ? null : components.remove(idColumn);
-      return new Layout(options.ignoresIds() ? null : idField, components);
+      Columns.Components components = columns.selectComponents(names);
+      return new Layout(
+          columns.getIdColumn() == null ? null : fields.get(components.idColumn()),
+          components.vectorColumns().stream().map(fields::get).toList());
     }
     if (options.vectorColumn() == null && lists.size() > 1) {
       throw new IllegalArgumentException(
@@ -134,65 +138,39 @@ final class ParquetParser {
         options.vectorColumn() == null
             ? lists.getFirst()
             : fields.get(Columns.findNamed(names, "--vector-column", options.vectorColumn()));
-    int idColumn =
-        Columns.findIdAmongFields(
-            names,
-            "id",
-            column -> couldHoldIds(fields.get(column)) || hasNestedId(fields.get(column)),
-            options);
+    int idColumn = columns.selectIdBesideList(names, fields.indexOf(vectorField));
     return new Layout(idColumn == Columns.NONE ? null : fields.get(idColumn), List.of(vectorField));
   }
 
-  private static boolean hasNestedId(SchemaNode field) {
-    return field instanceof GroupNode group
-        && !group.isList()
-        && group.children().stream()
-            .anyMatch(
-                child ->
-                    Columns.IS_ID_NAME.test(child.name())
-                        || couldHoldIds(child)
-                        || hasNestedId(child));
-  }
-
-  /** Byte arrays count, since they may be decimal strings or numbers. */
-  private static boolean couldHoldIds(SchemaNode field) {
-    return field instanceof PrimitiveNode node
-        && List.of(
-                PhysicalType.INT32,
-                PhysicalType.INT64,
-                PhysicalType.BYTE_ARRAY,
-                PhysicalType.FIXED_LEN_BYTE_ARRAY)
-            .contains(node.type());
-  }
-
   /** pandas stores an evenly spaced index in the metadata only, and any other as a column. */
-  private static void checkPandasIndex(String metadata) {
+  private static void checkPandasIndex(String metadata, ReadOptions options) {
     for (JsonNode index : Json.MAPPER.readTree(metadata).path("index_columns")) {
-      if (index.isString()) {
+      if (index.isString() && !options.isIgnored(index.asString())) {
         throw new IllegalArgumentException(
-            "the pandas index %s could hold the ids; pass --id-column NAME, or --row-ids to use the row index"
-                .formatted(index));
+            "the pandas index %1$s could hold the ids; pass --id-column %1$s or --ignore-columns %1$s"
+                .formatted(Columns.quoteArgument(index.asString())));
       }
       if (index.path("start").asLong(0) != 0 || index.path("step").asLong(1) != 1) {
         throw new IllegalArgumentException(
             ("the pandas index %s could hold the ids, but is not a column; save the file with"
-                    + " index=True, or pass --row-ids")
+                    + " index=True, or pass --ids, or --row-ids to use the row index and overwrite")
                 .formatted(index));
       }
     }
   }
 
-  private static void parseRow(RowReader row, Layout layout, RowSpool spool) throws IOException {
+  private static void parseRow(RowReader row, Layout layout, RowSpool spool, ReadOptions options)
+      throws IOException {
     var vector = new FloatArrayList();
     for (SchemaNode field : layout.vectorFields()) {
       Object value = row.getValue(field.name());
       SchemaNode element = findElement(field);
       if (element != null && value instanceof PqList list) {
         for (Object component : list.values()) {
-          vector.add(parseComponent(field, applySign(element, component)));
+          vector.add(parseComponent(field, applySign(element, component), options));
         }
       } else {
-        vector.add(parseComponent(field, applySign(field, value)));
+        vector.add(parseComponent(field, applySign(field, value), options));
       }
     }
     SchemaNode idField = layout.idField();
@@ -211,9 +189,10 @@ final class ParquetParser {
     return TextValues.parseId(String.valueOf(value));
   }
 
-  private static float parseComponent(SchemaNode field, @Nullable Object value) {
+  private static float parseComponent(
+      SchemaNode field, @Nullable Object value, ReadOptions options) {
     if (value instanceof Number number) {
-      return number.floatValue();
+      return IntegerRounding.checkComponent(number.floatValue(), number, options);
     }
     throw new IllegalArgumentException(
         "column %s: %s is not a number"

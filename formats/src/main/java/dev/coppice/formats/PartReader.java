@@ -39,13 +39,8 @@ final class PartReader implements PointSource {
   }
 
   @Override
-  public String getIdSource() {
-    return "the export";
-  }
-
-  @Override
-  public boolean hasImplicitIds() {
-    return false;
+  public SourceSummary getSummary() {
+    return new SourceSummary(getRowCount(), "the export", List.of(), false, null);
   }
 
   @Override

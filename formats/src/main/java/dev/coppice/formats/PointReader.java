@@ -1,5 +1,6 @@
 package dev.coppice.formats;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.client.PointBatch;
@@ -31,7 +32,9 @@ public final class PointReader implements PointSource {
 
   private final Path path;
   private final ReadOptions options;
+  private final Columns columns;
   private final Matrix matrix;
+  private final SourceSummary summary;
   private final ChangeDetector changeDetector = new ChangeDetector();
   private LongUnaryOperator ids = LongUnaryOperator.identity();
   private @Nullable String idSource;
@@ -42,6 +45,7 @@ public final class PointReader implements PointSource {
   public PointReader(Path path, ReadOptions options) throws IOException {
     this.path = path;
     this.options = options;
+    columns = new Columns(options);
     if (!Files.exists(path)) {
       throw new NoSuchFileException(path.toString());
     }
@@ -52,6 +56,7 @@ public final class PointReader implements PointSource {
       matrix = content.vectors();
       options.checkDimension(matrix.columnCount());
       selectIds(content.ids(), format);
+      summary = createSummary();
       changeDetector.checkUnchanged();
       if (!format.isReadInPlace() || InputFiles.isGzip(path)) {
         changeDetector.removeFile(path);
@@ -73,13 +78,8 @@ public final class PointReader implements PointSource {
   }
 
   @Override
-  public String getIdSource() {
-    return requireNonNullElse(idSource, "the row index");
-  }
-
-  @Override
-  public boolean hasImplicitIds() {
-    return idSource == null && !options.ignoresIds();
+  public SourceSummary getSummary() {
+    return summary;
   }
 
   @Override
@@ -164,15 +164,15 @@ public final class PointReader implements PointSource {
         NpyArray array =
             InputFiles.parseNpy(
                 trailer == null ? file : file.asSlice(0, file.byteSize() - ExportTrailer.BYTES));
-        yield new FileContent(BinaryMatrices.openNpy(array, options.dimension()), null);
+        yield new FileContent(BinaryMatrices.openNpy(array, options), null);
       }
-      case NPZ -> NpzFiles.openContent(path, options);
+      case NPZ -> NpzFiles.openContent(path, columns);
       case FVECS -> new FileContent(BinaryMatrices.openFvecs(InputFiles.mapContent(path)), null);
       case BVECS -> new FileContent(BinaryMatrices.openBvecs(InputFiles.mapContent(path)), null);
       case FBIN -> new FileContent(BinaryMatrices.openFbin(InputFiles.mapContent(path)), null);
       case HDF5 -> {
         hdfFile = Hdf5Files.openFile(path);
-        yield Hdf5Files.openContent(hdfFile, options);
+        yield Hdf5Files.openContent(hdfFile, columns);
       }
       case CSV, JSONL, PARQUET -> parseRows(format);
     };
@@ -182,14 +182,14 @@ public final class PointReader implements PointSource {
     try (var spool = new RowSpool(options)) {
       if (format == FileFormat.PARQUET) {
         // By convention NAME.parquet.gz is a plain Parquet file with compressed pages.
-        ParquetParser.parseRows(path, options, spool);
+        ParquetParser.parseRows(path, columns, spool);
         return spool.mapContent();
       }
       try (BufferedReader input = TextValues.openReader(path)) {
         if (format == FileFormat.CSV) {
-          CsvParser.parseRows(input, options, spool);
+          CsvParser.parseRows(input, columns, spool);
         } else {
-          JsonLinesParser.parseRows(input, options, spool);
+          JsonLinesParser.parseRows(input, columns, spool);
         }
       }
       return spool.mapContent();
@@ -199,11 +199,14 @@ public final class PointReader implements PointSource {
   private void selectIds(@Nullable LongUnaryOperator ownIds, FileFormat format) throws IOException {
     Path idPath = options.idsFile();
     if (ownIds != null) {
+      IdColumn idColumn = requireNonNull(columns.getIdColumn());
       if (idPath != null) {
-        throw new IllegalArgumentException("the file has its own ids; omit --ids");
+        throw new IllegalArgumentException(
+            "the file has its own ids; omit --ids, or pass --ignore-columns "
+                + Columns.quoteArgument(idColumn.name()));
       }
       ids = ownIds;
-      idSource = "the file";
+      idSource = "column " + Columns.quoteArgument(idColumn.name());
       return;
     }
     if (trailer != null && !options.ignoresIds()) {
@@ -222,10 +225,52 @@ public final class PointReader implements PointSource {
       if (!idPaths.isEmpty()) {
         throw new IllegalArgumentException(
             ("%s could hold the ids, but the file does not end in the checksum of an export; pass"
-                    + " --ids, or --row-ids to use the row index")
+                    + " --ids, or --row-ids to use the row index and overwrite")
                 .formatted(idPaths.getFirst()));
       }
     }
+  }
+
+  /** Counts the ids, and refuses inferred ones that would make several rows one point. */
+  private SourceSummary createSummary() throws IOException {
+    long rowCount = matrix.rowCount();
+    if (idSource == null) {
+      return createSummary(rowCount, options.ignoresIds() ? null : "--row-ids");
+    }
+    // An export has each point once.
+    if (trailer != null && options.idsFile() == null) {
+      return createSummary(rowCount, null);
+    }
+    IdCounts counts = IdCounts.countIds(ids, rowCount);
+    IdColumn column = columns.getIdColumn();
+    if (column == null || column.origin() == IdColumn.Origin.DECLARED) {
+      return createSummary(counts.distinctCount(), null);
+    }
+    if (counts.repeatedId().isPresent()) {
+      throw new IllegalArgumentException(
+          ("%s looks like the ids, but repeats id=%s, so %s would become %s; pass %s to store the"
+                  + " last row of each id, or --ignore-columns %s to use the row index as the id")
+              .formatted(
+                  idSource,
+                  Long.toUnsignedString(counts.repeatedId().getAsLong()),
+                  Counts.formatCount(rowCount, "row"),
+                  Counts.formatCount(counts.distinctCount(), "point"),
+                  column.formatOption(),
+                  Columns.quoteArgument(column.name())));
+    }
+    boolean hasRowNumbers =
+        column.origin() == IdColumn.Origin.FRAME_INDEX
+            || (column.origin() == IdColumn.Origin.POSITION && counts.areRowIndexes());
+    return createSummary(rowCount, hasRowNumbers ? column.formatOption() : null);
+  }
+
+  private SourceSummary createSummary(long distinctIdCount, @Nullable String overwriteOption) {
+    return new SourceSummary(
+        distinctIdCount,
+        requireNonNullElse(idSource, "the row index"),
+        columns.getIgnoredNames(),
+        columns.isHeaderMissing(),
+        overwriteOption);
   }
 
   private void selectExportedIds(ExportTrailer exportTrailer, List<Path> candidates)

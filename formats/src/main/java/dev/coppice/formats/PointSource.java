@@ -16,11 +16,7 @@ public interface PointSource extends Closeable {
 
   long getRowCount();
 
-  /** Describes where the ids come from. */
-  String getIdSource();
-
-  /** Returns whether the ids are row indexes although no option asked for that. */
-  boolean hasImplicitIds();
+  SourceSummary getSummary();
 
   /** Passes the rows from {@code firstRow} on, and throws at a component that is not finite. */
   void forEachBatch(long firstRow, Consumer<PointBatch> consumer);

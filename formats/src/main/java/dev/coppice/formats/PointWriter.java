@@ -22,19 +22,49 @@ public interface PointWriter extends Closeable {
             || path.toString().endsWith(".json"));
   }
 
-  /** Creates a writer for the format that the extension of {@code path} denotes. */
-  static PointWriter create(Path path, int dimension) throws IOException {
+  /**
+   * Creates a writer for the format that the extension of {@code path} denotes.
+   *
+   * @param overwrites whether it may replace files that are not an export
+   */
+  static PointWriter create(Path path, int dimension, boolean overwrites) throws IOException {
     Path directory = AtomicFile.resolveLinks(path).resolveSibling("");
     if (!Files.isDirectory(directory)) {
       throw new NoSuchFileException(directory.toString());
     }
     return switch (InputFiles.isGzip(path) ? null : FileFormat.findByExtension(path).orElse(null)) {
-      case NPY -> new NpyPointWriter(path, dimension);
-      case JSONL -> new JsonLinesPointWriter(path, dimension);
+      case NPY -> {
+        // The ids file counts too, unless it belongs to an export at path.
+        boolean hasIds = OutputFiles.hasData(ExportIdFiles.selectOutputPath(path));
+        if (!overwrites
+            && OutputFiles.hasData(path)
+            && !ExportTrailer.isPresent(InputFiles.mapFile(path))) {
+          throw createOverwriteError(path);
+        }
+        if (!overwrites && hasIds && !OutputFiles.hasData(path)) {
+          throw createOverwriteError(ExportIdFiles.selectOutputPath(path));
+        }
+        yield new NpyPointWriter(path, dimension);
+      }
+      case JSONL -> {
+        if (!overwrites
+            && OutputFiles.hasData(path)
+            && !OutputFiles.startsWithKey(path, JsonLinesChecksum.VERSION_KEY)) {
+          throw createOverwriteError(path);
+        }
+        yield new JsonLinesPointWriter(path, dimension);
+      }
       case null, default ->
           throw new IllegalArgumentException(
               path + ": an export is a directory, or a file that ends in .npy or .jsonl");
     };
+  }
+
+  private static IllegalArgumentException createOverwriteError(Path path) {
+    return new IllegalArgumentException(
+        path
+            + " exists, and is not part of a complete export; choose another name, or pass"
+            + " --overwrite");
   }
 
   void writeBatch(PointBatch batch) throws IOException;

@@ -1,6 +1,8 @@
 package dev.coppice.formats;
 
 import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.lang3.Strings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param hasHeader whether a CSV file starts with column names
  * @param idColumn the column, key or array with the ids
  * @param vectorColumn the column or key that holds each vector as a list
+ * @param ignoredColumns the columns, keys, datasets or arrays that need not be read
+ * @param ignoresOtherColumns whether that holds for all but the ids and the vectors
+ * @param componentOrder decides if the names of the components contradict their positions
+ * @param roundsIntegers whether a component may be an integer that float32 cannot represent
  */
 public record ReadOptions(
     int dimension,
@@ -23,7 +29,11 @@ public record ReadOptions(
     String defaultDataset,
     @Nullable Boolean hasHeader,
     @Nullable String idColumn,
-    @Nullable String vectorColumn) {
+    @Nullable String vectorColumn,
+    List<String> ignoredColumns,
+    boolean ignoresOtherColumns,
+    @Nullable ComponentOrder componentOrder,
+    boolean roundsIntegers) {
 
   public ReadOptions {
     if (ignoresIds && idsFile != null) {
@@ -32,11 +42,19 @@ public record ReadOptions(
   }
 
   public static ReadOptions createDefault(int dimension) {
-    return new ReadOptions(dimension, null, null, false, null, "train", null, null, null);
+    return new ReadOptions(
+        dimension, null, null, false, null, "train", null, null, null, List.of(), false, null,
+        false);
   }
 
   boolean hasColumnNames() {
     return idColumn != null || vectorColumn != null;
+  }
+
+  /** Returns whether --ignore-columns has {@code name}, which may itself contain commas. */
+  boolean isIgnored(String name) {
+    return !ignoredColumns.isEmpty()
+        && Strings.CI.contains("," + String.join(",", ignoredColumns) + ",", "," + name + ",");
   }
 
   void checkDimension(long componentCount) {

@@ -29,15 +29,15 @@ class InputErrorTest {
   void nestedJsonIdNeedsAnOption() throws IOException {
     Path path = directory.resolve("points.jsonl");
     Files.writeString(path, "{\"meta\": {\"id\": 7}, \"vector\": [1, 2, 3]}");
-    assertRejected(path, DEFAULTS, "'meta.id' could hold the ids");
+    assertRejected(path, DEFAULTS, "'meta' could hold the ids");
     assertThat(read(path, parseOptions("--id-column meta.id")).ids()).containsExactly(7);
-    assertThat(read(path, parseOptions("--row-ids")).ids()).containsExactly(0);
+    assertThat(read(path, parseOptions("--ignore-columns meta")).ids()).containsExactly(0);
 
     Files.writeString(path, "{\"vector\": [1, 2, 3], \"a\": {\"b\": {\"id\": \"x\"}}}");
-    assertRejected(path, DEFAULTS, "'a.b.id' could hold the ids");
+    assertRejected(path, DEFAULTS, "'a' could hold the ids");
     Files.writeString(
         path, "{\"a\": {\"id\": 7, \"vector\": [4]}, \"id\": 8, \"vector\": [1, 2, 3]}");
-    assertThat(read(path, DEFAULTS).ids()).containsExactly(8);
+    assertThat(read(path, parseOptions("--ignore-columns a")).ids()).containsExactly(8);
   }
 
   @ParameterizedTest
@@ -55,8 +55,8 @@ class InputErrorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"0.5\",\"2.5\",\"1.5\"", "0.25,0.5,0.75", "400.3,400.2,400.1"})
-  void numericFirstRowThatDiffersFromAllOthersNeedsAnOption(String firstRow) throws IOException {
+  @ValueSource(strings = {"\"0.5\",\"1.5\",\"2.5\"", "\"0.5\",\"1.5\",\"2.5\",", "0.5,\"1.5\",2.5"})
+  void numericFirstRowThatAloneIsQuotedNeedsAnOption(String firstRow) throws IOException {
     Path path = writeCsv(firstRow + "\n" + "3.25,-4.75,1\n".repeat(16));
 
     assertRejected(path, DEFAULTS, "line 1: only this row is");
@@ -82,7 +82,7 @@ class InputErrorTest {
   @Test
   void columnNumbersSelectFieldsBesideText() throws IOException {
     Path path = writeCsv("1,\"[0.5,1,2]\",cat\n");
-    assertThat(read(path, parseOptions("--id-column 1 --vector-column 2")).ids())
+    assertThat(read(path, parseOptions("--id-column 1 --vector-column 2 --ignore-columns 3")).ids())
         .containsExactly(1);
   }
 

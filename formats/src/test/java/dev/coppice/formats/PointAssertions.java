@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 
 /** Reads whole files of dimension 3, and checks the outcome. */
 final class PointAssertions {
@@ -16,16 +17,23 @@ final class PointAssertions {
 
   static ReadOptions parseOptions(String text) {
     List<String> arguments = List.of(text.split(" ", 0));
+    String idsFile = findValue(arguments, "--ids");
+    String ignoredColumns = findValue(arguments, "--ignore-columns");
+    String order = findValue(arguments, "--component-order");
     return new ReadOptions(
         3,
         null,
-        null,
+        idsFile == null ? null : Path.of(idsFile),
         arguments.contains("--row-ids"),
         findValue(arguments, "--dataset"),
         "train",
         text.contains("-header") ? arguments.contains("--header") : null,
         findValue(arguments, "--id-column"),
-        findValue(arguments, "--vector-column"));
+        findValue(arguments, "--vector-column"),
+        ignoredColumns == null ? List.of() : List.of(ignoredColumns.split(",", -1)),
+        arguments.contains("--ignore-other-columns"),
+        order == null ? null : ComponentOrder.valueOf(order.toUpperCase(Locale.ROOT)),
+        arguments.contains("--round-integers"));
   }
 
   static PointBatch read(Path path, ReadOptions options) throws IOException {
@@ -59,6 +67,8 @@ final class PointAssertions {
   }
 
   private static String findValue(List<String> arguments, String option) {
-    return arguments.contains(option) ? arguments.get(arguments.indexOf(option) + 1) : null;
+    return arguments.contains(option)
+        ? arguments.get(arguments.indexOf(option) + 1).replace("'", "")
+        : null;
   }
 }

@@ -96,7 +96,7 @@ class PointReaderTest {
 
   @Test
   void namedColumnsSelectIdsAndVectorsAmongOtherFields() throws IOException {
-    var options = parseOptions("--id-column sku --vector-column embedding");
+    var options = parseOptions("--id-column sku --vector-column embedding --ignore-other-columns");
     Path csv =
         writeText(
             "points.csv",
@@ -107,7 +107,9 @@ class PointReaderTest {
             """);
     assertPoints(read(csv, options), IDS, VECTORS);
     assertPoints(
-        read(csv, parseOptions("--vector-column embedding --row-ids")), ROW_INDEXES, VECTORS);
+        read(csv, parseOptions("--vector-column embedding --row-ids --ignore-other-columns")),
+        ROW_INDEXES,
+        VECTORS);
     Path jsonLines =
         writeText(
             "points.jsonl",
@@ -120,7 +122,7 @@ class PointReaderTest {
 
   @Test
   void rejectsEmptyFieldsAndQuotesThatShiftValues() throws IOException {
-    var options = parseOptions("--vector-column v");
+    var options = parseOptions("--vector-column v --ignore-other-columns");
     assertRejected(
         writeText("a.txt", "v camera id zoom\n\"1,2,3\" north 7 17\n\"4,5,6\"  8 17\n"),
         options,
@@ -162,7 +164,7 @@ class PointReaderTest {
   void rejectsRowNamesWithoutAHeaderField() throws IOException {
     assertRejected(
         writeText("a.tsv", "id\told\tv\n0\t7\t[0,0,1]\t[1,2,3]\n"),
-        parseOptions("--vector-column v"),
+        parseOptions("--vector-column v --ignore-other-columns"),
         "the row has 4 fields, but the header has 3");
   }
 
@@ -170,7 +172,7 @@ class PointReaderTest {
   void emptyLastFieldHidesNoExtraField() throws IOException {
     assertRejected(
         writeText("a.tsv", "id\told\tv\tnote\n0\t7\t[0,0,1]\t[1,2,3]\t\n"),
-        parseOptions("--vector-column v"),
+        parseOptions("--vector-column v --ignore-other-columns"),
         "the row has 5 fields, but the header has 4");
   }
 
@@ -309,7 +311,7 @@ class PointReaderTest {
 
             {"vector": [4, 5e-3, 6], "id": "18446744073709551615"}
             """);
-    assertPoints(read(path, DEFAULTS), IDS, VECTORS);
+    assertPoints(read(path, parseOptions("--ignore-columns tags")), IDS, VECTORS);
     writeText("points.jsonl", "[1.5, -2, 0.25]\r\n[4, 5e-3, 6]");
     assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
   }
@@ -339,7 +341,7 @@ class PointReaderTest {
         arguments("csv", "\t\t\n4.5\t5\t6\n", "an earlier row has only empty"),
         arguments("csv", "v\n\"[3,2,1]\"\n\"\"\n\"[4,5,6]\"\n", "an earlier row has only empty"),
         arguments("csv", "Report,,\n,,\nx,y,z\n1,2,3\n", "remove any title"),
-        arguments("csv", "id,x0,x2,x1\n7,4,5,6\n", "not in the order of their numbers"),
+        arguments("csv", "id,x0,x2,x1\n7,4,5,6\n", "'x2' precedes 'x1'"),
         arguments("csv", "x,y,z\n", "no data rows"),
         arguments("csv", "id,x,y,z\n9007199254740992.0,2,3,4\n", "line 2: column 1: id="),
         arguments("jsonl", "[1,2,NaN]\n", "line 1: 'NaN' is not a finite"),
@@ -474,7 +476,7 @@ class PointReaderTest {
   @ValueSource(strings = {"backup.npy", "backup.jsonl"})
   void abandonedExportKeepsThePreviousOne(String name) throws IOException {
     Path path = export(name, IDS, VECTORS);
-    try (PointWriter writer = PointWriter.create(path, 3)) {
+    try (PointWriter writer = PointWriter.create(path, 3, false)) {
       writer.writeBatch(new PointBatch(ROW_INDEXES, VECTORS));
     }
     assertPoints(read(path, DEFAULTS), IDS, VECTORS);
@@ -482,7 +484,7 @@ class PointReaderTest {
   }
 
   private Path export(String name, long[] ids, float[] vectors) throws IOException {
-    try (PointWriter writer = PointWriter.create(directory.resolve(name), 3)) {
+    try (PointWriter writer = PointWriter.create(directory.resolve(name), 3, false)) {
       writer.writeBatch(new PointBatch(ids, vectors));
       return writer.commit().getFirst();
     }
@@ -510,6 +512,6 @@ class PointReaderTest {
   }
 
   private static ReadOptions withIds(Path idsFile) {
-    return new ReadOptions(3, null, idsFile, false, null, "train", null, null, null);
+    return parseOptions("--ids " + idsFile);
   }
 }

@@ -51,7 +51,7 @@ class PointWriterTest {
   @ValueSource(strings = {"backup.npy", "backup.jsonl"})
   void overlappingExportIsRefused(String name) throws IOException {
     Path path = directory.resolve(name);
-    try (PointWriter writer = PointWriter.create(path, 3)) {
+    try (PointWriter writer = PointWriter.create(path, 3, false)) {
       writer.writeBatch(createPoints(1));
       assertThatIllegalArgumentException()
           .isThrownBy(() -> exportPoints(path, 2))
@@ -83,7 +83,7 @@ class PointWriterTest {
   @Test
   void changedTemporaryFileIsNotCommitted() throws IOException {
     Path path = exportPoints(directory.resolve("backup.npy"), 1);
-    try (PointWriter writer = PointWriter.create(path, 3)) {
+    try (PointWriter writer = PointWriter.create(path, 3, false)) {
       writer.writeBatch(createPoints(2));
       try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "backup.npy.*.tmp")) {
         Files.write(files.iterator().next(), new byte[150], WRITE);
@@ -171,7 +171,7 @@ class PointWriterTest {
   }
 
   private static Path exportPoints(Path path, int generation) throws IOException {
-    try (PointWriter writer = PointWriter.create(path, 3)) {
+    try (PointWriter writer = PointWriter.create(path, 3, false)) {
       writer.writeBatch(createPoints(generation));
       writer.commit();
     }

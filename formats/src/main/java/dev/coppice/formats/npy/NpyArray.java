@@ -122,6 +122,13 @@ public final class NpyArray {
     };
   }
 
+  /** Returns an element of an integer array in decimal. */
+  public String formatInteger(long row, int column) {
+    long value =
+        getLong(header.isColumnMajor() ? column * rowCount + row : row * columnCount + column);
+    return header.type() == NpyType.UINT64 ? Long.toUnsignedString(value) : Long.toString(value);
+  }
+
   private float getFloat(long index) {
     return switch (header.type()) {
       case FLOAT16 -> Float.float16ToFloat((short) getBits(index));
