@@ -4,6 +4,7 @@ import dev.coppice.bench.load.BaseLoader;
 import dev.coppice.bench.load.BenchOptions;
 import dev.coppice.bench.load.BenchOptions.Generator;
 import dev.coppice.bench.load.Benchmark;
+import dev.coppice.bench.load.ForeignPointCheck;
 import dev.coppice.bench.report.RecordFile;
 import dev.coppice.bench.report.ReportBuilder;
 import dev.coppice.bench.report.RunRecord;
@@ -108,8 +109,18 @@ final class BenchCommand implements Callable<Integer> {
       description = "Unreported load before the first phase (default: ${DEFAULT-VALUE}).")
   private double warmUpSeconds = 15;
 
-  @Option(names = "--skip-load", description = "The cluster already holds the base.")
+  @Option(
+      names = "--skip-load",
+      description =
+          "The cluster already holds the base. That is not checked, and the workload's writes"
+              + " replace and delete points.")
   private boolean isLoadSkipped;
+
+  @Option(
+      names = "--overwrite",
+      description =
+          "Load although the cluster holds other points. Those with the workload's ids are lost.")
+  private boolean overwritesPoints;
 
   @Option(
       names = "--online-load",
@@ -162,7 +173,7 @@ final class BenchCommand implements Callable<Integer> {
     checkSteps();
     Workload workload = source.openWorkload();
     reportOptions.prepareReportFile();
-    BenchReportOptions.prepareOutputFile("--record", recordFile);
+    BenchReportOptions.prepareOutputFile("--record", recordFile, RecordFile::isRecordFile);
 
     LoadResult load = isLoadSkipped ? null : loadBase(workload, options.generator());
     if (isPartitionOnly || isLoadOnly) {
@@ -241,14 +252,32 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private @Nullable LoadResult loadBase(Workload workload, Generator generator) {
+  private @Nullable LoadResult loadBase(Workload workload, Generator generator) throws IOException {
     try (CoppiceClient client = connection.connect()) {
+      Benchmark.checkDimension(client, workload.getDimension());
+      if (!overwritesPoints) {
+        checkNoForeignPoints(client, workload, isPartitionOnly ? Generator.SINGLE : generator);
+      }
       var loader = new BaseLoader(client, workload.base(), this::logProgress);
       if (isPartitionOnly || (generator.count() == 1 && !isOnlineLoad)) {
         loader.partitionCluster();
       }
       return isPartitionOnly ? null : loader.loadSlice(generator);
     }
+  }
+
+  private static void checkNoForeignPoints(
+      CoppiceClient client, Workload workload, Generator generator) throws IOException {
+    var retry = new OverloadRetry();
+    new ForeignPointCheck(
+            workload,
+            (shardIndex, consumer) ->
+                retry.runAttempts(
+                    () -> {
+                      client.exportShard(shardIndex, consumer);
+                      return shardIndex;
+                    }))
+        .checkShards(client.getSettings().shardCount(), generator);
   }
 
   private void logProgress(String message) {

@@ -1,6 +1,7 @@
 package dev.coppice.cli;
 
 import dev.coppice.bench.report.Report;
+import dev.coppice.formats.OutputFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -13,13 +14,27 @@ final class BenchReportOptions {
   @Option(names = "--report", paramLabel = "FILE", description = "Write the report as JSON.")
   private @Nullable Path reportFile;
 
-  /** Fails before a run whose result could not be saved, and creates the parent directory. */
-  static void prepareOutputFile(String option, @Nullable Path file) throws IOException {
-    if (file != null) {
-      if (Files.isDirectory(file)
-          || !Files.isWritable(Files.createDirectories(file.toAbsolutePath().getParent()))) {
-        throw new IllegalArgumentException("%s=%s is not a writable file".formatted(option, file));
-      }
+  interface ContentCheck {
+    boolean hasExpectedContent(Path file) throws IOException;
+  }
+
+  /**
+   * Fails before a run whose result could not be saved, or would replace anything but an earlier
+   * result. Creates the parent directory.
+   */
+  static void prepareOutputFile(String option, @Nullable Path file, ContentCheck check)
+      throws IOException {
+    if (file == null) {
+      return;
+    }
+    if (Files.isDirectory(file)
+        || !Files.isWritable(Files.createDirectories(file.toAbsolutePath().getParent()))) {
+      throw new IllegalArgumentException("%s=%s is not a writable file".formatted(option, file));
+    }
+    if (OutputFiles.hasData(file) && !check.hasExpectedContent(file)) {
+      throw new IllegalArgumentException(
+          "%1$s=%2$s exists, and is no earlier output of %1$s; choose another file, or delete it"
+              .formatted(option, file));
     }
   }
 
@@ -28,7 +43,7 @@ final class BenchReportOptions {
   }
 
   void prepareReportFile() throws IOException {
-    prepareOutputFile("--report", reportFile);
+    prepareOutputFile("--report", reportFile, Report::isReportFile);
   }
 
   /** Prints and saves {@code report}, and returns the exit code. */

@@ -22,7 +22,6 @@ public final class BaseLoader {
 
   /** Starts the time that {@link #loadSlice} reports. */
   public BaseLoader(CoppiceClient client, Points base, Consumer<String> log) {
-    Benchmark.checkDimension(client, base.vectors().dimension());
     this.base = base;
     this.log = log;
     importer = new BulkImporter(client, _ -> {});

@@ -99,7 +99,7 @@ public record Benchmark(
     }
   }
 
-  static void checkDimension(CoppiceClient client, int dimension) {
+  public static void checkDimension(CoppiceClient client, int dimension) {
     if (client.getSettings().dimension() != dimension) {
       throw new IllegalArgumentException(
           "the workload has dimension=%d, but the cluster has dimension=%d"

@@ -1,6 +1,7 @@
 package dev.coppice.bench.report;
 
 import dev.coppice.bench.Json;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
 import org.HdrHistogram.Histogram;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -45,6 +47,16 @@ public final class RecordFile {
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(path))) {
       output.write(HEADER);
       MAPPER.writeValue(output, record);
+    }
+  }
+
+  /** Returns whether {@code path} starts as a record does. */
+  public static boolean isRecordFile(Path path) throws IOException {
+    try (InputStream file = Files.newInputStream(path);
+        InputStream input = new GZIPInputStream(file)) {
+      return Arrays.equals(input.readNBytes(HEADER.length), HEADER);
+    } catch (ZipException | EOFException _) {
+      return false;
     }
   }
 

@@ -5,6 +5,7 @@ import dev.coppice.bench.report.RunRecord.LoadResult;
 import dev.coppice.bench.report.RunRecord.StaleClientResult;
 import dev.coppice.bench.report.RunRecord.Trial;
 import dev.coppice.bench.workload.WorkloadSource;
+import dev.coppice.formats.OutputFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +74,11 @@ public record Report(
   public boolean hasFailed() {
     return lostWriteCount + unverifiedWriteCount > 0
         || phases.stream().anyMatch(phase -> phase.wrongCount() > 0);
+  }
+
+  /** Returns whether {@code path} starts as the output of {@link #writeJson} does. */
+  public static boolean isReportFile(Path path) throws IOException {
+    return OutputFiles.startsWithKey(path, "workload");
   }
 
   public void writeJson(Path path) throws IOException {

@@ -5,6 +5,7 @@ import dev.coppice.bench.data.Points;
 import dev.coppice.bench.data.Rows;
 import dev.coppice.bench.workload.Manifest.BaseEntry;
 import dev.coppice.bench.workload.Manifest.PhaseEntry;
+import dev.coppice.formats.OutputFiles;
 import dev.coppice.formats.npy.NpyType;
 import dev.coppice.formats.npy.NpyWriter;
 import java.io.IOException;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Writes a workload directory. The manifest comes last, so an interrupted write is not valid. */
 public final class WorkloadWriter {
@@ -37,6 +40,11 @@ public final class WorkloadWriter {
   public static void writeWorkload(Workload workload, Path directory) throws IOException {
     Files.createDirectories(directory);
     Path manifestPath = directory.resolve(Manifest.FILE_NAME);
+    if (OutputFiles.hasData(manifestPath) && !isWorkloadManifest(manifestPath)) {
+      throw new IOException(
+          "output_directory=%s has a %s that describes no workload; choose another directory"
+              .formatted(directory, Manifest.FILE_NAME));
+    }
     if (!Files.deleteIfExists(manifestPath)) {
       try (Stream<Path> files = Files.list(directory)) {
         if (files.anyMatch(file -> file.toString().endsWith(".npy"))) {
@@ -62,6 +70,16 @@ public final class WorkloadWriter {
     Files.writeString(
         manifestPath,
         Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
+  }
+
+  /** An export has a manifest of the same name. */
+  private static boolean isWorkloadManifest(Path path) {
+    try {
+      JsonNode manifest = Json.MAPPER.readTree(path);
+      return manifest.has("base") && manifest.has("phases");
+    } catch (JacksonException _) {
+      return false;
+    }
   }
 
   private PhaseEntry writePhase(Phase phase, String prefix) throws IOException {

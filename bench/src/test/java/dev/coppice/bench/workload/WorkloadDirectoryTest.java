@@ -102,6 +102,18 @@ class WorkloadDirectoryTest {
     assertThat(file).hasContent("user data");
   }
 
+  @Test
+  void replacesOnlyTheManifestOfAWorkload() throws IOException {
+    WorkloadWriter.writeWorkload(createWorkload(Scenario.STEADY), directory);
+    WorkloadWriter.writeWorkload(createWorkload(Scenario.HOTSPOT), directory);
+
+    String exportManifest = "{\"version\": 1, \"dimension\": 2, \"parts\": []}";
+    Path file = Files.writeString(directory.resolve(Manifest.FILE_NAME), exportManifest);
+    assertThatIOException()
+        .isThrownBy(() -> WorkloadWriter.writeWorkload(createWorkload(Scenario.STEADY), directory));
+    assertThat(file).hasContent(exportManifest);
+  }
+
   private static Workload createWorkload(Scenario scenario) throws IOException {
     return new WorkloadSpec(
             scenario, Family.BLOBS, null, POINT_COUNT, 1, 2, 100, 5, 2, 100, 100, 0.4, 50, true)
