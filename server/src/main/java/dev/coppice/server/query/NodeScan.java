@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
-import dev.coppice.index.NeighborCollector;
+import dev.coppice.index.Neighbors;
+import dev.coppice.index.ScanQuery;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -23,6 +24,9 @@ final class NodeScan {
       new ErrorReply(ErrorCode.DEADLINE_EXCEEDED, "the query's timeout passed in a scan queue");
 
   final ScanRequest request;
+
+  /** The cells that wait in a {@link ScanConfirmer}. */
+  int unconfirmedCount;
 
   private final ScanScheduler scheduler;
   private final long arrivalNanos;
@@ -62,21 +66,17 @@ final class NodeScan {
     return isObsolete;
   }
 
-  /** Returns a collector for the present ball, or null if the cell lies outside it. */
-  synchronized @Nullable NeighborCollector createCollector(int cellIndex) {
+  /** Returns the query for the present ball, or null if the cell lies outside it. */
+  synchronized @Nullable ScanQuery createQuery(int cellIndex) {
     double squaredRadius = neighbors.getSquaredRadius();
     if (request.lowerBounds()[cellIndex] > Math.nextUp(Math.sqrt(squaredRadius))) {
       return null;
     }
-    var collector = new NeighborCollector(request.k());
-    collector.limitRadius(squaredRadius);
-    return collector;
+    return new ScanQuery(request.query(), request.k(), squaredRadius);
   }
 
-  synchronized void addNeighbors(NeighborCollector collector) {
-    if (collector.size() > 0) {
-      neighbors.addNeighbors(collector.getIds(), collector.getSquaredDistances());
-    }
+  synchronized void addNeighbors(Neighbors found) {
+    neighbors.addNeighbors(found.ids(), found.squaredDistances());
   }
 
   private synchronized double getSquaredRadius() {
