@@ -33,14 +33,13 @@ import picocli.CommandLine.Spec;
     },
     footer = {
       "  coppice chaos",
-      "  coppice chaos --duration 3600 --no-leases --output-dir run1",
+      "  coppice chaos --duration 3600 --output-dir run1",
       "  coppice chaos --faults kill,pause,old_disk --seed 7"
     },
     subcommands = {ChaosRecordCommand.class, ChaosCheckCommand.class})
 final class ChaosCommand implements Callable<Integer> {
   /** Small cells and few ID shards, so that each group sees many operations. */
-  private static final ClusterSettings DEFAULT_SETTINGS =
-      new ClusterSettings(8, 8, 1500, true, true);
+  private static final ClusterSettings DEFAULT_SETTINGS = new ClusterSettings(8, 8, 1500, true);
 
   @Spec private CommandSpec spec;
 

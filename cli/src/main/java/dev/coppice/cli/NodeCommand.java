@@ -40,7 +40,6 @@ final class NodeCommand implements Callable<Integer> {
           LocalClusterOptions.DEFAULT_DIMENSION,
           ClusterSettings.DEFAULT_SHARD_COUNT,
           ClusterSettings.DEFAULT_MAX_CELL_SIZE,
-          true,
           true);
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeCommand.class);
 

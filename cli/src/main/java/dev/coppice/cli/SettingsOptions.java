@@ -44,18 +44,20 @@ final class SettingsOptions {
   @Option(names = "--no-balancer", description = "Do not react to query load.")
   private boolean isBalancerDisabled;
 
-  /** {@link ClusterSettings} gives the trade-off; see journal/query-batching.md. */
-  @Option(
-      names = "--no-leases",
-      description = "Confirm each read with a majority instead of relying on bounded clock drift.")
-  private boolean isLeaseDisabled;
+  // These options were removed. They are parsed only to tell the operator what to do.
+  @Option(names = "--no-leases", hidden = true)
+  private boolean hasNoLeasesOption;
 
-  /** The option was removed. It is parsed only to tell the operator what to do. */
   @Option(names = "--trust-disks", hidden = true)
   private boolean hasTrustDisksOption;
 
   /** Returns {@code defaults} with the values that the command line gives. */
   ClusterSettings applyTo(ClusterSettings defaults) {
+    if (hasNoLeasesOption) {
+      throw new IllegalArgumentException(
+          "--no-leases was removed, because a majority now confirms every read. Remove the option;"
+              + " existing data is kept");
+    }
     if (hasTrustDisksOption) {
       throw new IllegalArgumentException(
           "--trust-disks was removed from this command, because one restored disk could lose"
@@ -78,7 +80,6 @@ final class SettingsOptions {
             requireNonNullElse(maxCellSize, defaults.maxCellSize()),
             MIN_CELL_SIZE,
             Integer.MAX_VALUE),
-        defaults.isBalancerEnabled() && !isBalancerDisabled,
-        defaults.isLeaseEnabled() && !isLeaseDisabled);
+        defaults.isBalancerEnabled() && !isBalancerDisabled);
   }
 }

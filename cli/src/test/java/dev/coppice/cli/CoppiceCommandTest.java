@@ -57,6 +57,7 @@ class CoppiceCommandTest {
         "cluster start --data-dir absent --base-port 65534 | --base-port=65534",
         "cluster start --data-dir absent --trust-disks | Remove the option",
         "node --data-dir absent --trust-disks | Remove the option",
+        "node --data-dir absent --no-leases | Remove the option",
         "cluster stop --data-dir absent | contains no cluster",
         "status --seeds db1 | is not HOST:PORT",
         "status --timeout 0 | --timeout=0",

@@ -10,20 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param allowPartial whether an unavailable cell gives a partial result instead of an error
  * @param timeout overrides the client's timeout
  * @param maxDistance the greatest Euclidean distance of a neighbor, or infinity
- * @param isLeaseForbidden see {@link #withoutLeases}
  */
 public record Query(
-    float[] vector,
-    int k,
-    boolean allowPartial,
-    @Nullable Duration timeout,
-    double maxDistance,
-    boolean isLeaseForbidden) {
-  public Query(
-      float[] vector, int k, boolean allowPartial, @Nullable Duration timeout, double maxDistance) {
-    this(vector, k, allowPartial, timeout, maxDistance, false);
-  }
-
+    float[] vector, int k, boolean allowPartial, @Nullable Duration timeout, double maxDistance) {
   public Query(float[] vector, int k, boolean allowPartial, @Nullable Duration timeout) {
     this(vector, k, allowPartial, timeout, Double.POSITIVE_INFINITY);
   }
@@ -33,20 +22,15 @@ public record Query(
   }
 
   public Query withPartialAllowed() {
-    return new Query(vector, k, true, timeout, maxDistance, isLeaseForbidden);
+    return new Query(vector, k, true, timeout, maxDistance);
   }
 
   public Query withTimeout(Duration newTimeout) {
-    return new Query(vector, k, allowPartial, newTimeout, maxDistance, isLeaseForbidden);
+    return new Query(vector, k, allowPartial, newTimeout, maxDistance);
   }
 
   /** Returns a search that has fewer than {@code k} neighbors if fewer lie within the distance. */
   public Query withMaxDistance(double newMaxDistance) {
-    return new Query(vector, k, allowPartial, timeout, newMaxDistance, isLeaseForbidden);
-  }
-
-  /** Returns a search whose cell reads a majority confirms, at the cost of a round trip. */
-  public Query withoutLeases() {
-    return new Query(vector, k, allowPartial, timeout, maxDistance, true);
+    return new Query(vector, k, allowPartial, timeout, newMaxDistance);
   }
 }

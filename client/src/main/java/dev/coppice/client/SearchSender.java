@@ -108,7 +108,7 @@ final class SearchSender {
           isLastCredit,
           query.maxDistance(),
           costClass,
-          query.isLeaseForbidden(),
+          /* isLeaseForbidden= */ true,
           cellTimeoutMillis,
           willRetry);
     }

@@ -109,7 +109,8 @@ public final class ClusterStatusJson {
     json.writeNumberProperty("shard_count", settings.shardCount());
     json.writeNumberProperty("max_cell_size", settings.maxCellSize());
     json.writeBooleanProperty("balancer_enabled", settings.isBalancerEnabled());
-    json.writeBooleanProperty("leases_enabled", settings.isLeaseEnabled());
+    // Required by the schema of release 0.6.0.
+    json.writeBooleanProperty("leases_enabled", false);
     json.writeBooleanProperty("disks_trusted", false);
     json.writeEndObject();
   }

@@ -20,7 +20,7 @@ record Search(
   }
 
   Query createQuery(float[] queryVector) {
-    return new Query(queryVector, k, allowPartial, timeout, maxDistance).withoutLeases();
+    return new Query(queryVector, k, allowPartial, timeout, maxDistance);
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless the search is valid for {@code dimension}. */

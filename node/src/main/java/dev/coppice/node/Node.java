@@ -241,9 +241,6 @@ public final class Node {
     clusterId = map.getClusterId();
     ClusterJoiner.deleteMarkers(disk);
     LOGGER.info("The cluster has id {} and {}", Ids.formatClusterId(clusterId), map.getSettings());
-    if (map.getSettings().isLeaseEnabled() && !config.settings().isLeaseEnabled()) {
-      getPauseDetector().disableLeases();
-    }
     map.setLocalNode(self);
     var synchronizer = new MapSynchronizer(rpc, map, config.seeds());
     var newContext =

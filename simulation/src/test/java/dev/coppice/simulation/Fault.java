@@ -20,8 +20,12 @@ enum Fault {
   /** Messages of one type arrive only after the fault, when their senders have moved on. */
   HELD_MESSAGES,
   CONNECTION_RESET,
-  /** The target's wall clock and a client's monotonic clock jump. */
+  /** Wall clocks jump by days in either direction, or monotonic clocks forward. */
   CLOCK_JUMP,
+  /** Clocks stop, or run up to 100 times too slowly or too fast. */
+  CLOCK_RATE,
+  /** Whole processes pause, and none of their clocks shows it. */
+  HIDDEN_PAUSE,
   /** The target's fsyncs, scans, copies or segment builds stop. */
   STALLED_WORKER,
   FULL_DISK,

@@ -24,6 +24,7 @@ final class FaultInjector {
   private static final DurationRange REORDERING_DELAY = new DurationRange(1, 2000);
   private static final DurationRange RELEASE_DELAY = new DurationRange(0.1, 1000);
   private static final long MAX_LATE_DELIVERY_NANOS = SECONDS.toNanos(2);
+  private static final double MAX_CLOCK_RATE = 100;
 
   private final Environment environment;
   private final EventQueue events;
@@ -142,10 +143,16 @@ final class FaultInjector {
       case HELD_MESSAGES ->
           holdMessages(events.chooseElement(network.getMessageTypes()), durationNanos);
       case CONNECTION_RESET -> network.closeConnections(target.getAddress());
-      case CLOCK_JUMP -> {
-        target.getProcess().shiftWallClock(random.nextLong(-DAYS.toNanos(9), DAYS.toNanos(9)));
-        workload.chooseClient().getProcess().advanceMonotonicClock(4 * durationNanos);
+      case CLOCK_JUMP ->
+          chooseProcesses(target).forEach(process -> jumpClock(process.getClock(), durationNanos));
+      case CLOCK_RATE -> {
+        double rate =
+            random.nextInt(4) == 0 ? 0 : Math.pow(MAX_CLOCK_RATE, random.nextDouble(-1, 1));
+        environment.writeTrace("rate=" + rate);
+        chooseProcesses(target).forEach(process -> process.getClock().setRate(rate, durationNanos));
       }
+      case HIDDEN_PAUSE ->
+          chooseProcesses(target).forEach(process -> process.pauseWithClocks(durationNanos));
       case STALLED_WORKER ->
           target
               .getWorkers()
@@ -184,6 +191,33 @@ final class FaultInjector {
 
   private void extendEnd(long durationNanos) {
     endNanos = Math.max(endNanos, events.getNowNanos() + durationNanos);
+  }
+
+  /**
+   * Returns the target, at times with another node or with clients, because a fault that two
+   * processes share cannot be detected by comparing their clocks.
+   */
+  private List<SimulatedProcess> chooseProcesses(SimulatedMachine target) {
+    var processes = new ArrayList<>(List.of(target.getProcess()));
+    if (random.nextInt(3) == 0) {
+      SimulatedMachine other = cluster.chooseMachine();
+      environment.writeTrace("otherAddress=" + other.getAddress());
+      processes.add(other.getProcess());
+    }
+    if (random.nextBoolean()) {
+      environment.writeTrace("the fault includes clients");
+      workload.chooseClients(target).forEach(client -> processes.add(client.getProcess()));
+    }
+    return processes;
+  }
+
+  private void jumpClock(SimulatedClock clock, long durationNanos) {
+    if (random.nextBoolean()) {
+      clock.shiftWallClock(random.nextLong(-DAYS.toNanos(9), DAYS.toNanos(9)));
+    } else {
+      // Up to 7 hours, which outlasts every retention period.
+      clock.advanceMonotonicClock(durationNanos << random.nextInt(13));
+    }
   }
 
   private void isolateMachine(SimulatedMachine target, long durationNanos) {

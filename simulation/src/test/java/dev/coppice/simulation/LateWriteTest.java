@@ -73,8 +73,8 @@ final class LateWriteTest {
     cluster.await(() -> second.delete(IDS, null));
     cluster.runSeconds(4);
     long pauseNanos = cluster.clientProcess.nanoTime() - readNanos - MILLISECONDS.toNanos(1);
-    cluster.clientProcess.advanceMonotonicClock(-pauseNanos);
-    cluster.clientProcess.shiftWallClock(isWallClockCorrected ? 0 : -pauseNanos);
+    cluster.clientProcess.getClock().advanceMonotonicClock(-pauseNanos);
+    cluster.clientProcess.getClock().shiftWallClock(isWallClockCorrected ? 0 : -pauseNanos);
     var caller =
         new WriteCaller() {
           @Override

@@ -26,6 +26,7 @@ enum Scenario {
   LATE_RETRY(20, 3, LateWriteScripts::delayFirstAttempt),
   ABANDONED_WRITE(10, 3, LateWriteScripts::delayAllAttempts),
   DEPOSED_SHARD_LEADER(20, 4, LateWriteScripts::resumeDeposedShardLeader),
+  CLOCK_FAULTS(100, 4, ClockScripts::disturbClocks),
   CORRUPTION(40, 3, RandomFaultScripts::corruptFile),
   BULK_IMPORT(15, 3, RandomFaultScripts::partitionForImport),
   NODE_REPLACEMENT(15, 3, RandomFaultScripts::replaceNode),

@@ -42,6 +42,9 @@ final class SimulatedMachine {
   private long crashWindowEndNanos;
   private long crashDowntimeNanos;
 
+  /** What clock faults have added to the machine's clock in earlier processes. */
+  private long clockLeadNanos;
+
   SimulatedMachine(Environment environment, NodeConfig config) {
     this.environment = environment;
     this.config = config;
@@ -148,6 +151,7 @@ final class SimulatedMachine {
         .forEach(replica -> committedGroupIds.add(replica.getGroupId()));
     hasCrashedWithLease |= isReady() && getNode().hasMembershipLease();
     process.kill();
+    clockLeadNanos = process.getMachineNanos() - events.getNowNanos();
     hasCrashed = true;
     hasRebootedSinceRecovery = isPowerLoss || (hasRebootedSinceRecovery && !isRecovered());
     node = null;
@@ -202,7 +206,7 @@ final class SimulatedMachine {
   }
 
   private void startProcess() {
-    var newProcess = new SimulatedProcess(environment);
+    var newProcess = new SimulatedProcess(environment, events.getNowNanos() + clockLeadNanos);
     process = newProcess;
     InMemoryDisk usedDisk = disk;
     usedDisk.setOperationListener(() -> handleDiskOperation(usedDisk));

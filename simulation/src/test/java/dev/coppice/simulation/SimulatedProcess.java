@@ -1,7 +1,6 @@
 package dev.coppice.simulation;
 
 import static java.util.concurrent.TimeUnit.DAYS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.runtime.Loop;
 import java.util.ArrayDeque;
@@ -10,44 +9,51 @@ import java.util.List;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 
-/**
- * The owner thread of one run of a node or client, or a further event loop of it. A process's clock
- * has its own origin and drift.
- */
+/** The owner thread of one run of a node or client, or a further event loop of it. */
 final class SimulatedProcess implements Loop {
   private static final int MAX_TASKS_PER_TURN = 1_000_000;
   private static final DurationRange TURN_DURATION = new DurationRange(0.002, 0.6);
 
   private final EventQueue events;
   private final RandomGenerator random;
-  private final double clockRate;
+  private final SimulatedClock clock;
   private final Queue<Runnable> inputTasks = new ArrayDeque<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private final List<SimulatedProcess> siblings = new ArrayList<>();
-  private final SimulatedProcess owner;
+
   private Runnable turnListener = () -> {};
-  private long clockOffsetNanos;
-  private long wallClockOffsetNanos;
+
   private long busyUntilNanos;
   private boolean isTurnScheduled;
   private boolean isAlive = true;
 
   SimulatedProcess(Environment environment) {
+    this(environment, environment.events().getNowNanos());
+  }
+
+  /** Starts a process on a machine whose clock shows {@code machineNanos}. */
+  SimulatedProcess(Environment environment, long machineNanos) {
     events = environment.events();
-    owner = this;
     random = events.getRandom().split();
-    clockOffsetNanos = random.nextLong(DAYS.toNanos(1));
-    wallClockOffsetNanos = DAYS.toNanos(1000);
     double maxDrift = environment.parameters().maxClockDrift();
-    clockRate = 1 + random.nextDouble(-maxDrift, maxDrift);
+    clock =
+        new SimulatedClock(
+            events,
+            machineNanos,
+            /* monotonicOriginNanos= */ random.nextLong(DAYS.toNanos(1)),
+            /* wallOffsetNanos= */ DAYS.toNanos(1000),
+            /* driftRate= */ 1 + random.nextDouble(-maxDrift, maxDrift));
   }
 
   private SimulatedProcess(SimulatedProcess owner) {
-    this.owner = owner;
     events = owner.events;
     random = events.getRandom().split();
-    clockRate = owner.clockRate;
+    clock = owner.clock;
+  }
+
+  SimulatedClock getClock() {
+    return clock;
   }
 
   /** Returns another event loop of this process, whose turns are independent. */
@@ -77,13 +83,11 @@ final class SimulatedProcess implements Loop {
     busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos() + durationNanos);
   }
 
-  void shiftWallClock(long offsetNanos) {
-    wallClockOffsetNanos += offsetNanos;
-  }
-
-  /** Moves the monotonic clock forward, which makes deadlines expire early. */
-  void advanceMonotonicClock(long offsetNanos) {
-    clockOffsetNanos += offsetNanos;
+  /** Pauses all event loops and stops all clocks, as a hypervisor can. */
+  void pauseWithClocks(long durationNanos) {
+    siblings.forEach(sibling -> sibling.pauseThread(durationNanos));
+    pauseThread(durationNanos);
+    clock.setRate(0, durationNanos);
   }
 
   /** Sets the listener that runs after each turn that the process survives. */
@@ -151,17 +155,17 @@ final class SimulatedProcess implements Loop {
 
   @Override
   public long nanoTime() {
-    return owner.clockOffsetNanos + (long) (events.getNowNanos() * clockRate);
+    return clock.getMonotonicNanos();
   }
 
   @Override
   public long getMachineNanos() {
-    return events.getNowNanos();
+    return clock.getMachineNanos();
   }
 
   @Override
   public long currentTimeMillis() {
-    return NANOSECONDS.toMillis(owner.wallClockOffsetNanos + events.getNowNanos());
+    return clock.getWallMillis();
   }
 
   @Override
@@ -171,10 +175,7 @@ final class SimulatedProcess implements Loop {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
-    var timer = new CancellableTask(task);
-    // The extra nanosecond keeps rounding from firing a timer before its deadline.
-    events.schedule((long) Math.ceil(delayNanos / clockRate) + 1, timer::runUnlessCancelled);
-    return timer;
+    return new CancellableTask(delayNanos, task);
   }
 
   @Override
@@ -189,21 +190,19 @@ final class SimulatedProcess implements Loop {
 
   private final class CancellableTask implements Timer, Runnable {
     private final Runnable task;
+    private final Timer clockTimer;
     private boolean isCancelled;
 
-    CancellableTask(Runnable task) {
+    CancellableTask(long delayNanos, Runnable task) {
       this.task = task;
+      clockTimer = clock.schedule(delayNanos, () -> deliver(this));
     }
 
-    void runUnlessCancelled() {
-      if (!isCancelled) {
-        deliver(this);
-      }
-    }
-
+    /** Also prevents a task that is due from running in the next turn. */
     @Override
     public void cancel() {
       isCancelled = true;
+      clockTimer.cancel();
     }
 
     @Override

@@ -156,10 +156,6 @@ final class Simulation {
     cluster.getMachines().forEach(SimulatedMachine::recordCounters);
     Coverage coverage = environment.coverage();
     coverage.increment("runs", scenario);
-    coverage.increment(
-        environment.parameters().settings().isLeaseEnabled()
-            ? "runs_with_leases"
-            : "runs_without_leases");
     coverage.add("events", events.getEventCount());
     coverage.add("virtual_seconds", events.getNowNanos() / SECONDS.toNanos(1));
     return coverage;

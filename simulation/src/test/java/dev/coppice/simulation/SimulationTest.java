@@ -19,6 +19,7 @@ final class SimulationTest {
     "LATE_RETRY, 8, writes_deduplicated writes_abandoned",
     "ABANDONED_WRITE, 6, client_unknown_writes writes_stale",
     "DEPOSED_SHARD_LEADER, 8, insertions_fenced",
+    "CLOCK_FAULTS, 16, fault_clock_jump fault_clock_rate fault_hidden_pause departures_followed",
     "CORRUPTION, 16, corrupt_logs_detected corrupt_segments",
     "BULK_IMPORT, 4, handoffs_finished",
     "NODE_REPLACEMENT, 4, drains_completed",

@@ -1,18 +1,12 @@
 package dev.coppice.simulation;
 
 import static dev.coppice.simulation.KnownIssue.expectFailure;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
-import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.message.SearchMessage.SearchReply;
-import dev.coppice.protocol.message.SearchMessage.SearchRequest;
-import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -66,42 +60,6 @@ final class UndetectableFaultTest {
     expectFailure(() -> assertThat(isLost).isFalse());
   }
 
-  @Test
-  void pauseThatIsHiddenFromANodeAndItsClientCausesNoStaleRead() {
-    Server follower =
-        servers.stream()
-            .filter(
-                server ->
-                    server.node.getReplicas().stream()
-                        .filter(replica -> replica.getLeaderRole() != null)
-                        .noneMatch(
-                            replica ->
-                                replica.getGroupId() == Ids.FIRST_LABEL
-                                    || replica.getGroupId() == Ids.getShardGroupId(0)))
-            .findFirst()
-            .orElseThrow();
-    Rpc reader = cluster.createClientRpc();
-    writePoint(1);
-    // A new client uses no lease for 1.1 s.
-    for (int round = 0; round < 70; round++) {
-      searchNode(reader, follower);
-      cluster.events.runFor(MILLISECONDS.toNanos(20));
-    }
-    long pauseNanos = SECONDS.toNanos(2);
-    isolateFromNodes(follower, 10);
-    follower.process.pause(pauseNanos);
-    follower.process.advanceMonotonicClock(-pauseNanos);
-    follower.process.shiftWallClock(-pauseNanos);
-    cluster.clientProcess.advanceMonotonicClock(-pauseNanos);
-    cluster.clientProcess.shiftWallClock(-pauseNanos);
-    writePoint(2);
-
-    Message reply = searchNode(reader, follower);
-
-    boolean isStale = reply instanceof SearchReply result && result.squaredDistances()[0] == 1;
-    assertThat(isStale).isFalse();
-  }
-
   private void isolateFromNodes(Server server, int durationSeconds) {
     cluster.network.addRule(
         (source, destination, _) ->
@@ -114,12 +72,6 @@ final class UndetectableFaultTest {
 
   private void writePoint(float value) {
     cluster.await(() -> client.upsert(IDS, new float[] {value}, null));
-  }
-
-  private Message searchNode(Rpc rpc, Server server) {
-    return cluster.await(
-        () ->
-            cluster.call(rpc, server.address, new SearchRequest(new float[] {0}, 1, false, 1000)));
   }
 
   private boolean isPointReportedAbsent(List<String> seeds) {

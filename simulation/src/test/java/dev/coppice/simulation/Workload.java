@@ -78,6 +78,12 @@ final class Workload {
     return events.chooseElement(clients);
   }
 
+  /** Returns a random client, and the one that is pinned to {@code machine}, if any. */
+  List<SimulatedClient> chooseClients(SimulatedMachine machine) {
+    SimulatedClient pinnedClient = pinnedClients.get(machine);
+    return pinnedClient == null ? List.of(chooseClient()) : List.of(chooseClient(), pinnedClient);
+  }
+
   /** Returns the vectors of the last {@link #upsertAll}. */
   Map<Long, float[]> getVectorsById() {
     return Collections.unmodifiableMap(vectorsById);

@@ -34,11 +34,7 @@ public record LocalClusterOptions(
 
   public static final ClusterSettings DEFAULT_SETTINGS =
       new ClusterSettings(
-          DEFAULT_DIMENSION,
-          DEFAULT_SHARD_COUNT,
-          ClusterSettings.DEFAULT_MAX_CELL_SIZE,
-          true,
-          true);
+          DEFAULT_DIMENSION, DEFAULT_SHARD_COUNT, ClusterSettings.DEFAULT_MAX_CELL_SIZE, true);
 
   static final String HOST = "127.0.0.1";
   static final int PORTS_PER_NODE = 2;
@@ -157,7 +153,6 @@ public record LocalClusterOptions(
     checkUnchanged("--max-cell-size", previous.settings.maxCellSize(), settings.maxCellSize());
     checkUnchanged(
         "--no-balancer", !previous.settings.isBalancerEnabled(), !settings.isBalancerEnabled());
-    checkUnchanged("--no-leases", !previous.settings.isLeaseEnabled(), !settings.isLeaseEnabled());
   }
 
   private static void checkUnchanged(String option, Object previousValue, Object value) {

@@ -210,10 +210,6 @@ public final class LocalNode {
     if (!settings.isBalancerEnabled()) {
       command.add("--no-balancer");
     }
-
-    if (!settings.isLeaseEnabled()) {
-      command.add("--no-leases");
-    }
     if (options.credentialsDirectory() != null) {
       command.add("--credentials=" + options.credentialsDirectory());
     }

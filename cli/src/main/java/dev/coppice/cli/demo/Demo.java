@@ -111,7 +111,7 @@ public final class Demo {
     return LocalClusterOptions.create(
             nodeCount,
             Ports.findFreeBasePort(nodeCount),
-            new ClusterSettings(DIMENSION, ID_SHARD_COUNT, maxCellSize, true, true))
+            new ClusterSettings(DIMENSION, ID_SHARD_COUNT, maxCellSize, true))
         .withPinning(isPinned ? 1 : 0, 0);
   }
 

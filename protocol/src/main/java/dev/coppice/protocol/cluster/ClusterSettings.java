@@ -7,10 +7,7 @@ package dev.coppice.protocol.cluster;
  * @param isBalancerEnabled whether the cluster reacts to query load. {@code --no-balancer} saves
  *     the copies for read replicas and moves, but a hotspot then saturates the nodes of its cell.
  *     Use it as the baseline of a benchmark. See journal/balancer.md.
- * @param isLeaseEnabled whether replicas read under leases instead of ReadIndex. {@code
- *     --no-leases} makes reads independent of clocks, but adds a round to the voters, which raises
- *     the p99 by half or more (journal/query-batching.md). Use it where a hypervisor can hide a
- *     pause from the monotonic clock (journal/pauses.md).
+ * @param isLeaseEnabled ignored. Releases up to 0.6.0 read under leases if it is true.
  * @param isDiskTrusted ignored. Releases up to 0.6.0 stored their option {@code --trust-disks} in
  *     it.
  */
@@ -31,6 +28,11 @@ public record ClusterSettings(
 
   /** The voters of the directory and of an ID shard, in a cluster with at least as many nodes. */
   public static final int METADATA_VOTER_COUNT = 5;
+
+  public ClusterSettings(
+      int dimension, int shardCount, int maxCellSize, boolean isBalancerEnabled) {
+    this(dimension, shardCount, maxCellSize, isBalancerEnabled, false, false);
+  }
 
   public ClusterSettings(
       int dimension,

@@ -13,7 +13,7 @@ public sealed interface SearchMessage extends ClientMessage {
    * @param isLastCredit the client has no other credit at this node
    * @param maxDistance the greatest distance of a neighbor, or infinity
    * @param costClass the class that the client expects, whose credit the request spends
-   * @param isLeaseForbidden each cell must be read by ReadIndex
+   * @param isLeaseForbidden read only by release 0.6.0; true keeps it from using read leases
    * @param cellTimeoutMillis how long to wait for an unavailable cell; 0 from release 0.5.0
    * @param willRetry the client asks another node if this one finds a cell unavailable
    */
@@ -40,8 +40,7 @@ public sealed interface SearchMessage extends ClientMessage {
         int demandCount,
         boolean isLastCredit,
         double maxDistance,
-        int costClass,
-        boolean isLeaseForbidden) {
+        int costClass) {
       this(
           vector,
           k,
@@ -52,39 +51,13 @@ public sealed interface SearchMessage extends ClientMessage {
           isLastCredit,
           maxDistance,
           costClass,
-          isLeaseForbidden,
+          /* isLeaseForbidden= */ true,
           0,
           false);
     }
 
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
-      this(
-          vector,
-          k,
-          allowPartial,
-          timeoutMillis,
-          false,
-          1,
-          false,
-          Double.POSITIVE_INFINITY,
-          0,
-          false);
-    }
-
-    public SearchRequest withoutLeases() {
-      return new SearchRequest(
-          vector,
-          k,
-          allowPartial,
-          timeoutMillis,
-          isWide,
-          demandCount,
-          isLastCredit,
-          maxDistance,
-          costClass,
-          true,
-          cellTimeoutMillis,
-          willRetry);
+      this(vector, k, allowPartial, timeoutMillis, false, 1, false, Double.POSITIVE_INFINITY, 0);
     }
   }
 
@@ -92,7 +65,7 @@ public sealed interface SearchMessage extends ClientMessage {
    * Refuses a query because a queue is too long. {@code pauseMicros} is as in a marked reply.
    *
    * @param isReplicaUnready the reason is instead that the node's read replica of the home cell
-   *     waits for its copy or a lease
+   *     waits for its copy
    */
   record BusyReply(int pauseMicros, @Added boolean isReplicaUnready) implements SearchMessage {
     public BusyReply(int pauseMicros) {

@@ -16,7 +16,7 @@ public sealed interface ScanMessage extends NodeMessage {
    * @param costClass selects the queue; 0 is that of the cheapest queries
    * @param demandCount the queries that this one represents, including those waiting at its client
    * @param isRetry the sender has no better replica, so a scan waits for one that lags
-   * @param isLeaseForbidden each cell must be read by ReadIndex
+   * @param isLeaseForbidden read only by release 0.6.0; true keeps it from using read leases
    * @param window precedes the departures that the query needs; null from release 0.6.0
    */
   record ScanRequest(
@@ -32,23 +32,7 @@ public sealed interface ScanMessage extends NodeMessage {
       boolean isRetry,
       @Added boolean isLeaseForbidden,
       @Added @Nullable DepartureWindow window)
-      implements ScanMessage {
-    public ScanRequest withoutLeases() {
-      return new ScanRequest(
-          labels,
-          lowerBounds,
-          query,
-          k,
-          squaredRadius,
-          lookbackNanos,
-          timeoutNanos,
-          costClass,
-          demandCount,
-          isRetry,
-          true,
-          window);
-    }
-  }
+      implements ScanMessage {}
 
   /**
    * The linearizable read of one whole cell, or the redirect or error that prevented it.

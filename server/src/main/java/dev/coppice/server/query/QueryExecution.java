@@ -220,7 +220,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
         costClass,
         isRetry ? 0 : demandCount,
         isRetry,
-        message.isLeaseForbidden(),
+        /* isLeaseForbidden= */ true,
         window.getCursors(address));
   }
 

@@ -107,8 +107,7 @@ class AdmissionTest implements Admission.Delays {
   }
 
   private static SearchRequest createRequest(int demandCount, int costClass) {
-    return new SearchRequest(
-        new float[1], 1, false, 1, false, demandCount, true, 1, costClass, false);
+    return new SearchRequest(new float[1], 1, false, 1, false, demandCount, true, 1, costClass);
   }
 
   private void sendRequests(int demandCount, int costClass, int millis) {

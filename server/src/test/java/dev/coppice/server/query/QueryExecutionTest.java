@@ -390,7 +390,7 @@ class QueryExecutionTest {
     var reply = new CompletableFuture<Message>();
     var request =
         new SearchRequest(
-            new float[1], 1, allowPartial, timeoutMillis, isWide, 1, false, maxDistance, 0, false);
+            new float[1], 1, allowPartial, timeoutMillis, isWide, 1, false, maxDistance, 0);
     var listener =
         new QueryExecution.Listener() {
           @Override
