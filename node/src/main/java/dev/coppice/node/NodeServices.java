@@ -58,6 +58,7 @@ import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
 import dev.coppice.server.message.ReplicationMessage.RaftBatch;
 import dev.coppice.server.message.ReplicationMessage.RecoveryNotice;
 import dev.coppice.server.message.ReplicationMessage.ReplacementNotice;
+import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;
@@ -244,6 +245,7 @@ final class NodeServices implements GroupFactory {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
       case ScanRequest scan -> scanService.handleScanRequest(scan, request);
+      case ReadProbe probe -> request.reply(replicas.getProbeStates().answerProbe(probe));
       case RaftBatch batch -> {
         replicas.getContacts().checkInstance(batch, store.getCommitPositions());
         replicas.getErasureRule().recordSender(batch);

@@ -11,7 +11,7 @@ final class Follower {
   private final Replica replica;
   private final RaftLog log;
 
-  /** The term to which the next six fields refer. */
+  /** The term to which the next seven fields refer. */
   private long term;
 
   private long sourceId;
@@ -21,6 +21,9 @@ final class Follower {
   private long receivedIndex;
 
   private long reportedMatchIndex;
+
+  /** The leader's highest known commit index. A probe can report it before the entries arrive. */
+  private long announcedCommitIndex;
 
   /** The part of {@code receivedIndex} that the leader has committed. */
   private long leaderCommitIndex;
@@ -47,6 +50,7 @@ final class Follower {
       acceptedSequence = 0;
       receivedIndex = 0;
       reportedMatchIndex = 0;
+      announcedCommitIndex = 0;
       leaderCommitIndex = 0;
       recoveryIndex = 0;
     }
@@ -96,7 +100,9 @@ final class Follower {
   /** Takes a commit index from the leader of the current term. */
   void onLeaderCommit(long commitIndex) {
     if (term == replica.getTerm()) {
-      leaderCommitIndex = Math.max(leaderCommitIndex, Math.min(commitIndex, receivedIndex));
+      announcedCommitIndex = Math.max(announcedCommitIndex, commitIndex);
+      leaderCommitIndex =
+          Math.max(leaderCommitIndex, Math.min(announcedCommitIndex, receivedIndex));
       replica.advanceCommitIndex(leaderCommitIndex);
     }
   }

@@ -1,6 +1,7 @@
 package dev.coppice.raft;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member of a Raft group, without threads, clock or I/O of its own.
@@ -24,6 +25,7 @@ public final class RaftNode {
   private long notifiedLeaderId;
 
   private boolean isRemovalNotified;
+  private boolean hasKnownLeader;
 
   /**
    * Starts a {@linkplain #isRecovering recovering} member from durable {@code state}. The host's
@@ -309,6 +311,42 @@ public final class RaftNode {
     return roles.reads.requestRead();
   }
 
+  /**
+   * Returns what a {@link ProbeRound} needs, or null if this member takes no part in one. A host
+   * that keeps a copy must replace it after each flush, before that flush's output leaves.
+   *
+   * <p>A member whose disk is merely {@linkplain #trustDisk trusted} has none until there is a
+   * leader, because {@link RaftHost#mayLead} may still find that the group has gone on without it.
+   */
+  public @Nullable ProbeState getProbeState() {
+    if (isRecovering() || !hasKnownLeader || !roles.isActive() || lacksEarlierCommit()) {
+      return null;
+    }
+    long commitIndex = getCommitIndex();
+    boolean hasCommittedAsLeader = isLeader() && replica.log.getTerm(commitIndex) == getTerm();
+    Configuration configuration = getConfiguration();
+    return new ProbeState(
+        new ProbeAnswer(
+            replica.memberId,
+            getTerm(),
+            configuration.version(),
+            hasCommittedAsLeader ? commitIndex : getLastIndex(),
+            hasCommittedAsLeader),
+        configuration,
+        replica.log.getConfigurationIndex() <= commitIndex,
+        getLeaderId());
+  }
+
+  /**
+   * Passes the target index of a {@link ProbeRound}, which the leader of {@code term} has
+   * committed.
+   */
+  public void learnCommit(long term, long index) {
+    if (term == getTerm() && !isLeader() && roles.isActive()) {
+      roles.follower.onLeaderCommit(index);
+    }
+  }
+
   /** Abandons all pending reads. */
   public void cancelReads() {
     roles.reads.cancelReads();
@@ -544,6 +582,7 @@ public final class RaftNode {
     if (leaderId != notifiedLeaderId || (leaderId != 0 && getTerm() != notifiedTerm)) {
       notifiedTerm = getTerm();
       notifiedLeaderId = leaderId;
+      hasKnownLeader |= leaderId != 0;
 
       isPassRequired = true;
       host.onLeaderChange(notifiedTerm, leaderId);

@@ -18,6 +18,8 @@
  *   <li>Messages and records that no read or write waits for are marked as deferrable, so that the
  *       host can batch them. Learners receive only committed entries.
  *   <li>Snapshots travel outside Raft. The core only tells the host that it needs one.
+ *   <li>A member can confirm a read by a {@link dev.coppice.raft.ProbeRound}, which needs any
+ *       majority of the voters instead of the leader. No read depends on a clock.
  * </ul>
  *
  * <p>Safety requires that, at any time, fewer than a majority of the voters have lost durable state

@@ -30,7 +30,7 @@ public final class HedgePolicy {
   private final TokenBucket tokens = new TokenBucket(ANSWERS_PER_HEDGE);
   private long hedgeCount;
 
-  HedgePolicy(Rpc rpc) {
+  public HedgePolicy(Rpc rpc) {
     this.rpc = rpc;
   }
 

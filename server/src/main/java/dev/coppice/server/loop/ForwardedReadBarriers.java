@@ -2,17 +2,30 @@ package dev.coppice.server.loop;
 
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.server.query.ReadBarriers;
+import dev.coppice.server.replica.ProbeStates;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The owner thread's read barriers, for callers on {@code queryLoop}. */
 record ForwardedReadBarriers(QueryLoop queryLoop, ReadBarriers owner) implements ReadBarriers {
   @Override
-  public void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone) {
-    queryLoop.submitToOwner(() -> owner.awaitReadIndex(label, returnToLoop(onDone)));
+  public ProbeStates getProbeStates() {
+    return owner.getProbeStates();
   }
 
-  private Consumer<@Nullable ClientMessage> returnToLoop(Consumer<@Nullable ClientMessage> onDone) {
-    return failure -> queryLoop.submitFromOwner(() -> onDone.accept(failure));
+  @Override
+  public void awaitCommittedIndex(long label, long term, long index, Runnable onApplied) {
+    queryLoop.submitToOwner(
+        () ->
+            owner.awaitCommittedIndex(
+                label, term, index, () -> queryLoop.submitFromOwner(onApplied)));
+  }
+
+  @Override
+  public void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone) {
+    queryLoop.submitToOwner(
+        () ->
+            owner.awaitReadIndex(
+                label, failure -> queryLoop.submitFromOwner(() -> onDone.accept(failure))));
   }
 }

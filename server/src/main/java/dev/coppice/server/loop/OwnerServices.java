@@ -10,8 +10,8 @@ import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 
 /**
- * What the query loops need of the owner thread. They call only {@code publisher} and {@code
- * validator} on their own threads.
+ * What the query loops need of the owner thread. They call only {@code publisher}, {@code
+ * validator} and the probe states of {@code barriers} on their own threads.
  *
  * @param onCorruptFile receives the id of a segment file that a scan has found damaged
  * @param validator tests whether a peer of a role may send a message, and its arguments

@@ -9,6 +9,7 @@ import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Loop;
+import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -110,11 +111,12 @@ final class QueryLoop {
     }
     if (envelope.requestId() == 0
         || !(envelope.message() instanceof SearchRequest
-            || envelope.message() instanceof ScanRequest)) {
+            || envelope.message() instanceof ScanRequest
+            || envelope.message() instanceof ReadProbe)) {
       forwardToOwner(this, socket, envelope);
       return;
     }
-    QueryLoop target = chooseLoop();
+    QueryLoop target = envelope.message() instanceof ReadProbe ? this : chooseLoop();
     target.activeCount.incrementAndGet();
     if (target.equals(this)) {
       serveRequest(this, socket, envelope);

@@ -14,6 +14,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.Admission;
 import dev.coppice.server.query.PublishedScanner;
@@ -94,6 +95,7 @@ final class QueryServices {
           case SearchRequest search ->
               scanner.canScan(context.map().getTree().findLeaf(search.vector()).owner());
           case ScanRequest scan -> scanner.canScan(scan.labels());
+          case ReadProbe _ -> true;
           default -> false;
         };
   }
@@ -102,6 +104,7 @@ final class QueryServices {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
       case ScanRequest scan -> scanner.startScan(scan, request::reply);
+      case ReadProbe probe -> request.reply(owner.barriers().getProbeStates().answerProbe(probe));
       default -> callOwner(request.getMessage(), request::reply);
     }
   }

@@ -1,8 +1,8 @@
 package dev.coppice.server.message;
 
-
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.raft.ProbeAnswer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,4 +74,15 @@ public sealed interface ScanMessage extends NodeMessage {
       long scanNanos,
       long delayNanos)
       implements ScanMessage {}
+
+  /**
+   * Asks a node for the state of its voters of some cells. It needs {@code
+   * FeatureLevel.CLOCK_FREE}.
+   */
+  @Added
+  record ReadProbe(long[] labels) implements ScanMessage {}
+
+  /** One answer for each label of a {@link ReadProbe}, in the same order. */
+  @Added
+  record ReadProbeReply(List<ProbeAnswer> answers) implements ScanMessage {}
 }

@@ -82,7 +82,7 @@ public final class CellPublisher {
   private void updateCell(Replica replica) {
     PublishedCell published = cellsByLabel.get(replica.getGroupId());
     if (published != null
-        && (published.appliedIndex != replica.getAppliedIndex() || !replica.isServing())) {
+        && (published.getAppliedIndex() != replica.getAppliedIndex() || !replica.isServing())) {
       publishCell(replica.getGroupId());
     }
   }

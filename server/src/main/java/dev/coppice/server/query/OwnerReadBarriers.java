@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.server.replica.ProbeStates;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import java.util.function.Consumer;
@@ -8,6 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The read barriers of a node's replicas, for callers on the owner thread. */
 public record OwnerReadBarriers(ReplicaSet replicas) implements ReadBarriers {
+  @Override
+  public ProbeStates getProbeStates() {
+    return replicas.getProbeStates();
+  }
+
+  @Override
+  public void awaitCommittedIndex(long label, long term, long index, Runnable onApplied) {
+    Replica replica = replicas.find(label);
+    if (replica != null) {
+      replica.awaitCommittedIndex(term, index, onApplied);
+    }
+  }
+
   @Override
   public void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone) {
     Replica replica = replicas.find(label);

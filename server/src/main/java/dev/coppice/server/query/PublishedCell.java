@@ -28,9 +28,10 @@ final class PublishedCell implements ScanTarget {
   private int passCount;
   private volatile boolean isCheap;
 
-  /** The applied index of the current view. Only the owner thread uses it and the next field. */
-  long appliedIndex;
+  /** Written after the view that has applied it. */
+  private volatile long appliedIndex;
 
+  /** Only the owner thread uses it. */
   long lastScanNanos;
 
   PublishedCell(Cell cell) {
@@ -54,6 +55,11 @@ final class PublishedCell implements ScanTarget {
     passCount++;
     current.readerCount++;
     return current.readerView;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
   }
 
   @Override

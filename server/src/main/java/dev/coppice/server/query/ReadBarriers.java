@@ -1,14 +1,17 @@
 package dev.coppice.server.query;
 
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.server.replica.ProbeStates;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The waits of a {@link ScanConfirmer} that need a replica, and so the owner thread. {@code onDone}
- * runs on the caller's event loop, and receives the failure or null.
- */
+/** What a {@link ScanConfirmer} needs of the local replicas. Callbacks run on the caller's loop. */
 public interface ReadBarriers {
-  /** Waits until the local replica has applied what was committed before this call. */
+  ProbeStates getProbeStates();
+
+  /** See {@link dev.coppice.server.replica.Replica#awaitCommittedIndex}. */
+  void awaitCommittedIndex(long label, long term, long index, Runnable onApplied);
+
+  /** Runs a ReadIndex round. {@code onDone} receives its failure, or null. */
   void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone);
 }

@@ -33,6 +33,11 @@ public final class ScanService implements LocalScanner {
     }
 
     @Override
+    public long getAppliedIndex() {
+      return replica.getAppliedIndex();
+    }
+
+    @Override
     public ClientMessage createReadFailure() {
       return (ClientMessage) replica.createReadFailure();
     }

@@ -13,6 +13,9 @@ interface ScanTarget {
    */
   @Nullable CellView acquireView();
 
+  /** Returns an index that every later view has applied. */
+  long getAppliedIndex();
+
   /** Returns the outcome of a scan for which {@link #acquireView} has returned null. */
   ClientMessage createReadFailure();
 

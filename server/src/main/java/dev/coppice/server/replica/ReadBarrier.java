@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 
-/** Holds reads until a ReadIndex round shows that the local state is current. */
+/** Holds reads until the local state is current: after a ReadIndex round, or at a given index. */
 final class ReadBarrier {
   /** Outlasts the step-down of a leader that receives nothing, and the election after it. */
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(2500);
@@ -21,11 +21,14 @@ final class ReadBarrier {
 
   private record Waiter(long readId, long startNanos, Consumer<Boolean> onDone) {}
 
+  private record IndexWaiter(long index, long startNanos, Runnable onApplied) {}
+
   private final NodeContext context;
   private final RaftNode raft;
 
   private final Runnable scheduleFlush;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final Deque<IndexWaiter> indexWaiters = new ArrayDeque<>(0);
   private boolean isCheckScheduled;
   private boolean isOutageKnown;
   private boolean isClosed;
@@ -48,6 +51,18 @@ final class ReadBarrier {
     scheduleCheck();
   }
 
+  void awaitAppliedIndex(long index, Runnable onApplied) {
+    indexWaiters.add(new IndexWaiter(index, context.nanoTime(), onApplied));
+    scheduleCheck();
+  }
+
+  /** Each index is committed, so a waiter is not held for long behind one with a higher index. */
+  void completeAppliedIndexes() {
+    while (!indexWaiters.isEmpty() && indexWaiters.element().index() <= raft.getAppliedIndex()) {
+      indexWaiters.remove().onApplied().run();
+    }
+  }
+
   void completeUpTo(long readId) {
     isOutageKnown = false;
     while (!waiters.isEmpty() && waiters.element().readId() <= readId) {
@@ -57,13 +72,14 @@ final class ReadBarrier {
 
   void failAll() {
     isClosed = true;
+    indexWaiters.clear();
     while (!waiters.isEmpty()) {
       waiters.remove().onDone().accept(false);
     }
   }
 
   private void scheduleCheck() {
-    if (!isCheckScheduled && !waiters.isEmpty()) {
+    if (!isCheckScheduled && !(waiters.isEmpty() && indexWaiters.isEmpty())) {
       isCheckScheduled = true;
       context.scheduler().schedule(CHECK_INTERVAL_NANOS, this::expireWaiters);
     }
@@ -73,6 +89,7 @@ final class ReadBarrier {
   private void expireWaiters() {
     isCheckScheduled = false;
     long nowNanos = context.nanoTime();
+    indexWaiters.removeIf(waiter -> nowNanos - waiter.startNanos() > TIMEOUT_NANOS);
     while (!waiters.isEmpty()
         && nowNanos - waiters.element().startNanos()
             > (isOutageKnown ? KNOWN_OUTAGE_TIMEOUT_NANOS : TIMEOUT_NANOS)) {

@@ -220,6 +220,15 @@ public final class Replica {
     readBarrier.awaitReadIndex(onDone);
   }
 
+  /**
+   * Runs {@code onApplied} once {@code index} is applied, which the leader of {@code term} has
+   * committed. If that takes as long as a {@link #read} may, it never runs.
+   */
+  public void awaitCommittedIndex(long term, long index, Runnable onApplied) {
+    readBarrier.awaitAppliedIndex(index, onApplied);
+    updateRaft(node -> node.learnCommit(term, index));
+  }
+
   /** As {@link #read}, but answers {@code request} itself if the read fails. */
   public void read(Request request, Runnable onReady) {
     read(
@@ -355,6 +364,7 @@ public final class Replica {
 
   public void close() {
     isClosed = true;
+    owner.getProbeStates().storeState(groupId, null);
     timer.cancel();
     leadership.close();
     readBarrier.failAll();
@@ -388,7 +398,11 @@ public final class Replica {
         .getCommitPositions()
         .storePosition(
             groupId, raft.getMemberId(), raft.getCommitPosition(), raft.getIntactIndex());
+    if (Ids.isCell(groupId) && !isClosed) {
+      owner.getProbeStates().storeState(groupId, raft.getProbeState());
+    }
     owner.onReplicaChanged(this);
+    readBarrier.completeAppliedIndexes();
     reportHalt();
     leadership.updateRole();
     if (getLeaderRole() != null) {

@@ -85,6 +85,7 @@ public final class ReplicaSet {
   private final PeerContacts contacts;
   private final GroupFounder founder;
   private final RetainedReplicas retained = new RetainedReplicas(this);
+  private final ProbeStates probeStates = new ProbeStates();
   private final SoleVoterCheck soleVoterCheck;
   private final ErasureRule erasureRule;
   private final MembershipLease membershipLease;
@@ -233,6 +234,10 @@ public final class ReplicaSet {
 
   public Scrubber getScrubber() {
     return scrubber;
+  }
+
+  public ProbeStates getProbeStates() {
+    return probeStates;
   }
 
   public PeerContacts getContacts() {
