@@ -1,5 +1,15 @@
 package dev.coppice.cli;
 
+import dev.coppice.cli.bench.BenchCommand;
+import dev.coppice.cli.bench.BenchMergeCommand;
+import dev.coppice.cli.bench.WorkloadCommand;
+import dev.coppice.cli.chaos.ChaosCommand;
+import dev.coppice.cli.cluster.ClusterCommand;
+import dev.coppice.cli.common.StandardOutput;
+import dev.coppice.cli.demo.DemoCommand;
+import dev.coppice.cli.points.ExportCommand;
+import dev.coppice.cli.points.ImportCommand;
+import dev.coppice.cli.points.QueryCommand;
 import java.io.PrintWriter;
 import java.security.Security;
 import picocli.CommandLine;

@@ -3,6 +3,8 @@ package dev.coppice.cli;
 import static dev.coppice.formats.Counts.formatCount;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
+import dev.coppice.cli.common.AddressConverter;
+import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Json;
 import dev.coppice.protocol.cluster.Ids;

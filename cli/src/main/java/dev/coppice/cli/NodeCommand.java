@@ -3,6 +3,8 @@ package dev.coppice.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.cli.cluster.LocalClusterOptions;
+import dev.coppice.cli.cluster.SharedNodeOptions;
+import dev.coppice.cli.common.AddressConverter;
 import dev.coppice.node.NodeOptions;
 import dev.coppice.node.NodeProcess;
 import dev.coppice.protocol.cluster.ClusterSettings;

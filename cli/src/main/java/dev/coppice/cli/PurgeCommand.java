@@ -2,6 +2,7 @@ package dev.coppice.cli;
 
 import static dev.coppice.formats.Counts.formatCount;
 
+import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;

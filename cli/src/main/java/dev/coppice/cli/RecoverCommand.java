@@ -3,6 +3,7 @@ package dev.coppice.cli;
 import static dev.coppice.formats.Counts.formatCount;
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.RecoveryOptions;
 import dev.coppice.formats.Json;

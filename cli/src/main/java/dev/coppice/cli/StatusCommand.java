@@ -3,6 +3,8 @@ package dev.coppice.cli;
 import static dev.coppice.formats.Counts.formatCount;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.coppice.cli.common.Arguments;
+import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Table;
 import dev.coppice.gateway.ClusterStatusJson;

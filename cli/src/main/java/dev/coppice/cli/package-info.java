@@ -1,4 +1,4 @@
-/** The command line. */
+/** The {@code coppice} command, and the subcommands that run and operate nodes. */
 @NullMarked
 package dev.coppice.cli;
 

@@ -59,7 +59,7 @@ public final class AtomicFile implements Closeable {
   }
 
   /** Returns the absolute path that {@code name} leads to. That file need not exist. */
-  static Path resolveLinks(Path name) throws IOException {
+  public static Path resolveLinks(Path name) throws IOException {
     Path target = name.toAbsolutePath();
     for (int linkCount = 0; Files.isSymbolicLink(target); linkCount++) {
       if (linkCount == MAX_LINK_COUNT) {
@@ -71,7 +71,7 @@ public final class AtomicFile implements Closeable {
   }
 
   /** Deletes the files whose name is that of {@code path}, followed by {@code suffixPattern}. */
-  static void deleteSiblings(Path path, String suffixPattern) throws IOException {
+  public static void deleteSiblings(Path path, String suffixPattern) throws IOException {
     var pattern =
         Pattern.compile(Pattern.quote(String.valueOf(path.getFileName())) + suffixPattern);
     try (DirectoryStream<Path> siblings = Files.newDirectoryStream(path.resolveSibling("."))) {
@@ -84,20 +84,20 @@ public final class AtomicFile implements Closeable {
   }
 
   /** Makes a file or the entries of a directory durable. */
-  static void syncPath(Path path) throws IOException {
+  public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
   }
 
   /** Renames a file within its directory, atomically and durably. */
-  static void renameFile(Path source, Path target) throws IOException {
+  public static void renameFile(Path source, Path target) throws IOException {
     Files.move(source, target, ATOMIC_MOVE);
     syncPath(target.resolveSibling("."));
   }
 
   /** Returns the path that {@link #commit} replaces. */
-  Path getPath() {
+  public Path getPath() {
     return path;
   }
 
@@ -130,7 +130,8 @@ public final class AtomicFile implements Closeable {
    * Gives {@code target} the permissions, and where that is allowed the owner and the group. Those
    * of a directory are only added.
    */
-  static void copyAttributes(PosixFileAttributes attributes, Path target) throws IOException {
+  public static void copyAttributes(PosixFileAttributes attributes, Path target)
+      throws IOException {
     var view =
         Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
     try {

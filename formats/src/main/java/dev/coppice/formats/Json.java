@@ -35,7 +35,7 @@ public final class Json {
    * Reads a record that has the key "version", and whose components are required unless {@code
    * optionalKeys} names them. Those default to 0.
    */
-  static <T> T readVersionedFile(
+  public static <T> T readVersionedFile(
       Path path, int expectedVersion, Class<T> type, String... optionalKeys) throws IOException {
     try {
       JsonNode tree = MAPPER.readTree(Files.readAllBytes(path));

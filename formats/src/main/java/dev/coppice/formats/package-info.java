@@ -1,8 +1,4 @@
-/**
- * The files that commands read and write. {@link PointReader} opens every input format, and {@link
- * PointWriter} creates exports. Malformed content raises an {@link IllegalArgumentException} whose
- * message names the row or line.
- */
+/** Output that all commands share: JSON, tables, and files that are replaced atomically. */
 @NullMarked
 package dev.coppice.formats;
 

@@ -1,4 +1,4 @@
-/** Error messages for malformed JSON, shared by the file readers and the HTTP gateway. */
+/** Parses JSON Lines, and describes malformed JSON, for the HTTP gateway too. */
 @NullMarked
 package dev.coppice.formats.json;
 

@@ -1,0 +1,169 @@
+package dev.coppice.cli.points;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.client.BulkImporter;
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.PointBatch;
+import dev.coppice.formats.Json;
+import dev.coppice.formats.reader.ImportCheckpoint;
+import dev.coppice.formats.reader.PointSource;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
+
+/** One import: a pass that validates and samples the rows, and a pass that stores them. */
+final class ImportRun {
+  /** A checkpoint waits for all batches in flight, so the interval doubles up to this. */
+  private static final long MAX_CHECKPOINT_INTERVAL_NANOS = SECONDS.toNanos(30);
+
+  /** A resumed import looks up this many of its last skipped rows per ID shard. */
+  private static final long VERIFIED_ROWS_PER_SHARD = 1024;
+
+  private final CoppiceClient client;
+  private final PointSource source;
+  private final ProgressBar progress;
+  private final @Nullable Path checkpointFile;
+  private final boolean forbidsOverwrite;
+  private final BulkImporter importer;
+  private final CRC32C inputChecksum = new CRC32C();
+  private @Nullable ImportCheckpoint checkpoint;
+  private long checkpointIntervalNanos;
+  private long checkpointNanos;
+  private long addedRowCount;
+
+  ImportRun(
+      CoppiceClient client,
+      PointSource source,
+      ProgressBar progress,
+      @Nullable Path checkpointFile) {
+    this.client = client;
+    this.source = source;
+    this.progress = progress;
+    this.checkpointFile = checkpointFile;
+    forbidsOverwrite = source.getSummary().overwriteOption() != null;
+    importer = new BulkImporter(client, progress::stepBy, forbidsOverwrite);
+  }
+
+  /** Returns the number of rows that the checkpoint let it skip. */
+  long importPoints() throws IOException {
+    long rowCount = source.getRowCount();
+    progress.setExtraMessage("validating");
+    float[] sample = validateAndSample();
+    // A checkpoint is created only after this check.
+    if (forbidsOverwrite && (checkpointFile == null || !Files.exists(checkpointFile))) {
+      progress.setExtraMessage("checking ids");
+      new RowIdChecker(client).checkNoOverwrite(source);
+    }
+    long recoveryId = importer.fetchRecoveryId();
+    if (checkpointFile != null) {
+      checkpoint =
+          ImportCheckpoint.open(
+              checkpointFile,
+              client.getClusterId(),
+              recoveryId,
+              rowCount,
+              inputChecksum.getValue());
+      addedRowCount = checkpoint.storedRowCount();
+      // An old disk that starts without a recovery lacks the latest rows, but keeps recoveryId.
+      long verifiedRowCount = VERIFIED_ROWS_PER_SHARD * client.getSettings().shardCount();
+      new RowIdChecker(client)
+          .checkRowsAreStored(source, Math.max(0, addedRowCount - verifiedRowCount), addedRowCount);
+    }
+    long skippedRowCount = addedRowCount;
+    progress.setExtraMessage("creating cells");
+    importer.partition(sample, rowCount);
+    progress.setExtraMessage("").stepTo(skippedRowCount);
+    checkpointNanos = System.nanoTime();
+    try {
+      source.forEachBatch(skippedRowCount, this::storeBatch);
+      importer.finish();
+    } catch (CoppiceException e) {
+      if (e.getCause() instanceof CoppiceException cause
+          && cause.getCode() == ErrorCode.INVALID_ARGUMENT
+          && forbidsOverwrite) {
+        // Another run would meet the same conflict. Exit code 2 would mean that nothing is stored.
+        throw new IOException(
+            "%s; at least %d of %d rows are stored"
+                .formatted(
+                    RowIdChecker.describeConflict(
+                        source, "another point (%s)".formatted(cause.getMessage())),
+                    progress.getCurrent(),
+                    rowCount),
+            e);
+      }
+      throw new CoppiceException(
+          e.getCode(),
+          "%s; at least %d of %d rows are stored, and the import is safe to run again"
+              .formatted(e.getMessage(), progress.getCurrent(), rowCount));
+    } catch (IllegalArgumentException e) {
+      // The input has changed since its validation. Exit code 2 would mean that nothing is stored.
+      throw new IOException(
+          "%s; up to %d of its earlier rows are stored".formatted(e.getMessage(), addedRowCount),
+          e);
+    }
+    if (importer.hasOtherRecovery(recoveryId)) {
+      throw new CoppiceException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "a recovery ran during the import, and may have lost its rows; import again from the"
+              + " first row");
+    }
+    if (checkpointFile != null) {
+      Files.deleteIfExists(checkpointFile);
+    }
+    return skippedRowCount;
+  }
+
+  /** Reads every row even if no sample is needed, so that invalid input stores nothing. */
+  private float[] validateAndSample() {
+    long rowCount = source.getRowCount();
+    var sampler =
+        new RowSampler(
+            rowCount, importer.getSampleSize(rowCount), client.getSettings().dimension());
+    source.forEachBatch(
+        0,
+        batch -> {
+          sampler.addRows(batch.vectors());
+          if (checkpointFile != null) {
+            updateChecksum(batch);
+          }
+        });
+    return sampler.getSample();
+  }
+
+  private void updateChecksum(PointBatch batch) {
+    int idBytes = batch.ids().length * Long.BYTES;
+    ByteBuffer bytes =
+        ByteBuffer.allocate(idBytes + batch.vectors().length * Float.BYTES).order(LITTLE_ENDIAN);
+    bytes.asLongBuffer().put(batch.ids());
+    bytes.position(idBytes).asFloatBuffer().put(batch.vectors());
+    inputChecksum.update(bytes.array());
+  }
+
+  private void storeBatch(PointBatch batch) {
+    importer.add(batch.ids(), batch.vectors());
+    addedRowCount += batch.ids().length;
+    if (checkpoint == null
+        || checkpointFile == null
+        || System.nanoTime() - checkpointNanos < checkpointIntervalNanos) {
+      return;
+    }
+    importer.finish();
+    try {
+      Json.writeFile(checkpointFile, checkpoint.withStoredRowCount(addedRowCount));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    checkpointNanos = System.nanoTime();
+    checkpointIntervalNanos =
+        Math.clamp(2 * checkpointIntervalNanos, SECONDS.toNanos(1), MAX_CHECKPOINT_INTERVAL_NANOS);
+  }
+}

@@ -1,0 +1,157 @@
+package dev.coppice.cli.points;
+
+import dev.coppice.cli.common.Arguments;
+import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.StandardOutput;
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.Query;
+import dev.coppice.client.SearchResult;
+import dev.coppice.formats.Table;
+import dev.coppice.formats.input.TextValues;
+import dev.coppice.formats.reader.PointReader;
+import dev.coppice.gateway.JsonResponses;
+import dev.coppice.protocol.message.Limits;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "query",
+    description = "Find the exact nearest neighbors of a vector, a stored point or a file's rows.",
+    footer = {
+      "  coppice query --id 42 -k 5",
+      "  coppice query --vector 0.5,-1,2.25",
+      "  coppice query queries.npy --json > neighbors.jsonl"
+    })
+public final class QueryCommand implements Callable<Integer> {
+  private static final int MAX_QUERIES_IN_FLIGHT = 16;
+
+  static final class Source {
+    @Option(names = "--vector", paramLabel = "X,Y,...", description = "The query's components.")
+    private @Nullable String vector;
+
+    @Option(names = "--id", paramLabel = "ID", description = "Search around a stored point.")
+    private @Nullable String id;
+
+    @Parameters(paramLabel = "FILE", description = "One query per row, in any import format.")
+    private @Nullable Path file;
+  }
+
+  @Spec private CommandSpec spec;
+
+  @ArgGroup(multiplicity = "1")
+  private Source source = new Source();
+
+  @Option(
+      names = {"-k", "--k"},
+      paramLabel = "K",
+      description = "The number of neighbors (default: ${DEFAULT-VALUE}).")
+  private int k = 20;
+
+  @Option(
+      names = "--max-distance",
+      paramLabel = "DISTANCE",
+      description = "Return only neighbors within this Euclidean distance.")
+  private double maxDistance = Double.POSITIVE_INFINITY;
+
+  @Option(
+      names = "--allow-partial",
+      description = "If a cell is unavailable, return a flagged partial result instead of failing.")
+  private boolean isPartialAllowed;
+
+  @Mixin private final FileOptions fileOptions = new FileOptions();
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(names = "--json", description = "Print one line of JSON per query.")
+  private boolean isJson;
+
+  private long printedCount;
+
+  @Override
+  public Integer call() throws IOException {
+    Arguments.checkRange("-k", k, 1, Limits.MAX_K);
+    Limits.checkMaxDistance(maxDistance);
+    try (CoppiceClient client = connection.connect()) {
+      if (source.file != null) {
+        searchFile(client, source.file);
+      } else if (source.id != null) {
+        printResult(
+            client.searchByIdAsync(TextValues.parseId(source.id), this::createQuery).join());
+      } else if (source.vector != null) {
+        printResult(client.search(createQuery(parseVector(source.vector))));
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private static float[] parseVector(String text) {
+    var vector = new FloatArrayList();
+    for (String component : TextValues.splitList(text.strip())) {
+      vector.add(TextValues.parseComponent(component));
+    }
+    return vector.toFloatArray();
+  }
+
+  private Query createQuery(float[] vector) {
+    return new Query(vector, k, isPartialAllowed, null, maxDistance);
+  }
+
+  private void searchFile(CoppiceClient client, Path file) throws IOException {
+    int dimension = client.getSettings().dimension();
+    Deque<CompletableFuture<SearchResult>> results = new ArrayDeque<>();
+    try (var reader = new PointReader(file, fileOptions.toQueryOptions(dimension))) {
+      reader.forEachBatch(
+          0,
+          batch -> {
+            for (int offset = 0; offset < batch.vectors().length; offset += dimension) {
+              if (results.size() == MAX_QUERIES_IN_FLIGHT) {
+                printResult(results.remove().join());
+              }
+              float[] vector = Arrays.copyOfRange(batch.vectors(), offset, offset + dimension);
+              results.add(client.searchAsync(createQuery(vector)));
+            }
+          });
+    }
+    results.forEach(result -> printResult(result.join()));
+  }
+
+  private void printResult(SearchResult result) {
+    // After a lost line, the position of a later result would name another query.
+    StandardOutput.checkWritten(spec.commandLine());
+    PrintWriter output = spec.commandLine().getOut();
+    if (isJson) {
+      output.println(JsonResponses.formatResult(result));
+      return;
+    }
+    if (source.file != null) {
+      output.printf("Query %d%n", printedCount++);
+    }
+    var table = new Table(">RANK", ">ID", ">DISTANCE");
+    int rank = 1;
+    for (SearchResult.Neighbor neighbor : result.neighbors()) {
+      table.addRow(
+          rank++, Long.toUnsignedString(neighbor.id()), "%.7g".formatted(neighbor.distance()));
+    }
+    output.printf("%s", table);
+    if (result instanceof SearchResult.Partial partial) {
+      output.printf(
+          "PARTIAL: cells %s are unavailable; the result is exact within distance %.7g.%n",
+          partial.missingCells(), partial.exactWithinDistance());
+    }
+  }
+}

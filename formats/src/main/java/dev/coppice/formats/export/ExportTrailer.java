@@ -1,0 +1,90 @@
+package dev.coppice.formats.export;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.APPEND;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.apache.commons.io.FilenameUtils;
+
+/**
+ * The bytes after the elements of an exported .npy file, which NumPy ignores. They tell an import
+ * that the vectors have an ids file, and let it detect corruption and an ids file from another
+ * export.
+ *
+ * <pre>
+ * CRC32C of the preceding bytes u32 | CRC32C of the ids file u32 | version u32 | "COPPICE-EXPORT"
+ * </pre>
+ *
+ * Integers are little-endian.
+ */
+public record ExportTrailer(int vectorChecksum, int idChecksum) {
+  private static final byte[] MAGIC = "COPPICE-EXPORT".getBytes(US_ASCII);
+  private static final int VERSION = 1;
+  private static final int MAX_BUFFER_BYTES = 1 << 24;
+  public static final int BYTES = 3 * Integer.BYTES + MAGIC.length;
+
+  /** Returns the ids file of an export: {@code backup.ids.npy} for {@code backup.npy}. */
+  public static Path getIdPath(Path vectorPath) {
+    return vectorPath.resolveSibling(FilenameUtils.getBaseName(vectorPath.toString()) + ".ids.npy");
+  }
+
+  public void appendTo(Path vectorPath) throws IOException {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(BYTES)
+            .order(LITTLE_ENDIAN)
+            .putInt(vectorChecksum)
+            .putInt(idChecksum)
+            .putInt(VERSION)
+            .put(MAGIC);
+    Files.write(vectorPath, buffer.array(), APPEND);
+  }
+
+  public static boolean isPresent(MemorySegment file) {
+    return file.byteSize() >= BYTES
+        && file.asSlice(file.byteSize() - MAGIC.length).mismatch(MemorySegment.ofArray(MAGIC)) < 0;
+  }
+
+  /** Returns the trailer of a .npy file, after it has verified the vectors, if there is one. */
+  public static Optional<ExportTrailer> read(MemorySegment file) {
+    if (!isPresent(file)) {
+      return Optional.empty();
+    }
+    long offset = file.byteSize() - BYTES;
+    byte[] bytes = file.asSlice(offset).toArray(ValueLayout.JAVA_BYTE);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+    var trailer = new ExportTrailer(buffer.getInt(), buffer.getInt());
+    int version = buffer.getInt();
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "the export has version=%d; this release reads version=%d".formatted(version, VERSION));
+    }
+    if (computeChecksum(file.asSlice(0, offset)) != trailer.vectorChecksum) {
+      throw new IllegalArgumentException("the export is corrupt: its checksum does not match");
+    }
+    return Optional.of(trailer);
+  }
+
+  /** Returns whether {@code idFile} was exported with these vectors. */
+  public boolean matchesIds(MemorySegment idFile) {
+    return computeChecksum(idFile) == idChecksum;
+  }
+
+  private static int computeChecksum(MemorySegment bytes) {
+    var checksum = new CRC32C();
+    for (long offset = 0; offset < bytes.byteSize(); offset += MAX_BUFFER_BYTES) {
+      checksum.update(
+          bytes
+              .asSlice(offset, Math.min(MAX_BUFFER_BYTES, bytes.byteSize() - offset))
+              .asByteBuffer());
+    }
+    return (int) checksum.getValue();
+  }
+}

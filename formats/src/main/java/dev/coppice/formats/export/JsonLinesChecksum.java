@@ -1,0 +1,64 @@
+package dev.coppice.formats.export;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * Protects a JSON Lines export. Its first line has the key {@code export_version}, and its last
+ * {@code export_checksum}: the CRC32C of each row's id and components, little-endian. The keys
+ * share their lines with points, so that other programs still find one point per line.
+ */
+public final class JsonLinesChecksum {
+  public static final String VERSION_KEY = "export_version";
+  public static final String CHECKSUM_KEY = "export_checksum";
+  public static final int VERSION = 1;
+
+  private final CRC32C checksum = new CRC32C();
+  private boolean isChecksumExpected;
+
+  public void addRow(long id, float[] vector) {
+    ByteBuffer bytes =
+        ByteBuffer.allocate(Long.BYTES + vector.length * Float.BYTES).order(LITTLE_ENDIAN);
+    bytes.putLong(id).asFloatBuffer().put(vector);
+    checksum.update(bytes.array());
+  }
+
+  public long getValue() {
+    return checksum.getValue();
+  }
+
+  /** Handles {@link #VERSION_KEY}, before the row of its line. Exports may be concatenated. */
+  public void startExport(String version) {
+    checkComplete();
+    if (!String.valueOf(VERSION).equals(version)) {
+      throw new IllegalArgumentException(
+          "the export has version=%s; this release reads version=%d".formatted(version, VERSION));
+    }
+    checksum.reset();
+    isChecksumExpected = true;
+  }
+
+  /** Handles {@link #CHECKSUM_KEY}, after the row of its line. */
+  public void endExport(String expectedChecksum) {
+    if (!String.valueOf(getValue()).equals(expectedChecksum)) {
+      throw createError("corrupt: its checksum does not match");
+    }
+    checksum.reset();
+    isChecksumExpected = false;
+  }
+
+  public void checkComplete() {
+    if (isChecksumExpected) {
+      throw createError(
+          "truncated: its last line, with the key %s, is missing".formatted(CHECKSUM_KEY));
+    }
+  }
+
+  private static IllegalArgumentException createError(String cause) {
+    return new IllegalArgumentException(
+        "the export is %s; to import an edited export, remove the keys %s and %s"
+            .formatted(cause, VERSION_KEY, CHECKSUM_KEY));
+  }
+}

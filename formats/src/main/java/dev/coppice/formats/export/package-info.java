@@ -1,0 +1,5 @@
+/** The file names, checksums and manifest of an export, which its readers and writers share. */
+@NullMarked
+package dev.coppice.formats.export;
+
+import org.jspecify.annotations.NullMarked;

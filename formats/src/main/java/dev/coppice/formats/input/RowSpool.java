@@ -1,0 +1,57 @@
+package dev.coppice.formats.input;
+
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.OptionalLong;
+
+/** Stores parsed rows in temporary binary files, so that a file is parsed only once. */
+public final class RowSpool implements Closeable {
+  private final ReadOptions options;
+  private final SpoolFile vectorFile = new SpoolFile();
+  private final SpoolFile idFile = new SpoolFile();
+  private long rowCount;
+  private boolean hasIds;
+  private boolean isEmptyAllowed;
+
+  public RowSpool(ReadOptions options) throws IOException {
+    this.options = options;
+  }
+
+  public void addRow(OptionalLong id, FloatArrayList vector) throws IOException {
+    options.checkDimension(vector.size());
+    if (rowCount > 0 && id.isPresent() != hasIds) {
+      throw new IllegalArgumentException(
+          hasIds ? "the id is missing" : "the row has an id, but earlier rows have none");
+    }
+    rowCount++;
+    hasIds = id.isPresent();
+    if (hasIds) {
+      idFile.appendLong(id.getAsLong());
+    }
+    for (int index = 0; index < vector.size(); index++) {
+      vectorFile.appendFloat(vector.getFloat(index));
+    }
+  }
+
+  /** Accepts a file without rows, which states that it has none. */
+  public void allowEmpty() {
+    isEmptyAllowed = true;
+  }
+
+  public FileContent mapContent() throws IOException {
+    if (rowCount == 0 && !isEmptyAllowed) {
+      throw new IllegalArgumentException("the file has no data rows");
+    }
+    return new FileContent(
+        BinaryMatrices.openFloats(vectorFile.mapContent(), options.dimension()),
+        hasIds ? idFile.mapLongs() : null);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (vectorFile) {
+      idFile.close();
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package dev.coppice.formats.json;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.coppice.formats.Json;
+import dev.coppice.formats.export.JsonLinesChecksum;
+import dev.coppice.formats.input.Columns;
+import dev.coppice.formats.input.IntegerRounding;
+import dev.coppice.formats.input.ReadOptions;
+import dev.coppice.formats.input.RowSpool;
+import dev.coppice.formats.input.TextValues;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.ObjectReader;
+
+/** Parses lines that are each {@code {"id": ..., "vector": [...]}} or a bare array. */
+public final class JsonLinesParser {
+  /** Python writes NaN and Infinity, which are parsed so that the error names the value. */
+  private static final ObjectReader READER =
+      Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+
+  private final Columns columns;
+  private final ReadOptions options;
+  private final RowSpool spool;
+  private final JsonLinesChecksum checksum = new JsonLinesChecksum();
+
+  /** Most lines have the keys of the line before, which need no new assignment. */
+  private @Nullable List<String> assignedKeys;
+
+  private int idIndex;
+
+  private JsonLinesParser(Columns columns, RowSpool spool) {
+    this.columns = columns;
+    this.spool = spool;
+    options = columns.getOptions();
+  }
+
+  public static void parseRows(BufferedReader input, Columns columns, RowSpool spool)
+      throws IOException {
+    new JsonLinesParser(columns, spool).parseLines(input);
+  }
+
+  private void parseLines(BufferedReader input) throws IOException {
+    long lineNumber = 0;
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      lineNumber++;
+      try (JsonParser parser = READER.createParser(line)) {
+        while (parser.nextToken() != null) {
+          parseRow(parser);
+        }
+      } catch (JacksonException e) {
+        throw TextValues.addLineNumber(
+            lineNumber,
+            new IllegalArgumentException("malformed JSON: " + JsonErrors.describeError(e), e));
+      } catch (IllegalArgumentException e) {
+        throw TextValues.addLineNumber(lineNumber, e);
+      }
+    }
+    checksum.checkComplete();
+  }
+
+  private void parseRow(JsonParser parser) throws IOException {
+    String vectorKey = requireNonNullElse(options.vectorColumn(), "vector");
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      if (options.hasColumnNames()) {
+        throw new IllegalArgumentException(
+            "--id-column and --vector-column need an object on each line");
+      }
+      spool.addRow(OptionalLong.empty(), parseVector(parser));
+      return;
+    }
+    var keys = new ArrayList<String>();
+    var values = new ArrayList<String>();
+    FloatArrayList vector = null;
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      parser.nextToken();
+      if (!key.equalsIgnoreCase(vectorKey)) {
+        collectFields(parser, key, keys, values);
+      } else if (vector == null) {
+        vector = parseVector(parser);
+      } else {
+        throw new IllegalArgumentException("the key \"%s\" is repeated".formatted(vectorKey));
+      }
+    }
+    int versionIndex = keys.indexOf(JsonLinesChecksum.VERSION_KEY);
+    int checksumIndex = keys.indexOf(JsonLinesChecksum.CHECKSUM_KEY);
+    // The checksum covers the ids.
+    boolean isVerified = !options.ignoresIds();
+    if (isVerified && versionIndex >= 0) {
+      checksum.startExport(values.get(versionIndex));
+    }
+    if (vector != null) {
+      assignKeys(keys);
+      OptionalLong id =
+          idIndex == Columns.NONE
+              ? OptionalLong.empty()
+              : OptionalLong.of(TextValues.parseId(values.get(idIndex)));
+      spool.addRow(id, vector);
+      checksum.addRow(id.orElse(0), vector.toFloatArray());
+    } else if (versionIndex >= 0 && checksumIndex >= 0) {
+      spool.allowEmpty();
+    } else {
+      throw new IllegalArgumentException(
+          "the key \"%s\" is missing; --vector-column names another".formatted(vectorKey));
+    }
+    if (isVerified && checksumIndex >= 0) {
+      checksum.endExport(values.get(checksumIndex));
+    }
+  }
+
+  private void assignKeys(List<String> keys) {
+    if (keys.equals(assignedKeys)) {
+      return;
+    }
+    idIndex = columns.selectDeclaredId(keys, "id");
+    String idPath = idIndex == Columns.NONE ? null : keys.get(idIndex);
+    var unusedKeys = new ArrayList<String>();
+    String unusedPrefix = null;
+    for (String key : keys) {
+      boolean isUsed =
+          (idPath != null && (idPath + ".").startsWith(key + "."))
+              || key.equals(JsonLinesChecksum.VERSION_KEY)
+              || key.equals(JsonLinesChecksum.CHECKSUM_KEY);
+      // The key of an object stands for its fields, which follow it.
+      if (!isUsed && (unusedPrefix == null || !key.startsWith(unusedPrefix))) {
+        unusedKeys.add(key);
+        unusedPrefix = key + ".";
+      }
+    }
+    columns.ignoreColumns(unusedKeys);
+    assignedKeys = keys;
+  }
+
+  /** Adds the current value, and the fields of a nested object under paths such as meta.id. */
+  private static void collectFields(
+      JsonParser parser, String path, List<String> keys, List<String> values) {
+    keys.add(path);
+    values.add(parser.getString());
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      parser.skipChildren();
+      return;
+    }
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      parser.nextToken();
+      collectFields(parser, path + "." + key, keys, values);
+    }
+  }
+
+  private FloatArrayList parseVector(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      throw new IllegalArgumentException(
+          "expected an array of numbers, found " + TextValues.quote(parser.getString()));
+    }
+    var vector = new FloatArrayList();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      String text = parser.getString();
+      vector.add(IntegerRounding.checkComponent(TextValues.parseComponent(text), text, options));
+    }
+    return vector;
+  }
+}

@@ -1,0 +1,225 @@
+package dev.coppice.formats.parquet;
+
+import dev.coppice.formats.Json;
+import dev.coppice.formats.input.Columns;
+import dev.coppice.formats.input.InputFiles;
+import dev.coppice.formats.input.IntegerRounding;
+import dev.coppice.formats.input.ReadOptions;
+import dev.coppice.formats.input.RowSpool;
+import dev.coppice.formats.input.TextValues;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.SchemaElement;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.PqList;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.schema.SchemaNode;
+import dev.hardwood.schema.SchemaNode.GroupNode;
+import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Parses a Parquet file whose vectors are one list column, or one column per component. */
+public final class ParquetParser {
+  private record Layout(@Nullable SchemaNode idField, List<SchemaNode> vectorFields) {
+    List<String> listNames() {
+      return Stream.concat(Stream.ofNullable(idField), vectorFields.stream())
+          .map(SchemaNode::name)
+          .toList();
+    }
+  }
+
+  /** The library announces its decoders at level INFO. A level lasts only while its logger does. */
+  private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
+
+  private static final MemorySegment MAGIC = MemorySegment.ofArray(new byte[] {'P', 'A', 'R', '1'});
+
+  static {
+    LIBRARY_LOGGER.setLevel(Level.WARNING);
+  }
+
+  private ParquetParser() {}
+
+  public static void parseRows(Path path, Columns columns, RowSpool spool) throws IOException {
+    ReadOptions options = columns.getOptions();
+    var input = new MappedParquetFile(String.valueOf(path.getFileName()), mapContent(path));
+    try (ParquetFileReader file = ParquetFileReader.open(input)) {
+      ParquetConcatenation.checkSingleFile(input.content(), file.getFileMetaData());
+      Layout layout = findLayout(file.getFileSchema().getRootNode().children(), columns);
+      if (layout.idField() == null && !options.ignoresIds() && options.idsFile() == null) {
+        checkPandasIndex(
+            file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"), options);
+      }
+      checkRepetitionTypes(file.getFileMetaData(), layout);
+      ColumnProjection projection = createProjection(file.getFileSchema(), layout);
+      ParquetPages.checkBounds(
+          input.content(),
+          file,
+          projection.projectsAll() ? _ -> true : Set.copyOf(layout.listNames())::contains);
+      try (RowReader rows = file.buildRowReader().projection(projection).build()) {
+        for (long rowIndex = 0; rows.hasNext(); rowIndex++) {
+          rows.next();
+          try {
+            parseRow(rows, layout, spool, options);
+          } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("row %d: %s".formatted(rowIndex, e.getMessage()), e);
+          }
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw new IllegalArgumentException(
+          "cannot read Parquet: " + TextValues.describeRootCause(e), e);
+    }
+  }
+
+  /** The library takes such a column for optional, and would decode its values as null flags. */
+  private static void checkRepetitionTypes(FileMetaData metadata, Layout layout) {
+    List<String> names = layout.listNames();
+    for (SchemaElement column : metadata.schema()) {
+      if (column.isPrimitive()
+          && column.repetitionType() == null
+          && names.contains(column.name())) {
+        throw new IllegalArgumentException(
+            ("column %s has no valid repetition_type, as fastparquet writes it with"
+                    + " has_nulls='infer'; save the file with has_nulls=True or False")
+                .formatted(TextValues.quote(column.name())));
+      }
+    }
+  }
+
+  /** The extension ".gz" is also customary for a file of which only the pages are compressed. */
+  private static MemorySegment mapContent(Path path) throws IOException {
+    MemorySegment stored = InputFiles.mapFile(path);
+    return stored.mismatch(MAGIC) == MAGIC.byteSize() ? stored : InputFiles.mapContent(path);
+  }
+
+  private static ColumnProjection createProjection(FileSchema schema, Layout layout) {
+    List<String> names = layout.listNames();
+    List<String> allNames = schema.getRootNode().children().stream().map(SchemaNode::name).toList();
+    for (String name : names) {
+      if (allNames.indexOf(name) != allNames.lastIndexOf(name)) {
+        throw new IllegalArgumentException(
+            "the column name %s is repeated".formatted(TextValues.quote(name)));
+      }
+    }
+    // A projection would take a dot in a name for nesting.
+    return names.stream().anyMatch(name -> name.contains("."))
+        ? ColumnProjection.all()
+        : ColumnProjection.columns(names.toArray(String[]::new));
+  }
+
+  private static Layout findLayout(List<SchemaNode> fields, Columns columns) {
+    ReadOptions options = columns.getOptions();
+    List<String> names = fields.stream().map(SchemaNode::name).toList();
+    List<SchemaNode> lists =
+        fields.stream()
+            .filter(field -> findElement(field) != null && !options.isIgnored(field.name()))
+            .toList();
+    if (options.vectorColumn() == null && lists.isEmpty()) {
+      Columns.Components components = columns.selectComponents(names);
+      return new Layout(
+          columns.getIdColumn() == null ? null : fields.get(components.idColumn()),
+          components.vectorColumns().stream().map(fields::get).toList());
+    }
+    if (options.vectorColumn() == null && lists.size() > 1) {
+      throw new IllegalArgumentException(
+          "the columns %s all hold lists; pass --vector-column"
+              .formatted(lists.stream().map(SchemaNode::name).toList()));
+    }
+    SchemaNode vectorField =
+        options.vectorColumn() == null
+            ? lists.getFirst()
+            : fields.get(Columns.findNamed(names, "--vector-column", options.vectorColumn()));
+    int idColumn = columns.selectIdBesideList(names, fields.indexOf(vectorField));
+    return new Layout(idColumn == Columns.NONE ? null : fields.get(idColumn), List.of(vectorField));
+  }
+
+  /** pandas stores an evenly spaced index in the metadata only, and any other as a column. */
+  private static void checkPandasIndex(String metadata, ReadOptions options) {
+    for (JsonNode index : Json.MAPPER.readTree(metadata).path("index_columns")) {
+      if (index.isString() && !options.isIgnored(index.asString())) {
+        throw new IllegalArgumentException(
+            "the pandas index %1$s could hold the ids; pass --id-column %1$s or --ignore-columns %1$s"
+                .formatted(Columns.quoteArgument(index.asString())));
+      }
+      if (index.path("start").asLong(0) != 0 || index.path("step").asLong(1) != 1) {
+        throw new IllegalArgumentException(
+            ("the pandas index %s could hold the ids, but is not a column; save the file with"
+                    + " index=True, or pass --ids, or --row-ids to use the row index and overwrite")
+                .formatted(index));
+      }
+    }
+  }
+
+  private static void parseRow(RowReader row, Layout layout, RowSpool spool, ReadOptions options)
+      throws IOException {
+    var vector = new FloatArrayList();
+    for (SchemaNode field : layout.vectorFields()) {
+      Object value = row.getValue(field.name());
+      SchemaNode element = findElement(field);
+      if (element != null && value instanceof PqList list) {
+        for (Object component : list.values()) {
+          vector.add(parseComponent(field, applySign(element, component), options));
+        }
+      } else {
+        vector.add(parseComponent(field, applySign(field, value), options));
+      }
+    }
+    SchemaNode idField = layout.idField();
+    spool.addRow(
+        idField == null
+            ? OptionalLong.empty()
+            : OptionalLong.of(parseId(applySign(idField, row.getValue(idField.name())))),
+        vector);
+  }
+
+  private static long parseId(@Nullable Object value) {
+    if (value instanceof Float || value instanceof Double) {
+      throw new IllegalArgumentException(
+          "id=%s is a floating-point number, which may have been rounded".formatted(value));
+    }
+    return TextValues.parseId(String.valueOf(value));
+  }
+
+  private static float parseComponent(
+      SchemaNode field, @Nullable Object value, ReadOptions options) {
+    if (value instanceof Number number) {
+      return IntegerRounding.checkComponent(number.floatValue(), number, options);
+    }
+    throw new IllegalArgumentException(
+        "column %s: %s is not a number"
+            .formatted(field.name(), TextValues.quote(String.valueOf(value))));
+  }
+
+  /** The library returns the bits of an unsigned integer in a signed type. */
+  private static @Nullable Object applySign(SchemaNode field, @Nullable Object value) {
+    if (value != null
+        && field instanceof PrimitiveNode node
+        && node.logicalType() instanceof LogicalType.IntType type
+        && !type.isSigned()) {
+      return value instanceof Integer bits
+          ? Long.valueOf(Integer.toUnsignedLong(bits))
+          : new BigInteger(Long.toUnsignedString((Long) value));
+    }
+    return value;
+  }
+
+  private static @Nullable SchemaNode findElement(SchemaNode field) {
+    return field instanceof GroupNode group && group.isList() ? group.getListElement() : null;
+  }
+}

@@ -1,0 +1,5 @@
+/** Parses Parquet files. */
+@NullMarked
+package dev.coppice.formats.parquet;
+
+import org.jspecify.annotations.NullMarked;
