@@ -2,10 +2,12 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
 from pathlib import Path
@@ -59,6 +61,57 @@ def test_only_seed_waits_for_init_and_others_reach_it_by_name(nodes: Nodes) -> N
     nodes.wait_for_log("conflict", f"already advertises 127.0.0.1:{port}")
     nodes.start_node("second", port + 2, f"--seeds=seed.test:{port}")
     nodes.wait_for_log("second", f"The cluster has id {cluster_id}")
+
+
+def run_init(*options: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([LAUNCHER, "init", *map(str, options)], capture_output=True, text=True, check=False)
+
+
+def test_copy_of_an_initialized_directory_founds_no_cluster(nodes: Nodes) -> None:
+    port = find_base_port(4)
+    options = (f"--seeds=127.0.0.1:{port}", "--id-shards=1")
+    run_command("init", "--data-dir", nodes.directory / "seed")
+    shutil.copytree(nodes.directory / "seed", nodes.directory / "copy")
+    founder = nodes.start_node("seed", port, *options)
+    nodes.wait_for_log("seed", "The cluster has id")
+    founder.kill()
+    founder.wait()
+
+    nodes.start_node("copy", port + 2, f"--seeds=127.0.0.1:{port + 2}")
+
+    nodes.wait_for_log("copy", "Waiting for a cluster: no seed has one")
+
+
+def test_init_asks_running_nodes_and_needs_the_admin_token(nodes: Nodes, credentials: Path) -> None:
+    port = find_base_port(4)
+    seeds = f"--seeds=127.0.0.1:{port},127.0.0.1:{port + 2}"
+    connection = (f"--seeds=127.0.0.1:{port + 2}", f"--ca-certificate={credentials}/ca.pem")
+    admin_connection = (*connection, f"--token-file={credentials}/admin.token")
+    nodes.start_node("second", port + 2, seeds, f"--credentials={credentials}", "--id-shards=1")
+    nodes.wait_for_log("second", "Waiting for")
+
+    result = run_init(*admin_connection, "--timeout=3")
+    assert (result.returncode, result.stdout) == (1, "")
+    assert f"no cluster was created: every seed must answer that it is empty (127.0.0.1:{port}:" in result.stderr
+    assert "requires TLS" in run_init(connection[0]).stderr
+    assert "needs role ADMIN" in run_init(*connection, f"--token-file={credentials}/read-write.token").stderr
+
+    nodes.start_node("first", port, seeds, f"--credentials={credentials}", "--id-shards=1")
+    with ThreadPoolExecutor() as executor:
+        results = list(executor.map(lambda _: run_init(*admin_connection), range(3)))
+
+    assert [result.returncode for result in results] == [0, 0, 0]
+    [created] = [result.stdout for result in results if result.stdout.startswith("Created")]
+    cluster_id = created.split()[-1].rstrip(".")
+    assert all(cluster_id in result.stdout for result in results)
+    nodes.wait_for_log("second", f"The cluster has id {cluster_id}")
+
+
+@pytest.mark.parametrize("options", [(), ("--seeds=127.0.0.1:1", "--data-dir=unused")])
+def test_init_needs_either_seeds_or_a_data_directory(options: tuple[str, ...]) -> None:
+    result = run_init(*options)
+    assert result.returncode == 2
+    assert "either --seeds or --data-dir" in result.stderr
 
 
 def test_connection_follows_a_name_that_led_to_another_node(nodes: Nodes) -> None:

@@ -3,6 +3,8 @@ package dev.coppice.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.server.storage.FileDisk;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -17,8 +19,9 @@ class StandardOutputTest {
   @TempDir Path directory;
 
   @Test
-  void commandFailsIfItsOutputIsLost() {
-    assertCommandFails("init", "--data-dir", directory.resolve("node").toString());
+  void commandFailsIfItsOutputIsLost() throws IOException {
+    assertCommandFails("init", "--data-dir", directory.toString());
+    FileDisk.deleteCommitPositions(directory, "");
     assertCommandFails("--version");
   }
 

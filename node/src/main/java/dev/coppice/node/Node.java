@@ -2,6 +2,7 @@ package dev.coppice.node;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -9,6 +10,8 @@ import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
+import dev.coppice.protocol.message.AdminMessage.InitReply;
+import dev.coppice.protocol.message.AdminMessage.InitRequest;
 import dev.coppice.protocol.message.AdminMessage.StatsRequest;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -61,6 +64,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final long REVOCATION_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final NodeConfig config;
   private final Workers workers;
@@ -240,6 +244,7 @@ public final class Node {
   private void recoverReplicas(ClusterMap map) {
     clusterId = map.getClusterId();
     ClusterJoiner.deleteMarkers(disk);
+    revokeFoundingPermission();
     LOGGER.info("The cluster has id {} and {}", Ids.formatClusterId(clusterId), map.getSettings());
     if (map.getSettings().isLeaseEnabled() && !config.settings().isLeaseEnabled()) {
       getPauseDetector().disableLeases();
@@ -280,6 +285,15 @@ public final class Node {
     announcer.start(() -> newServices.replicas.recoverReplicas(checkpoints, serve));
   }
 
+  /**
+   * Runs before the node tells anyone of its cluster, and then periodically. A permission from a
+   * repeated {@code init} would otherwise remain for a later, replaced disk.
+   */
+  private void revokeFoundingPermission() {
+    disk.revokeFoundingPermission();
+    rpc.getScheduler().schedule(REVOCATION_INTERVAL_NANOS, this::revokeFoundingPermission);
+  }
+
   private void handleRequest(Request request) {
     Message message = request.getMessage();
     try {
@@ -301,6 +315,10 @@ public final class Node {
                   context == null
                       ? null
                       : MapServer.createJoinDelta(context.map(), join.acceptsSummary())));
+      case InitRequest _ when clusterId != 0 ->
+          request.reply(InitReply.createForMember(self.nodeId(), clusterId));
+      case InitRequest init ->
+          request.reply(joiner == null ? createNotReadyError() : joiner.answerInit(init));
       case Announcement announcement when announcer != null -> {
         announcer.learnAnnouncement(announcement);
         if (services != null) {

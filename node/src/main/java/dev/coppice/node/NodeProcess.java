@@ -24,7 +24,6 @@ import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.loop.QueryThreads;
 import dev.coppice.server.membership.AddressProbe;
-import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.message.NodeMessage;
 import dev.coppice.server.runtime.FatalErrorLog;
 import dev.coppice.server.runtime.HeapTrimmer;
@@ -39,7 +38,6 @@ import dev.coppice.server.storage.DivergedStores;
 import dev.coppice.server.storage.FileDisk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,12 +95,6 @@ public final class NodeProcess implements AutoCloseable {
   public static NodeProcess start(NodeOptions options) {
     HeapTrimmer.start();
     return new NodeProcess(options);
-  }
-
-  /** Lets the node of {@code dataDirectory} found a cluster, if it is the first of empty seeds. */
-  public static void permitFounding(Path dataDirectory) {
-    FileDisk.createMarker(
-        dataDirectory, ClusterJoiner.createFoundingMarkerName(new SecureRandom()));
   }
 
   public void awaitTermination() {

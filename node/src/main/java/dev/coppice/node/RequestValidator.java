@@ -5,6 +5,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
+import dev.coppice.protocol.message.AdminMessage.InitRequest;
 import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
@@ -32,7 +33,8 @@ final class RequestValidator {
     Role required =
         switch (message) {
           case WriteRequest _, RelayedWrite _, PartitionRequest _ -> Role.READ_WRITE;
-          case DrainRequest _, PurgeRequest _, RecoverRequest _, RecoverPoll _ -> Role.ADMIN;
+          case InitRequest _, DrainRequest _, PurgeRequest _, RecoverRequest _, RecoverPoll _ ->
+              Role.ADMIN;
           case ClientMessage _ -> Role.READ_ONLY;
           default -> Role.NODE;
         };

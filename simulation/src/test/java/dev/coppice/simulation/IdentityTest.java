@@ -13,14 +13,12 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
-import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.runtime.NodeConflictException;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,23 +31,6 @@ final class IdentityTest {
   private static final long POINT_ID = 7;
 
   private final ManualCluster cluster = new ManualCluster(1);
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 5})
-  void emptySeedsFoundNoClusterUnasked(int seedCount) {
-    List<Server> servers = startEmpty(createAddresses("a", seedCount));
-    cluster.runSeconds(30);
-    assertThat(servers).noneMatch(server -> server.node.isReady());
-  }
-
-  @Test
-  void threeEmptySeedsFoundOneClusterAfterInit() {
-    List<Server> servers = startEmpty(createAddresses("a", 3));
-    cluster.runSeconds(5);
-    servers.getFirst().disk.create(ClusterJoiner.FOUNDING_MARKER).close();
-    cluster.waitUntilRecovered(servers);
-    assertThat(servers.stream().map(server -> server.node.getClusterId()).distinct()).hasSize(1);
-  }
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "2, false", "2, true", "3, false", "3, true"})
@@ -84,75 +65,6 @@ final class IdentityTest {
     cluster.runSeconds(30);
 
     expectFailure(() -> assertThat(replacement.node.isReady()).isTrue());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void restoredInitMarkerFoundsNoClusterBesideRunningMembers(int seedCount) {
-    List<String> addresses = createAddresses("a", 5);
-    List<String> seeds = addresses.subList(0, seedCount);
-    List<Server> servers = cluster.foundCluster(addresses, seedCount);
-    servers.subList(0, seedCount).forEach(Server::kill);
-
-    seeds.stream().skip(1).forEach(seed -> cluster.start(seed, seeds, new InMemoryDisk()));
-    Server restored = cluster.start(seeds.getFirst(), seeds, ManualCluster.createFoundingDisk());
-    cluster.waitUntil(restored.node::isReady);
-
-    assertThat(restored.node.getClusterId()).isEqualTo(servers.getLast().node.getClusterId());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void onlyTheOriginalInitMarkerFollowsMembersWithOtherSeeds(boolean isOriginal) {
-    List<String> addresses = createAddresses("a", 3);
-    List<String> ownSeeds = addresses.subList(0, 1);
-    InMemoryDisk image = createInitializedDisk();
-    Server founder = cluster.start(ownSeeds.getFirst(), ownSeeds, image.copy());
-    cluster.waitUntil(founder.node::isReady);
-    addresses.stream()
-        .skip(1)
-        .forEach(other -> cluster.start(other, addresses, new InMemoryDisk()));
-    cluster.runSeconds(60);
-    founder.kill();
-
-    Server next =
-        cluster.start(founder.address, ownSeeds, isOriginal ? image : createInitializedDisk());
-    cluster.waitUntil(next.node::isReady);
-
-    assertThat(next.node.getClusterId() == founder.node.getClusterId()).isEqualTo(isOriginal);
-  }
-
-  @Test
-  void usedInitMarkerFoundsNoClusterUntilInitIsRepeated() {
-    List<String> seeds = createAddresses("a", 1);
-    InMemoryDisk image = createInitializedDisk();
-    Server founder = cluster.start(seeds.getFirst(), seeds, image.copy());
-    cluster.waitUntil(founder.node::isReady);
-    founder.kill();
-    image.adoptCommitPositions(founder.disk);
-
-    Server restored = cluster.start(founder.address, seeds, image);
-    cluster.runSeconds(30);
-    assertThat(restored.node.isReady()).isFalse();
-
-    image
-        .create(
-            ClusterJoiner.createFoundingMarkerName(
-                new SplittableRandom(2), "", cluster.events.getNowNanos()))
-        .close();
-    cluster.waitUntil(restored.node::isReady);
-    assertThat(restored.node.getClusterId() >>> Integer.SIZE)
-        .isNotEqualTo(founder.node.getClusterId() >>> Integer.SIZE);
-  }
-
-  @Test
-  void initMarkerDoesNotExpireWhileItsNodeWaitsForASeed() {
-    List<String> seeds = createAddresses("a", 2);
-    Server founder = cluster.start(seeds.getFirst(), seeds, createInitializedDisk());
-    cluster.runSeconds(900);
-
-    cluster.waitUntilRecovered(
-        List.of(founder, cluster.start(seeds.getLast(), seeds, new InMemoryDisk())));
   }
 
   @Test
@@ -360,15 +272,6 @@ final class IdentityTest {
     } else {
       join.run();
     }
-  }
-
-  private InMemoryDisk createInitializedDisk() {
-    var disk = new InMemoryDisk();
-    disk.create(
-            ClusterJoiner.createFoundingMarkerName(
-                cluster.events.getRandom(), "", cluster.events.getNowNanos()))
-        .close();
-    return disk;
   }
 
   private List<Server> startEmpty(List<String> seeds) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.MeteredCluster.Second;
@@ -65,48 +64,6 @@ final class KnownIssuesTest {
     ClientCore reader = cluster.connect(FIRST_SEED);
     return cluster.await(
         () -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false));
-  }
-
-  @Test
-  void restoredInitMarkerFoundsNoClusterWhileTheMembersAreDown() {
-    assertThat(startRestoredMarker("second-boot", /* downtimeSeconds= */ 0).node.isReady())
-        .isFalse();
-  }
-
-  @Test
-  void restoredInitMarkerFoundsNoClusterInANewContainer() {
-    Server restored = startRestoredMarker("first-boot", /* downtimeSeconds= */ 0);
-    expectFailure(() -> assertThat(restored.node.isReady()).isFalse());
-  }
-
-  @Test
-  void expiredInitMarkerFoundsNoClusterInANewContainerUntilInitIsRepeated() {
-    Server restored = startRestoredMarker("first-boot", /* downtimeSeconds= */ 600);
-    assertThat(restored.node.isReady()).isFalse();
-
-    createInitMarker(restored.disk);
-    cluster.waitUntilRecovered(List.of(restored));
-  }
-
-  private void createInitMarker(InMemoryDisk disk) {
-    disk.create(
-            ClusterJoiner.createFoundingMarkerName(
-                cluster.events.getRandom(), "first-boot", cluster.events.getNowNanos()))
-        .close();
-  }
-
-  /** The copy has no commit positions, and its cluster is down. */
-  private Server startRestoredMarker(String machineId, int downtimeSeconds) {
-    var disk = new InMemoryDisk();
-    createInitMarker(disk);
-    InMemoryDisk copy = disk.copy();
-    Server founder = cluster.start(FIRST_SEED.getFirst(), FIRST_SEED, disk, "first-boot");
-    cluster.waitUntilRecovered(List.of(founder));
-    founder.kill();
-    cluster.runSeconds(downtimeSeconds);
-    Server restored = cluster.start(founder.address, FIRST_SEED, copy, machineId);
-    cluster.runSeconds(30);
-    return restored;
   }
 
   /** The cluster has stored the setting of an earlier release. */

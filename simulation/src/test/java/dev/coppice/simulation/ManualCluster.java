@@ -20,7 +20,6 @@ import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.runtime.Workers.Lane;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.loop.QueryLoops;
-import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.time.Duration;
@@ -110,7 +109,7 @@ final class ManualCluster {
 
   static InMemoryDisk createFoundingDisk() {
     var disk = new InMemoryDisk();
-    disk.create(ClusterJoiner.FOUNDING_MARKER).close();
+    disk.permitFounding();
     return disk;
   }
 
@@ -236,7 +235,7 @@ final class ManualCluster {
     events.runFor(SECONDS.toNanos(seconds));
   }
 
-  private Transport createClientTransport() {
+  Transport createClientTransport() {
     return network.createTransport("client" + clientCount++, clientProcess, Role.NODE);
   }
 }

@@ -3,7 +3,6 @@ package dev.coppice.simulation;
 import dev.coppice.node.NodeConfig;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,8 +31,12 @@ final class SimulatedCluster {
     while (machines.size() < environment.parameters().nodeCount()) {
       addMachine();
     }
-    machines.getFirst().getDisk().create(ClusterJoiner.FOUNDING_MARKER).close();
-    machines.getFirst().getDisk().syncDirectory();
+    permitFounding();
+  }
+
+  /** Runs {@code init} on the first seed, as an operator does again after its power loss. */
+  void permitFounding() {
+    machines.getFirst().getDisk().permitFounding();
   }
 
   SimulatedMachine addMachine() {

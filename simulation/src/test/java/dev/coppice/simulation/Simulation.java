@@ -94,6 +94,7 @@ final class Simulation {
     for (int count = 0; count < 3; count++) {
       events.runFor(events.drawNanos(FOUNDING_DELAY));
       cluster.chooseMachine().crash(events.drawNanos(FOUNDING_DELAY), /* isPowerLoss= */ true);
+      cluster.permitFounding();
     }
   }
 

@@ -7,7 +7,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.coppice.cli.cluster.ClusterFiles.NodeEntry;
 import dev.coppice.client.ClientOptions;
-import dev.coppice.node.NodeProcess;
+import dev.coppice.client.init.ClusterInitializer;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.net.CredentialFiles;
 import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.protocol.runtime.Role;
@@ -110,7 +111,12 @@ public final class LocalCluster implements Closeable {
    */
   public int start() throws IOException, InterruptedException {
     ClientOptions clientOptions = createClientOptions();
+    boolean needsInitRequest = isNew() && !FileDisk.canPermitFounding();
     int startedCount = spawnStoppedNodes(nodes).size();
+    if (needsInitRequest) {
+      ClusterInitializer.initializeCluster(
+          clientOptions.withTimeout(Duration.ofMillis(Limits.MAX_TIMEOUT_MILLIS)));
+    }
     awaitServing(
         clientOptions,
         CELL_VOTER_COUNT,
@@ -176,8 +182,9 @@ public final class LocalCluster implements Closeable {
     for (LocalNode node : stoppedNodes) {
       node.checkPortsAreFree();
     }
-    if (nodes.stream().noneMatch(node -> Files.exists(node.getDataDirectory()))) {
-      NodeProcess.permitFounding(nodes.getFirst().getDataDirectory());
+    // Unlike a request, the permission outlasts a start that is interrupted.
+    if (isNew() && FileDisk.canPermitFounding()) {
+      FileDisk.permitFounding(nodes.getFirst().getDataDirectory());
     }
     for (LocalNode node : stoppedNodes) {
       node.spawnProcess();
@@ -185,6 +192,10 @@ public final class LocalCluster implements Closeable {
       ClusterFiles.writeFiles(directory, options, nodes);
     }
     return stoppedNodes;
+  }
+
+  private boolean isNew() {
+    return nodes.stream().noneMatch(node -> Files.exists(node.getDataDirectory()));
   }
 
   private void awaitServing(

@@ -9,6 +9,24 @@ import java.util.List;
 
 /** An operator's requests, and their replies. */
 public sealed interface AdminMessage extends ClientMessage {
+  /** Asks a node whether it has a cluster and, unless {@code isDryRun}, to found one now. */
+  record InitRequest(@Added boolean isDryRun) implements AdminMessage {}
+
+  /**
+   * The reply to an {@link InitRequest}.
+   *
+   * @param clusterId 0 until the node has stored a cluster's map
+   * @param seeds those with which the node was started; empty if it has a cluster
+   * @param obstacle why the node has not founded a cluster on this request; empty if it has
+   */
+  record InitReply(
+      @Added long nodeId, @Added long clusterId, @Added List<String> seeds, @Added String obstacle)
+      implements AdminMessage {
+    public static InitReply createForMember(long nodeId, long clusterId) {
+      return new InitReply(nodeId, clusterId, List.of(), "it has a cluster");
+    }
+  }
+
   /** Asks for the state of the cluster. A summary does not grow with the cell count. */
   record StatusRequest(boolean isSummary) implements AdminMessage {}
 

@@ -160,7 +160,7 @@ final class CommitPositionFile implements AutoCloseable {
             Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     // Every user may create files in the directory.
-    if (!Files.getOwner(path, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
+    if (!FoundingPermissionFile.isOwnFile(path)) {
       throw new IOException("the file belongs to another user");
     }
     return ByteBuffer.wrap(Channels.newInputStream(channel).readAllBytes());

@@ -35,7 +35,6 @@ public final class CommitPositions {
   /** A restored disk can bring back any former member of a group. */
   private record SlotKey(long groupId, long memberId) {}
 
-  private static final LogPosition USED_MARKER_POSITION = new LogPosition(1, 1);
   private static final Comparator<LogPosition> POSITION_ORDER =
       Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
 
@@ -99,21 +98,6 @@ public final class CommitPositions {
       slotsByKey.put(new SlotKey(groupId, memberId), slot);
       writeSlot.accept(slot);
     }
-  }
-
-  /** Records that the founding marker {@code markerId} has led to a cluster. */
-  public void storeUsedMarker(int markerId) {
-    storePosition(getMarkerKey(markerId), 0, USED_MARKER_POSITION, 0);
-  }
-
-  /** Returns whether {@link #storeUsedMarker} has recorded {@code markerId}. */
-  public boolean isMarkerUsed(int markerId) {
-    return findPosition(getMarkerKey(markerId), 0).equals(USED_MARKER_POSITION);
-  }
-
-  /** A marker takes a slot whose key is below all group ids. */
-  private static long getMarkerKey(int markerId) {
-    return Long.MIN_VALUE + Integer.toUnsignedLong(markerId);
   }
 
   /**

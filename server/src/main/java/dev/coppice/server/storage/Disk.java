@@ -51,6 +51,14 @@ public interface Disk {
   /** Returns the positions that the machine keeps for this disk. A power loss erases them. */
   CommitPositions getCommitPositions();
 
+  /**
+   * Returns whether an operator has let the node of this disk found a cluster. The machine keeps
+   * that in its memory, so no copy of the disk has it.
+   */
+  boolean isFoundingPermitted();
+
+  void revokeFoundingPermission();
+
   /** Returns the names of the files in ascending order. */
   List<String> list();
 

@@ -40,6 +40,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(512 << 10);
 
+  private static final String LOCK_FILE = "lock";
   private static final String OBSOLETE_MARKER = "obsolete";
   private static final String PURGE_MARKER = "last-purge";
 
@@ -57,6 +58,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Path storeDirectory;
   private final FileChannel lockFile;
   private final CommitPositionFile commitPositionFile;
+  private final FoundingPermissionFile foundingPermission;
 
   /**
    * Opens {@code dataDirectory}, creating it if necessary.
@@ -67,6 +69,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.dataDirectory = dataDirectory.toAbsolutePath();
     storeDirectory = this.dataDirectory.resolve("store");
     createDirectoryDurably(storeDirectory);
+    foundingPermission = findFoundingPermission(this.dataDirectory);
     lockFile = acquireLock(this.dataDirectory);
     Path memoryDirectory = CommitPositionFile.DEFAULT_DIRECTORY;
     commitPositionFile =
@@ -85,22 +88,57 @@ public final class FileDisk implements Disk, AutoCloseable {
     return commitPositionFile.getPositions();
   }
 
-  /** Deletes the {@link CommitPositions} of a stopped node of which no disk will start again. */
+  /** Deletes the files in tmpfs of a stopped node of which no disk will start again. */
   public static void deleteCommitPositions(Path dataDirectory, String address) throws IOException {
     CommitPositionFile.deleteFiles(CommitPositionFile.DEFAULT_DIRECTORY, dataDirectory, address);
+    if (Files.exists(dataDirectory)) {
+      findFoundingPermission(dataDirectory).revokePermission();
+    }
   }
 
-  /** Creates an empty file on the disk of a node that may be running. */
-  public static void createMarker(Path dataDirectory, String name) {
-    Path directory = dataDirectory.toAbsolutePath().resolve("store");
-    createDirectoryDurably(directory);
-    Path path = directory.resolve(name);
-    run("create", path, () -> Files.write(path, new byte[0]));
-    syncPath(directory);
+  /** Returns whether this machine has the tmpfs that {@link #permitFounding} needs. */
+  public static boolean canPermitFounding() {
+    return Linux.isTmpfs(CommitPositionFile.DEFAULT_DIRECTORY);
+  }
+
+  /**
+   * Lets the node of {@code dataDirectory}, which may be running, found a cluster if it is the
+   * first of empty seeds.
+   */
+  public static void permitFounding(Path dataDirectory) {
+    createDirectoryDurably(dataDirectory.toAbsolutePath());
+    Path lock = dataDirectory.resolve(LOCK_FILE);
+    try {
+      if (Files.exists(lock) && !FoundingPermissionFile.isOwnFile(lock)) {
+        throw new IOException(
+            "the node of %s runs as the user %s; run init as that user"
+                .formatted(dataDirectory, Files.getOwner(lock)));
+      }
+      findFoundingPermission(dataDirectory).grantPermission();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static FoundingPermissionFile findFoundingPermission(Path dataDirectory) {
+    return call(
+        "resolve",
+        dataDirectory,
+        () -> new FoundingPermissionFile(CommitPositionFile.DEFAULT_DIRECTORY, dataDirectory));
+  }
+
+  @Override
+  public boolean isFoundingPermitted() {
+    return call("read", foundingPermission.getPath(), foundingPermission::isGranted);
+  }
+
+  @Override
+  public void revokeFoundingPermission() {
+    run("delete", foundingPermission.getPath(), foundingPermission::revokePermission);
   }
 
   private static FileChannel acquireLock(Path dataDirectory) {
-    Path path = dataDirectory.resolve("lock");
+    Path path = dataDirectory.resolve(LOCK_FILE);
     FileChannel channel = call("open", path, () -> FileChannel.open(path, CREATE, WRITE));
     boolean isLocked;
     try {

@@ -2,12 +2,15 @@ package dev.coppice.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.server.runtime.Linux;
 import dev.coppice.server.runtime.ThreadWorkers;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +31,32 @@ class FileDiskTest {
   @AfterEach
   void deleteCommitPositions() throws IOException {
     FileDisk.deleteCommitPositions(directory, "");
+  }
+
+  @Test
+  void foundingPermissionIsInNoFileOfTheDataDirectory(@TempDir Path otherDirectory)
+      throws IOException {
+    Path link = Files.createSymbolicLink(otherDirectory.resolve("link"), directory);
+
+    FileDisk.permitFounding(link);
+    FileDisk.permitFounding(link);
+
+    assertThat(directory).isEmptyDirectory();
+    try (var disk = new FileDisk(directory)) {
+      assertThat(disk.isFoundingPermitted()).isTrue();
+      disk.revokeFoundingPermission();
+      assertThat(disk.isFoundingPermitted()).isFalse();
+    }
+  }
+
+  @Test
+  void foundingPermissionCountsOnlyInTmpfs() throws IOException {
+    assumeFalse(Linux.isTmpfs(directory));
+    var permission = new FoundingPermissionFile(/* memoryDirectory= */ directory, directory);
+
+    assertThatThrownBy(permission::grantPermission).hasMessageContaining("init --seeds");
+    Files.createFile(permission.getPath());
+    assertThat(permission.isGranted()).isFalse();
   }
 
   @ParameterizedTest

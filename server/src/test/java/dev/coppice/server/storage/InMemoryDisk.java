@@ -80,6 +80,7 @@ public final class InMemoryDisk implements Disk {
   private long capacityBytes = Long.MAX_VALUE;
   private Runnable operationListener = () -> {};
   private CommitPositions commitPositions = createEmptyPositions();
+  private boolean isFoundingPermitted;
 
   private static CommitPositions createEmptyPositions() {
     return new CommitPositions(null, List.of(), _ -> {}, _ -> {});
@@ -90,14 +91,31 @@ public final class InMemoryDisk implements Disk {
     return commitPositions;
   }
 
+  /** Simulates {@code coppice init --data-dir}. */
+  public synchronized void permitFounding() {
+    isFoundingPermitted = true;
+  }
+
+  @Override
+  public synchronized boolean isFoundingPermitted() {
+    return isFoundingPermitted;
+  }
+
+  @Override
+  public synchronized void revokeFoundingPermission() {
+    isFoundingPermitted = false;
+  }
+
   /** Puts this disk in the place of {@code replaced} without a reboot, which a copy implies. */
   public synchronized void adoptCommitPositions(Disk replaced) {
     commitPositions = replaced.getCommitPositions().copy();
+    isFoundingPermitted = replaced.isFoundingPermitted();
   }
 
   /** Simulates a reboot that loses no write. */
   public synchronized void eraseCommitPositions() {
     commitPositions = createEmptyPositions();
+    isFoundingPermitted = false;
   }
 
   /** Sets the total size of the files beyond which an append fails. */
