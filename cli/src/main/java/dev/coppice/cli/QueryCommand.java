@@ -111,8 +111,7 @@ final class QueryCommand implements Callable<Integer> {
   private void searchFile(CoppiceClient client, Path file) throws IOException {
     int dimension = client.getSettings().dimension();
     Deque<CompletableFuture<SearchResult>> results = new ArrayDeque<>();
-    try (var reader =
-        new PointReader(file, fileOptions.toReadOptions(dimension, null, true, "test"))) {
+    try (var reader = new PointReader(file, fileOptions.toQueryOptions(dimension))) {
       reader.forEachBatch(
           0,
           batch -> {
@@ -150,6 +149,11 @@ final class QueryCommand implements Callable<Integer> {
       output.printf(
           "PARTIAL: cells %s are unavailable; the result is exact within distance %.7g.%n",
           partial.missingCells(), partial.exactWithinDistance());
+    } else if (Double.isFinite(maxDistance) && result.hasMore()) {
+      output.printf(
+          "MORE: over %d points are within distance %s; raise -k (at most %d) or lower"
+              + " --max-distance.%n",
+          k, maxDistance, Limits.MAX_K);
     }
   }
 }
