@@ -1,5 +1,6 @@
 package dev.coppice.cli;
 
+import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.init.ClusterInitializer;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.storage.FileDisk;
