@@ -18,6 +18,8 @@
       <activation><property><name>!maven.test.skip</name></property></activation>
       <dependencies>
         <dependency><groupId>dev.coppice</groupId><artifactId>coppice-geometry</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+        <dependency><groupId>dev.coppice</groupId><artifactId>coppice-index</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+        <dependency><groupId>dev.coppice</groupId><artifactId>coppice-index</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
       </dependencies>
     </profile>
   </profiles>

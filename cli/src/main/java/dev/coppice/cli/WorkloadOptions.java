@@ -14,9 +14,10 @@ import picocli.CommandLine.Option;
 /** The parameters of a generated workload. Use it as a picocli mixin. */
 final class WorkloadOptions {
   static final String NAMES =
-      "blobs, drives or towns (steady skewed load), or a scenario: steady, uniform, hotspot,"
-          + " hotspot-ramp, hotspot-moving, hotspot-alternating, repeated-query, identical-vectors,"
-          + " hotspot-ending, moving-cell, stale-routers, growth, shrink, churn.";
+      "arcs, blobs, drives, grains or towns (steady skewed load), or a scenario: steady, uniform,"
+          + " hotspot, hotspot-ramp, hotspot-moving, hotspot-alternating, repeated-query,"
+          + " identical-vectors, hotspot-ending, moving-cell, stale-routers, growth, shrink,"
+          + " churn.";
 
   private static final long DEFAULT_COUNT = 1_000_000;
   private static final double DEFAULT_QUERY_RATE = 2_000;
@@ -53,7 +54,9 @@ final class WorkloadOptions {
   @Option(
       names = "--cluster-size",
       paramLabel = "POINTS",
-      description = "The mean size of a family's clusters (default: 50000; 1500 for towns).")
+      description =
+          "The mean size of a family's clusters (default: 50000; 3000 for arcs, 600 for grains,"
+              + " 1500 for towns).")
   private @Nullable Integer clusterSize;
 
   @Option(

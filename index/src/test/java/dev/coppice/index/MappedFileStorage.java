@@ -13,11 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Maps real files, so that the benchmark sees the page cache as a node does. Never syncs. */
-final class MappedFileStorage implements SegmentStorage {
+public final class MappedFileStorage implements SegmentStorage {
   private final Path directory;
   private long nextFileId;
 
-  MappedFileStorage(Path directory) {
+  public MappedFileStorage(Path directory) {
     this.directory = directory;
   }
 

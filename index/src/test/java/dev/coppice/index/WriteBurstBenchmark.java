@@ -15,9 +15,9 @@ import java.util.SplittableRandom;
 
 /**
  * Measures one replica of a hot cell under a burst of writes, in virtual time. The arguments are
- * those of {@link ScanBenchmark}. The cell holds the rows nearest to one query; queries and writes
- * are mixtures of its innermost rows. Maintenance gets a fixed share of a core. System properties:
- * writeRate, queryRate, share (in percent), seconds, hotspots.
+ * two float32 .npy files: base and queries. The cell holds the rows nearest to one query; queries
+ * and writes are mixtures of its innermost rows. Maintenance gets a fixed share of a core. System
+ * properties: writeRate, queryRate, share (in percent), seconds, hotspots.
  */
 final class WriteBurstBenchmark {
   private static final int CELL_ROW_COUNT = 60_000;

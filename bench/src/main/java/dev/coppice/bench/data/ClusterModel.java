@@ -32,6 +32,11 @@ interface ClusterModel {
     return values;
   }
 
+  /** Returns a value whose logarithm is uniform between those of the limits. */
+  static double sampleLogUniform(RandomGenerator random, double min, double max) {
+    return min * StrictMath.pow(max / min, random.nextDouble());
+  }
+
   /** Adds {@code factor * addend} to {@code target}. */
   static void addScaled(float[] target, float factor, float[] addend) {
     for (int index = 0; index < target.length; index++) {

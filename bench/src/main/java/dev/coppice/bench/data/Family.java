@@ -10,8 +10,10 @@ import java.util.stream.IntStream;
 
 /** The synthetic data families. A row depends only on the parameters, the seed and its index. */
 public enum Family {
+  ARCS(3_000),
   BLOBS(50_000),
   DRIVES(50_000),
+  GRAINS(600),
   TOWNS(1_500);
 
   /**
@@ -38,6 +40,8 @@ public enum Family {
     RandomGenerator modelRandom = stream.derive("model").createGenerator(0);
     ClusterModel model =
         switch (this) {
+          case ARCS -> new ArcsModel(dimension, modelRandom);
+          case GRAINS -> new GrainsModel(dimension, modelRandom);
           case BLOBS -> new BlobsModel(dimension);
           case DRIVES -> new DrivesModel(dimension, modelRandom);
           case TOWNS -> new TownsModel(dimension, clusterCount, modelRandom);

@@ -2,6 +2,7 @@ package dev.coppice.bench.data;
 
 import static dev.coppice.bench.data.ClusterModel.addScaled;
 import static dev.coppice.bench.data.ClusterModel.sampleGaussian;
+import static dev.coppice.bench.data.ClusterModel.sampleLogUniform;
 
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
@@ -110,9 +111,5 @@ final class TownsModel implements ClusterModel {
         sampleGaussian(random, dimension, sampleLogUniform(random, MIN_OFFSET, MAX_OFFSET));
     addScaled(center, 1, regions[random.nextInt(REGION_COUNT)]);
     return center;
-  }
-
-  private static double sampleLogUniform(RandomGenerator random, double min, double max) {
-    return min * StrictMath.pow(max / min, random.nextDouble());
   }
 }

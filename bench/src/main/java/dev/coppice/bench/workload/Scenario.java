@@ -39,7 +39,7 @@ public enum Scenario {
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "name=%s is not blobs, drives, towns or one of %s"
+                    "name=%s is not arcs, blobs, drives, grains, towns or one of %s"
                         .formatted(name, List.of(values()))));
   }
 

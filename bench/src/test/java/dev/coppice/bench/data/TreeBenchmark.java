@@ -3,8 +3,6 @@ package dev.coppice.bench.data;
 import dev.coppice.geometry.DistanceEstimator;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
-import dev.coppice.geometry.partition.BulkPlan;
-import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.geometry.partition.ModelCluster;
 import dev.coppice.geometry.partition.ModelCluster.Query;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -82,7 +80,9 @@ final class TreeBenchmark {
       long startNanos = System.nanoTime();
       RoutingTree tree =
           switch (mode) {
-            case "bulk" -> benchmark.planImport();
+            case "bulk" ->
+                ImportedTrees.planTree(
+                    benchmark.dataset.shuffledBase(), benchmark.maxCellSize, benchmark.seed);
             case "random" -> benchmark.growTree(benchmark.dataset.shuffledBase());
             case "drifting" -> benchmark.growTree(benchmark.dataset.orderedBase());
             default -> throw new IllegalArgumentException("unknown mode=" + mode);
@@ -109,27 +109,6 @@ final class TreeBenchmark {
       }
     }
     return group.listQueries();
-  }
-
-  private RoutingTree planImport() {
-    Rows base = dataset.shuffledBase();
-    int targetCellSize = (int) (BulkPlanner.PLANNED_FILL * maxCellSize);
-    float[] sample = base.readRows(0, BulkPlanner.getSampleSize(base.count(), targetCellSize));
-    BulkPlan plan =
-        BulkPlanner.createPlan(
-            DIMENSION,
-            sample,
-            base.count(),
-            targetCellSize,
-            maxCellSize,
-            new SplittableRandom(seed));
-    RoutingTree tree = RoutingTree.create(DIMENSION, plan.nodes());
-    for (int group = 0; group < plan.leafGroups().size(); group++) {
-      for (long id : plan.leafGroups().get(group)) {
-        tree.merge(List.of(tree.getNode(id).withOwner(group + 1)));
-      }
-    }
-    return tree;
   }
 
   /** Grows with rebuilds, and then repairs with other queries than those that are measured. */
