@@ -136,11 +136,7 @@ final class RecoverCommand implements Callable<Integer> {
           """);
     }
     if (isRebuilt(report, Ids::isShard)) {
-      out.println(
-          """
-          A rebuilt ID shard refuses all writes for two minutes, and those with a client_id but no
-          write token, as from the Python client of 0.5.0, for 30 minutes.\
-          """);
+      out.println("A rebuilt ID shard refuses all writes for two minutes.");
     }
     if (report.isDataAtRisk() && isRebuilt(report, Ids::isCell)) {
       out.println(

@@ -28,8 +28,6 @@ import dev.coppice.protocol.message.LookupMessage.CursorAction;
 import dev.coppice.protocol.message.LookupMessage.ExportReply;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
-import dev.coppice.protocol.message.WriteMessage.ClockRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
@@ -59,9 +57,6 @@ final class AdminSender {
 
   /** Far less than the restart of a node takes. */
   static final long REFRESH_INTERVAL_PER_NODE_NANOS = MILLISECONDS.toNanos(300);
-
-  /** A write waits for the clock, and can be repeated with another node's token. */
-  private static final long CLOCK_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   /** What a page in transit may take beyond the timeout. Its cursor expires after this time. */
   private static final long PAGE_TRANSFER_NANOS = SECONDS.toNanos(60);
@@ -118,22 +113,6 @@ final class AdminSender {
         timeoutNanos,
         2,
         reply -> Replies.complete(future, reply, StatsReply.class, StatsReply::stats));
-    return future;
-  }
-
-  CompletableFuture<ClockReply> readClock(long nodeId) {
-    String address = map.getAddress(nodeId);
-    if (address == null) {
-      synchronizer.refresh(null);
-      return CompletableFuture.failedFuture(
-          new CoppiceException(ErrorCode.NOT_FOUND, "the map has no nodeId=" + nodeId));
-    }
-    var future = new CompletableFuture<ClockReply>();
-    rpc.call(
-        address,
-        new ClockRequest(),
-        CLOCK_TIMEOUT_NANOS,
-        reply -> Replies.complete(future, reply, ClockReply.class, reading -> reading));
     return future;
   }
 

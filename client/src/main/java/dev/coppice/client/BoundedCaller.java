@@ -1,25 +1,26 @@
 package dev.coppice.client;
 
-import dev.coppice.protocol.message.PipelinePosition;
+import dev.coppice.protocol.message.WriteToken;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A caller that stops waiting once {@code result} is done, even if the write's attempts are not.
  */
 record BoundedCaller(WriteCaller caller, CompletableFuture<?> result) implements WriteCaller {
   @Override
-  public long getNanosSinceWaiting() {
-    return caller.getNanosSinceWaiting();
+  public @Nullable WriteToken getFinalToken(int shardIndex) {
+    return caller.getFinalToken(shardIndex);
+  }
+
+  @Override
+  public void recordToken(int shardIndex, WriteToken token) {
+    caller.recordToken(shardIndex, token);
   }
 
   @Override
   public boolean isAbandoned() {
     return result.isDone() || caller.isAbandoned();
-  }
-
-  @Override
-  public boolean mayHaveBeenDelayed() {
-    return caller.mayHaveBeenDelayed();
   }
 
   @Override
@@ -33,8 +34,8 @@ record BoundedCaller(WriteCaller caller, CompletableFuture<?> result) implements
   }
 
   @Override
-  public PipelinePosition getPipelinePosition() {
-    return caller.getPipelinePosition();
+  public long getTurnKey() {
+    return caller.getTurnKey();
   }
 
   @Override

@@ -47,17 +47,7 @@ public final class BulkImporter {
     void run() throws IOException;
   }
 
-  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {
-    @Override
-    public long getNanosSinceWaiting() {
-      return 0;
-    }
-
-    @Override
-    public boolean isAbandoned() {
-      return false;
-    }
-  }
+  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BulkImporter.class);
 

@@ -1,14 +1,27 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.message.WriteToken;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
-/** The last instant at which the caller of a write is known to have waited. Thread-safe. */
+/**
+ * Whether the caller of a write still waits, and the tokens from before it stopped. Thread-safe.
+ */
 final class CallerWait {
+  private final LatestTokens latestTokens;
   private final List<Future<?>> stages = new ArrayList<>();
-  private long waitingNanos = System.nanoTime();
+
+  /** By shard index. It is empty once the write has ended. */
+  private List<WriteToken> timelyTokens;
+
   private boolean hasEnded;
+
+  CallerWait(LatestTokens latestTokens) {
+    this.latestTokens = latestTokens;
+    timelyTokens = latestTokens.getSnapshot();
+  }
 
   /** The wait ends if {@code stage}, which depends on the write, completes before the write. */
   synchronized void addStage(Future<?> stage) {
@@ -16,21 +29,31 @@ final class CallerWait {
   }
 
   synchronized void recordEnd() {
-    updateState(System.nanoTime());
+    updateState();
     hasEnded = true;
   }
 
-  /** See {@link WriteCaller#getNanosSinceWaiting}. */
-  synchronized long getNanosSinceWaiting() {
-    long nowNanos = System.nanoTime();
-    updateState(nowNanos);
-    return nowNanos - waitingNanos;
+  /** The caller may keep the future of a write that has ended, but its tokens are of no use. */
+  synchronized void releaseTokens() {
+    hasEnded = true;
+    timelyTokens = List.of();
   }
 
-  private void updateState(long nowNanos) {
+  /** See {@link WriteCaller#getFinalToken}. */
+  synchronized @Nullable WriteToken getFinalToken(int shardIndex) {
+    updateState();
+    if (!hasEnded) {
+      return null;
+    }
+    return timelyTokens.isEmpty() ? WriteToken.NONE : timelyTokens.get(shardIndex);
+  }
+
+  private void updateState() {
+    // The tokens are read first, so that they precede the check that the caller still waits.
+    List<WriteToken> tokens = latestTokens.getSnapshot();
     hasEnded = hasEnded || stages.stream().anyMatch(Future::isDone);
     if (!hasEnded) {
-      waitingNanos = nowNanos;
+      timelyTokens = tokens;
     }
   }
 }

@@ -47,7 +47,7 @@ public final class ClientCore {
     synchronizer = new MapSynchronizer(rpc, map, seeds);
     caller = new GroupCaller(rpc, map, synchronizer);
     searchSender = new SearchSender(scheduler, map, synchronizer, caller);
-    writeSender = new WriteSender(scheduler, map.getSettings(), caller, rpc.getClockGains());
+    writeSender = new WriteSender(scheduler, map.getSettings(), caller);
     adminSender = new AdminSender(rpc, map, synchronizer, caller, timeout.toNanos());
   }
 
@@ -88,6 +88,11 @@ public final class ClientCore {
 
   long[] getShardRecoveryVersions() {
     return writeSender.getRecoveryVersions();
+  }
+
+  /** Thread-safe. */
+  LatestTokens getLatestTokens() {
+    return writeSender.getLatestTokens();
   }
 
   AdminSender getAdmin() {

@@ -6,7 +6,6 @@ import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.status.ClusterStatus;
@@ -179,7 +178,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> upsertAsync(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
-    var result = new WriteFuture();
+    var result = new WriteFuture(core.getLatestTokens());
     return submit(result, ids, prepareUpsert(ids, vectors, identity, result));
   }
 
@@ -220,7 +219,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> deleteAsync(
       long[] ids, @Nullable WriteIdentity identity) {
-    var result = new WriteFuture();
+    var result = new WriteFuture(core.getLatestTokens());
     return submit(result, ids, prepareDelete(ids, identity, result));
   }
 
@@ -296,11 +295,6 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<NodeStats> getNodeStatsAsync(String address) {
     return submitAdmin(admin -> admin.getNodeStats(address));
-  }
-
-  /** Reads the monotonic clock of a node, with which an HTTP gateway dates a write token. */
-  public CompletableFuture<ClockReply> readClockAsync(long nodeId) {
-    return submitAdmin(admin -> admin.readClock(nodeId));
   }
 
   /**

@@ -3,7 +3,7 @@ package dev.coppice.client;
 import dev.coppice.client.OverlappingWrites.LaterWrite;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.WriteFence;
+import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -23,7 +23,9 @@ final class OrderedShardWrite {
   /** Starts a {@link ShardWrite} of the whole request, which reports on {@code pendingIds}. */
   interface Sender {
     void sendWrite(
-        long[] pendingIds, UnaryOperator<WriteFence> mapFence, Consumer<ShardWrite.Result> onDone);
+        long[] pendingIds,
+        UnaryOperator<WritePrecondition> mapFence,
+        Consumer<ShardWrite.Result> onDone);
   }
 
   private static final ErrorReply SKIPPED_ERROR =
@@ -80,7 +82,7 @@ final class OrderedShardWrite {
     sender.sendWrite(ids, fence -> addSkippedIds(fence, ids), result -> handleResult(ids, result));
   }
 
-  private WriteFence addSkippedIds(WriteFence fence, long[] ids) {
+  private WritePrecondition addSkippedIds(WritePrecondition fence, long[] ids) {
     if (!needsOrder) {
       return fence;
     }

@@ -3,9 +3,9 @@ package dev.coppice.client;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.ClockGains;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -61,7 +61,7 @@ final class ShardWrite {
   private final Context context;
   private final int shardIndex;
   private final long startNanos;
-  private final Function<WriteFence, WriteRequest> createRequest;
+  private final Function<WritePrecondition, WriteRequest> createRequest;
 
   /** The ids that no reply has acknowledged. */
   private long[] pendingIds;
@@ -77,7 +77,7 @@ final class ShardWrite {
       Context context,
       int shardIndex,
       long[] ids,
-      Function<WriteFence, WriteRequest> createRequest) {
+      Function<WritePrecondition, WriteRequest> createRequest) {
     this.context = context;
     this.shardIndex = shardIndex;
     this.createRequest = createRequest;
@@ -100,7 +100,7 @@ final class ShardWrite {
       lateNanos = UNKNOWN_LATE_NANOS;
     }
     var fence =
-        new WriteFence(
+        new WritePrecondition(
                 timelyToken,
                 received.token(),
                 lateNanos,
@@ -120,7 +120,7 @@ final class ShardWrite {
             outcome -> handleOutcome(fence, outcome));
   }
 
-  private void handleOutcome(WriteFence fence, GroupCaller.Outcome outcome) {
+  private void handleOutcome(WritePrecondition fence, GroupCaller.Outcome outcome) {
     hasUnansweredAttempt |= outcome.hasUnansweredAttempt();
     if (!(outcome.reply() instanceof WriteReply reply)) {
       finishWrite(pendingIds, NO_IDS, Replies.toError(outcome.reply()), /* isStale= */ false);

@@ -1,40 +1,35 @@
 package dev.coppice.client;
 
-import dev.coppice.protocol.message.PipelinePosition;
+import dev.coppice.protocol.message.WriteToken;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The party that waits for a write. The write never replaces another that started after the last
- * instant at which its caller is known to have waited. The methods run on the client's I/O thread.
+ * instant at which its caller is known to have waited. The methods run on the client's I/O thread,
+ * and their defaults describe a caller that waits until the write's future completes.
  */
 public interface WriteCaller {
-  /** A caller that waits until the write's future completes. */
-  WriteCaller WAITING =
-      new WriteCaller() {
-        @Override
-        public long getNanosSinceWaiting() {
-          return 0;
-        }
+  WriteCaller WAITING = new WriteCaller() {};
 
-        @Override
-        public boolean isAbandoned() {
-          return false;
-        }
-      };
+  /**
+   * Returns null if the caller is waiting now. Otherwise it returns a token of the ID shard that
+   * was issued while the caller still waited, or {@link WriteToken#NONE}.
+   */
+  default @Nullable WriteToken getFinalToken(int shardIndex) {
+    return null;
+  }
 
-  /** Returns the time since the caller was last known to wait, or 0 if it is waiting now. */
-  long getNanosSinceWaiting();
+  /** Receives the token of each reply to the write. */
+  default void recordToken(int shardIndex, WriteToken token) {}
 
   /** Returns whether nobody needs the result, so that no further attempt may start. */
-  boolean isAbandoned();
-
-  /** Returns whether the caller may have stopped waiting before its write reached this process. */
-  default boolean mayHaveBeenDelayed() {
+  default boolean isAbandoned() {
     return false;
   }
 
   /**
-   * Returns whether {@link #getNanosSinceWaiting} can miss the end of the wait. A write without a
-   * {@link WriteIdentity} then replaces no later one of the same client.
+   * Returns whether {@link #getFinalToken} can miss the end of the wait. The write then replaces no
+   * later one of the same client.
    */
   default boolean mayStopWaitingUndetected() {
     return false;
@@ -48,9 +43,9 @@ public interface WriteCaller {
     return true;
   }
 
-  /** Returns the write's position on a connection whose earlier writes it may replace. */
-  default PipelinePosition getPipelinePosition() {
-    return PipelinePosition.NONE;
+  /** Returns a number that a caller without an identity repeats with a stale write, or 0. */
+  default long getTurnKey() {
+    return 0;
   }
 
   /** Returns whether an id that has another vector is refused, with {@code INVALID_ARGUMENT}. */

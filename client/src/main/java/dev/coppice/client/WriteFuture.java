@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.message.WriteToken;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,14 +10,26 @@ import org.jspecify.annotations.Nullable;
  * to writes that start from then on.
  */
 final class WriteFuture extends ObservedFuture<@Nullable Void> implements WriteCaller {
-  WriteFuture() {
-    super(new CallerWait());
+  WriteFuture(LatestTokens latestTokens) {
+    super(new CallerWait(latestTokens));
     callerWait.addStage(this);
   }
 
   @Override
-  public long getNanosSinceWaiting() {
-    return callerWait.getNanosSinceWaiting();
+  public boolean complete(@Nullable Void value) {
+    callerWait.releaseTokens();
+    return super.complete(value);
+  }
+
+  @Override
+  public boolean completeExceptionally(Throwable failure) {
+    callerWait.releaseTokens();
+    return super.completeExceptionally(failure);
+  }
+
+  @Override
+  public @Nullable WriteToken getFinalToken(int shardIndex) {
+    return callerWait.getFinalToken(shardIndex);
   }
 
   @Override

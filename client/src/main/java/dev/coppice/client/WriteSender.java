@@ -5,9 +5,9 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.rpc.ClockGains;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -144,7 +144,7 @@ final class WriteSender {
 
     void sendShardWrite(int shardIndex, long[] ids, float[] vectors) {
       pendingShardCount++;
-      Function<WriteFence, WriteRequest> createRequest =
+      Function<WritePrecondition, WriteRequest> createRequest =
           fence ->
               new WriteRequest(
                   shardIndex,

@@ -14,9 +14,9 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -151,9 +151,10 @@ final class WriteSenderTest implements Transport, Connection {
 
     assertThat(result.join()).isNull();
     assertThat(third.sequence()).isEqualTo(first.sequence());
-    assertThat(third.fence())
+    assertThat(third.precondition())
         .usingRecursiveComparison()
-        .isEqualTo(new WriteFence(createToken(2), createToken(2), 0, true, false, false, false));
+        .isEqualTo(
+            new WritePrecondition(createToken(2), createToken(2), 0, true, false, false, false));
   }
 
   @Test
@@ -183,7 +184,8 @@ final class WriteSenderTest implements Transport, Connection {
         .isInstanceOf(TimeoutException.class);
     Thread.sleep(100);
     answerRequest(first, createStaleReply(1));
-    WriteFence fence = requireNonNull(answerRequest(requests.take(), createStaleReply(2)).fence());
+    WritePrecondition fence =
+        requireNonNull(answerRequest(requests.take(), createStaleReply(2)).precondition());
 
     assertThat(fence.timelyToken()).isEqualTo(WriteToken.NONE);
     assertThat(fence.lateNanos()).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(99));

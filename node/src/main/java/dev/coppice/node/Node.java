@@ -1,7 +1,6 @@
 package dev.coppice.node;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -18,10 +17,6 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
-import dev.coppice.protocol.message.WriteMessage.ClockRequest;
-import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
-import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapServer;
@@ -49,6 +44,7 @@ import dev.coppice.server.replica.restart.RecoveryMonitor;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.Disk;
+import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -75,8 +71,7 @@ public final class Node {
   private volatile @Nullable NodeServices services;
   private @Nullable ClusterJoiner joiner;
   private @Nullable NodeAnnouncer announcer;
-  private @Nullable UnfencedWriteFilter unfencedWriteFilter;
-  private volatile @Nullable WriteTokenClock writeTokenClock;
+
   private volatile long clusterId;
   private boolean isIdentityDurable;
 
@@ -166,16 +161,10 @@ public final class Node {
     return current == null ? null : current.health.getClusterHealth();
   }
 
-  /** Returns the time on the node's monotonic clock, or null if it is not ready. Thread-safe. */
-  @Nullable ClockReply readClock() {
-    WriteTokenClock clock = writeTokenClock;
-    return clock == null || !isReady() ? null : clock.readClock();
-  }
-
-  /** See {@link WriteTokenClock#areFencesChecked}. Thread-safe. */
-  boolean areFencesChecked() {
-    WriteTokenClock clock = writeTokenClock;
-    return clock == null || clock.areFencesChecked();
+  /** Returns the issuer of HTTP write tokens, or null if the node is not ready. Thread-safe. */
+  public @Nullable HttpTokenIssuer getTokenIssuer() {
+    NodeServices current = services;
+    return current == null ? null : current.tokenIssuer;
   }
 
   ProcessHealth getProcessHealth() {
@@ -260,8 +249,6 @@ public final class Node {
             new Counters());
 
     context = newContext;
-    writeTokenClock = new WriteTokenClock(newContext);
-    unfencedWriteFilter = new UnfencedWriteFilter(newContext);
 
     var newServices =
         new NodeServices(newContext, store, self, config, disk, processHealth, onEvicted);
@@ -308,22 +295,6 @@ public final class Node {
         }
       }
       case Announcement announcement when joiner != null -> joiner.recordAnnouncement(announcement);
-      // A sender that still waits repeats the write. One that has timed out may have a later write
-      // acknowledged already.
-      case WriteRequest _, RelayedWrite _ when getPauseDetector().mayHaveDelayedInput() ->
-          request.reply(new RedirectReply(0, null));
-      case WriteRequest _, RelayedWrite _
-          when unfencedWriteFilter != null && !unfencedWriteFilter.checkWrite(request) ->
-          request.replyError(
-              ErrorCode.UNAVAILABLE,
-              "the write has no fence, and may be from a removed node of 0.5.0 that still runs");
-
-      case ClockRequest _ -> {
-        if (unfencedWriteFilter != null) {
-          unfencedWriteFilter.recordUpgradedSender(request);
-        }
-        request.reply(requireNonNullElseGet(readClock(), this::createNotReadyError));
-      }
       case Message _ when services != null -> services.dispatchRequest(request);
       case MapPageRequest _, SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
           request.reply(createNotReadyError());

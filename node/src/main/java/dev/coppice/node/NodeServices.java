@@ -24,6 +24,7 @@ import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.message.WriteMessage.ClockRequest;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.MapServer;
@@ -63,6 +64,7 @@ import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceRequest;
+import dev.coppice.server.message.TokenMessage.TokenLookup;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.Admission;
 import dev.coppice.server.query.CellPublisher;
@@ -84,6 +86,7 @@ import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
 import dev.coppice.server.write.ShardMemory;
 import dev.coppice.server.write.ShardReader;
+import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +99,7 @@ final class NodeServices implements GroupFactory {
   final ReplicaSet replicas;
   final RecoveryMonitor recoveryMonitor;
   final HealthMonitor health;
+  final HttpTokenIssuer tokenIssuer;
   private final StatusSurvey statusSurvey;
   private final LoadReporter reporter;
   private final NodeContext context;
@@ -135,6 +139,13 @@ final class NodeServices implements GroupFactory {
     recoveryMonitor = new RecoveryMonitor(replicas, self);
     health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
     statusSurvey = new StatusSurvey(context);
+    tokenIssuer =
+        new HttpTokenIssuer(
+            context.nodeId(),
+            context.rpc(),
+            context.map(),
+            context.caller(),
+            context.caches().recentWrites());
     cellWriter = new CellWriter(context, replicas.getContacts());
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
     var scanScheduler = new ScanScheduler(context, replicas.getScrubber()::removeUsers);
@@ -253,6 +264,8 @@ final class NodeServices implements GroupFactory {
               Ids.getShardGroupId(write.shardIndex()),
               new MeasuredWrite(context, request, context.nanoTime()));
 
+      case TokenLookup lookup -> request.reply(tokenIssuer.answerLookup(lookup));
+      case ClockRequest _ -> request.reply(tokenIssuer.answerClockRequest());
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case RelayRequest relay ->
@@ -317,6 +330,7 @@ final class NodeServices implements GroupFactory {
 
   private void tick() {
     store.saveFeatureLevel();
+    tokenIssuer.checkFeatureLevel();
     recovery.tick();
     replicas.getSoleVoterCheck().tick();
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());

@@ -79,6 +79,10 @@ final class RequestValidator {
   }
 
   private static void checkWrite(WriteRequest write, ClusterSettings settings) {
+    if (write.precondition() == null) {
+      throw Limits.createInvalidArgument(
+          "the write has no precondition; its client or gateway must be of release 0.6.0 or later");
+    }
     Limits.checkTimeout(write.timeoutMillis());
     Limits.checkWriteIdentity(write.clientId(), write.sequence());
     Limits.checkPointCount(write.ids().length);

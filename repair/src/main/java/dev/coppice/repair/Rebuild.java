@@ -253,8 +253,7 @@ final class Rebuild {
         .thenAccept(
             rowCount ->
                 onStep.accept(
-                    ("Copied %d rows to the new ID shards, which refuse writes for %d s, and"
-                            + " those with a client_id but no write token for 30 minutes")
+                    "Copied %d rows to the new ID shards, which refuse writes for %d s"
                         .formatted(
                             rowCount, NANOSECONDS.toSeconds(RecoveryFence.READ_ONLY_NANOS))));
   }

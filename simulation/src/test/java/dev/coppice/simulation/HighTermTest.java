@@ -34,6 +34,6 @@ final class HighTermTest {
     cluster.runSeconds(1);
 
     assertThat(GroupReplacer.getHaltedState(replica).getLastTerm()).isGreaterThan(term);
-    assertThat(GroupReplacer.isReplacement(replica)).isFalse();
+    assertThat(GroupReplacer.getMinReplacementVersion(replica.getRaft().getTerm())).isZero();
   }
 }

@@ -7,9 +7,9 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
-import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.idshard.ShardRecovery;
@@ -121,7 +121,7 @@ final class RebuiltShardClientTest {
 
   private WriteReply sendWrite(WriteToken token) {
     var fence =
-        new WriteFence(
+        new WritePrecondition(
             token,
             token,
             0,

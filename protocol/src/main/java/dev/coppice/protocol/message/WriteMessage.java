@@ -1,5 +1,7 @@
 package dev.coppice.protocol.message;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.protocol.codec.Added;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +11,7 @@ public sealed interface WriteMessage extends ClientMessage {
    * Upserts distinct ids of one ID shard, or deletes them if {@code vectors} is empty.
    *
    * @param minOpenSequence the client will never again wait for a lower sequence
-   * @param fence null from release 0.5.0, whose writes are ordered only within their client
+   * @param precondition null only from a release before 0.6.0, whose writes are refused
    */
   record WriteRequest(
       int shardIndex,
@@ -19,17 +21,11 @@ public sealed interface WriteMessage extends ClientMessage {
       long[] ids,
       float[] vectors,
       int timeoutMillis,
-      @Added @Nullable WriteFence fence)
+      @Added @Nullable WritePrecondition precondition)
       implements WriteMessage {
-    public WriteRequest(
-        int shardIndex,
-        String clientId,
-        long sequence,
-        long minOpenSequence,
-        long[] ids,
-        float[] vectors,
-        int timeoutMillis) {
-      this(shardIndex, clientId, sequence, minOpenSequence, ids, vectors, timeoutMillis, null);
+    /** Returns the precondition of a request that the node has validated. */
+    public WritePrecondition requirePrecondition() {
+      return requireNonNull(precondition);
     }
   }
 
@@ -39,10 +35,11 @@ public sealed interface WriteMessage extends ClientMessage {
   /**
    * The outcome of a write. Ids in neither array are acknowledged.
    *
-   * @param isStale some ids are refused because of the request's fence; one with {@code token} may
-   *     admit them
+   * @param isStale some ids are refused because of the request's token; a retry with {@code token}
+   *     may admit them
    * @param isDeferred the refused and unknown ids still wait, and the client should ask again
-   * @param isConflict some ids are refused because they have a vector that the fence protects
+   * @param isConflict some ids are refused because they have a vector that the precondition
+   *     protects
    */
   record WriteReply(
       long[] refusedIds,
@@ -58,10 +55,12 @@ public sealed interface WriteMessage extends ClientMessage {
     }
   }
 
-  /** Asks for a {@link ClockReply}, which gives the age of an earlier one. */
+  /** Asks for a {@link ClockReply}. Only a gateway of release 0.6.0 sends it. */
   record ClockRequest() implements WriteMessage {}
 
-  /** A reading of a node's monotonic clock. {@code clockId} changes when the node restarts. */
-  record ClockReply(@Added long nodeId, @Added long clockId, @Added long nanos)
+  /**
+   * The current {@link HttpToken} of a node, from which the gateway computes an earlier one's age.
+   */
+  record ClockReply(@Added long nodeId, @Added long runId, @Added long counter)
       implements WriteMessage {}
 }

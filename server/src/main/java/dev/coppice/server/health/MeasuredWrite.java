@@ -4,6 +4,7 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.runtime.Counters;
@@ -11,8 +12,8 @@ import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 
 /**
- * A write request whose outcome and latency are counted. A redirect, a stale fence or a deferral is
- * not an outcome.
+ * A write request whose outcome and latency are counted. A redirect, a stale token, a deferral or a
+ * skipped row is not an outcome.
  */
 public record MeasuredWrite(NodeContext context, Request request, long startNanos)
     implements Request {
@@ -38,7 +39,7 @@ public record MeasuredWrite(NodeContext context, Request request, long startNano
       counters.increment(Counter.WRITES_STALE);
     } else if (reply instanceof WriteReply outcome && !outcome.isDeferred()) {
       counters.getWriteLatency().recordDuration(context.nanoTime() - startNanos);
-      if (outcome.refusedIds().length + outcome.unknownIds().length > 0) {
+      if (outcome.refusedIds().length + outcome.unknownIds().length > countSkippedIds()) {
         counters.increment(Counter.WRITES_FAILED);
       }
     } else if (reply instanceof ErrorReply error) {
@@ -46,5 +47,9 @@ public record MeasuredWrite(NodeContext context, Request request, long startNano
           error.code() == ErrorCode.OVERLOADED ? Counter.WRITES_SHED : Counter.WRITES_FAILED);
     }
     request.reply(reply);
+  }
+
+  private int countSkippedIds() {
+    return ((WriteRequest) getMessage()).requirePrecondition().skippedIds().length;
   }
 }

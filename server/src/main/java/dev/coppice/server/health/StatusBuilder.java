@@ -285,8 +285,7 @@ final class StatusBuilder {
           new Problem(
               Kind.SHARDS_READ_ONLY,
               recovery.readOnlyGroupIds().length,
-              ("%s refuses writes for two minutes after its rebuild, and those with a client_id"
-                      + " but no write token for 30 minutes")
+              "%s refuses writes for two minutes after its rebuild"
                   .formatted(Ids.formatGroup(recovery.readOnlyGroupIds()[0]))));
     }
   }

@@ -18,7 +18,6 @@ public final class ClientSession {
 
   public long minOpenSequence;
   long lastUseMillis;
-  boolean reliesOnSequence;
 
   /** The node's shards share the client id, and this session is the one that is charged for it. */
   boolean ownsClientId;

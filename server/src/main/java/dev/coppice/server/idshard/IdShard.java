@@ -12,6 +12,7 @@ import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.write.order.WriteOrder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -53,11 +54,14 @@ public final class IdShard implements StateMachine {
       NodeContext context, int shardIndex, byte[] encodedMetadata, List<PointStore> stores) {
     this.shardIndex = shardIndex;
     dimension = context.getSettings().dimension();
-    sessions = new SessionTable(context.getSettings().shardCount());
+    sessions = new SessionTable();
     rows = stores.isEmpty() ? context.createStore(false) : stores.getFirst();
     order =
         new WriteOrder(
-            context, context.caches().recentWrites(), /* isRestored= */ encodedMetadata.length > 0);
+            shardIndex,
+            context.map(),
+            context.caches().recentWrites(),
+            /* isRestored= */ encodedMetadata.length > 0);
     if (encodedMetadata.length > 0) {
       Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
       lastVersion = metadata.lastVersion();
@@ -120,10 +124,10 @@ public final class IdShard implements StateMachine {
     if (refill != null) {
       lastVersion = Math.max(lastVersion, refill.maxVersion());
       order.recordRestoredRows(lastVersion);
-      sessions.recordRebuild();
+
       return ShardRecovery.applyRefill(refill.changes(), rows);
     }
-    order.recordBatch(index, batch.admissions());
+    order.recordBatch(index, batch.admissions().stream().map(ShardBatch.Admission::ids).toList());
     sessions.advanceClock(batch.elapsedMillis());
     for (long version : batch.completedVersions()) {
       Intent intent = requireNonNull(openByVersion.remove(version));

@@ -30,9 +30,8 @@ public record ShardBatch(
    *
    * @param refusedIds the rest as {@link RefusedRows}, which a later batch or a retry of the
    *     request may still admit
-   * @param contentHash see {@link WriteContent}; 0 below feature level 3
-   * @param reliesOnSequence see {@link dev.coppice.protocol.message.WriteFence}; false below that
-   *     level
+   * @param contentHash the hash of the whole request; 0 in a log of release 0.5.0 or earlier
+   * @param isSequenceWithoutToken ignored; only a log of release 0.6.0 sets it
    */
   public record Admission(
       String clientId,
@@ -42,5 +41,5 @@ public record ShardBatch(
       float[] vectors,
       long[] refusedIds,
       @Added long contentHash,
-      @Added boolean reliesOnSequence) {}
+      @Added boolean isSequenceWithoutToken) {}
 }

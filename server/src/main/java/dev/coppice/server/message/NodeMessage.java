@@ -1,6 +1,5 @@
 package dev.coppice.server.message;
 
-
 import dev.coppice.protocol.message.Message;
 
 /** The messages that only nodes may send. */
@@ -11,6 +10,7 @@ public sealed interface NodeMessage extends Message
         SnapshotMessage,
         ScanMessage,
         CellWriteMessage,
+        TokenMessage,
         HandoffMessage,
         RepairMessage,
         LeaderRequest {

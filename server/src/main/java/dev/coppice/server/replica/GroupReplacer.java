@@ -78,11 +78,6 @@ public final class GroupReplacer {
     return Math.max(0, (term >>> FIRST_TERM_SHIFT) - PLACEMENT_VERSION_GAP + 1);
   }
 
-  /** Returns whether the replica's group has replaced another. */
-  public static boolean isReplacement(Replica replica) {
-    return getMinReplacementVersion(replica.getRaft().getTerm()) > 0;
-  }
-
   public static HaltedReplica getHaltedState(Replica replica) {
     RaftNode raft = replica.getRaft();
     return new HaltedReplica(

@@ -10,6 +10,7 @@ import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.server.write.order.RecentWrites;
 
 /** The services of a node that has joined a cluster. All of them belong to the owner thread. */
 public record NodeContext(
@@ -54,7 +55,8 @@ public record NodeContext(
         new Caches(
             new CacheBudget(tuning.writeMemoryBytes() / 2),
             new CacheBudget(tuning.writeMemoryBytes() / 2),
-            new RecentWrites(scheduler, tuning)));
+            new RecentWrites(
+                scheduler, tuning.writeMemoryBytes(), map.getSettings().shardCount())));
   }
 
   public ClusterSettings getSettings() {

@@ -6,14 +6,14 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.server.idshard.ShardBatch;
-import dev.coppice.server.idshard.WriteOrder;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
-import dev.coppice.server.runtime.PipelinedWrites;
 import dev.coppice.server.write.intent.CellMonitor;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;
+import dev.coppice.server.write.order.IdReservations.RequestKey;
+import dev.coppice.server.write.order.WriteOrder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -26,7 +26,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Decides, from the applied state of a shard, which waiting rows go into the next batch. */
 final class AdmissionRound {
@@ -34,17 +33,9 @@ final class AdmissionRound {
    * The rows of one request in the batch.
    *
    * @param isLast no other row of the request waits for admission
-   * @param startNanos the request, and each earlier write of these rows' ids, had started by then
-   * @param pipelined null if the request has no position on a connection
+   * @param startCounter the request, and each earlier write of these rows' ids, had started by then
    */
-  record AdmittedRows(
-      PendingWrite write,
-      IntList rows,
-      boolean isLast,
-      long startNanos,
-      PipelinedWrites.@Nullable Admission pipelined) {}
-
-  private record RequestKey(String clientId, long sequence) {}
+  record AdmittedRows(PendingWrite write, IntList rows, boolean isLast, long startCounter) {}
 
   /** The least that a round takes of a request, however small the chunks are. */
   private static final int MIN_SLICE_ROW_COUNT = 64;
@@ -107,7 +98,7 @@ final class AdmissionRound {
 
   /** Admits or refuses rows of {@code write}. Returns false if some must wait for a later round. */
   boolean offerWrite(PendingWrite write) {
-    boolean isWaiting = write.pollProbes() || write.pollBacklog();
+    boolean isWaiting = write.cells.pollProbes() || write.cells.pollBacklog(write.isOverdue());
     boolean isPartialAdmissionDue = write.pollPartialAdmission();
     WriteRequest message = write.message;
     if ((isWaiting && !isPartialAdmissionDue)
@@ -115,7 +106,6 @@ final class AdmissionRound {
       return false;
     }
     return write.resolveEarlierAttempts()
-        || write.refuseUnknownClient()
         || write.refuseSessionGrowth()
         || admitRows(write, isPartialAdmissionDue);
   }
@@ -138,7 +128,7 @@ final class AdmissionRound {
       if (!write.isAdmitted(row)) {
         Health health;
         boolean isContended = true;
-        if (write.checkStale(row)) {
+        if (!write.awaitsReservedTurn(row) && write.refuseIfStale(row)) {
           health = Health.UNAVAILABLE;
         } else if (!view.getReservations().claimTurn(ids[row], write)) {
           health = Health.UNDECIDED;
@@ -150,7 +140,7 @@ final class AdmissionRound {
           health = rows.size() < maxRowCount ? checkRow(write, row) : Health.UNDECIDED;
           isContended = false;
         }
-        boolean isRowBlocked = write.pollRowBlocked() || isContended;
+        boolean isRowBlocked = write.cells.pollRowBlocked() || isContended;
         areAllWaitsBlocked &= health != Health.UNDECIDED || isRowBlocked;
         if (health == Health.AVAILABLE) {
           rows.add(row);
@@ -173,7 +163,7 @@ final class AdmissionRound {
       if (rows.isEmpty() || (!mayAdmitPart && rows.size() < maxRowCount)) {
         return rows.isEmpty() && areAllWaitsBlocked && write.refuseIfBlocking();
       }
-      write.startPartialAdmission();
+      write.cells.startPartialAdmission();
     } else if (!write.needsNewToken()) {
       context.counters().add(Counter.POINTS_REFUSED, remainingRows.cardinality());
     }
@@ -181,23 +171,18 @@ final class AdmissionRound {
       write.finishAdmission();
     } else {
       admissions.add(createAdmission(write, rows, remainingRows));
-      PipelinedWrites.Admission pipelined =
-          view.getShard()
-              .getOrder()
-              .createPipelinedAdmission(
-                  write.message.fence(), rows.intStream().mapToLong(row -> ids[row]));
       admittedRows.add(
-          new AdmittedRows(write, rows, !mustWait, findLatestStartNanos(write, rows), pipelined));
+          new AdmittedRows(write, rows, !mustWait, findLatestStartCounter(write, rows)));
       rowCount += rows.size();
     }
     return !mustWait;
   }
 
-  private long findLatestStartNanos(PendingWrite write, IntList rows) {
+  private long findLatestStartCounter(PendingWrite write, IntList rows) {
     WriteOrder order = view.getShard().getOrder();
     return rows.intStream()
-        .mapToLong(row -> order.getLastStartNanos(write.message.ids()[row]))
-        .reduce(write.startNanos, Math::max);
+        .mapToLong(row -> order.getLastStartCounter(write.message.ids()[row]))
+        .reduce(write.getStartCounter(), Math::max);
   }
 
   /**
@@ -211,41 +196,43 @@ final class AdmissionRound {
       return checkOpenTask(write, openTask);
     }
     if (message.vectors().length > 0) {
-      TreeNode leaf = write.findNewLeaf(row);
+      TreeNode leaf = write.cells.findNewLeaf(row);
       newLeaves.put(id, leaf);
-      Health health = write.requireLeaf(leaf);
+      Health health = write.cells.requireLeaf(leaf);
       if (health != Health.AVAILABLE) {
         return health;
       }
-      if (write.checkFullDisks(leaf)) {
+      if (write.cells.checkFullDisks(leaf)) {
         return Health.UNAVAILABLE;
       }
-      if (write.checkBacklog(leaf)) {
+      if (write.cells.checkBacklog(leaf)) {
         return Health.UNDECIDED;
       }
     }
     Row old = view.getShard().getRows().find(id);
-    if (write.checkDroppedWrite(row, old)) {
+    if (write.refuseIfWriteDropped(row, old)) {
       return Health.UNAVAILABLE;
     }
     if (old == null) {
       return Health.AVAILABLE;
     }
-    if (write.checkConflict(row, old.vector())) {
+    if (write.refuseIfConflicting(row, old.vector())) {
       return Health.UNAVAILABLE;
     }
     TreeNode oldLeaf = context.map().getTree().findLeaf(old.vector());
-    Health health = write.requireLeaf(oldLeaf);
-    return health == Health.AVAILABLE && write.checkBacklog(oldLeaf) ? Health.UNDECIDED : health;
+    Health health = write.cells.requireLeaf(oldLeaf);
+    return health == Health.AVAILABLE && write.cells.checkBacklog(oldLeaf)
+        ? Health.UNDECIDED
+        : health;
   }
 
   /** A row waits for the id's open intent, however slow, unless that one needs a lost cell. */
   private Health checkOpenTask(PendingWrite write, IntentTask task) {
-    write.markRowBlocked();
+    write.cells.markRowBlocked();
     boolean isDelayed = context.nanoTime() - task.startNanos > CellMonitor.AVAILABLE_NANOS;
     return isDelayed
-            && (write.checkCell(task.getLastLeaf().owner()) == Health.UNAVAILABLE
-                || write.checkLeaf(task.getLastLeaf()) == Health.UNAVAILABLE)
+            && (write.cells.checkCell(task.getLastLeaf().owner()) == Health.UNAVAILABLE
+                || write.cells.checkLeaf(task.getLastLeaf()) == Health.UNAVAILABLE)
         ? Health.UNAVAILABLE
         : Health.UNDECIDED;
   }
@@ -269,15 +256,15 @@ final class AdmissionRound {
             rowLength);
       }
     }
-    long contentHash = view.canExtendAdmissions() ? write.contentHash : 0;
+
     return new ShardBatch.Admission(
         message.clientId(),
         message.sequence(),
         message.minOpenSequence(),
         ids,
         vectors,
-        RefusedRows.encode(remainingRows, message.ids(), contentHash),
-        contentHash,
-        view.canExtendAdmissions() && write.reliesOnSequence());
+        RefusedRows.encode(remainingRows, message.ids(), write.contentHash),
+        write.contentHash,
+        /* isSequenceWithoutToken= */ false);
   }
 }

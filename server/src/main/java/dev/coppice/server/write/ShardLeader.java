@@ -10,15 +10,17 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.Intent;
-import dev.coppice.server.idshard.SessionTable;
 import dev.coppice.server.idshard.ShardBatch;
+import dev.coppice.server.message.TokenMessage.ShardToken;
+import dev.coppice.server.message.TokenMessage.TokenRefresh;
+import dev.coppice.server.message.TokenMessage.TokenReply;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.message.WriteRestriction;
-import dev.coppice.server.replica.GroupReplacer;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -26,6 +28,7 @@ import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.CellWindows;
 import dev.coppice.server.write.intent.IntentTask;
+import dev.coppice.server.write.order.IdReservations;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -54,8 +57,6 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   /** The period of empty batches while the age of the sessions decides on refusals. */
   private static final long SESSION_CLOCK_PERIOD_NANOS = MINUTES.toNanos(1);
 
-  private static final int EXTENDED_ADMISSION_LEVEL = 3;
-
   private final NodeContext context;
   private final Replica replica;
   private final IdShard shard;
@@ -78,7 +79,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private long lastBatchNanos;
   private boolean isAdmissionScheduled;
   private boolean isCompletionDue;
-  private boolean canExtendAdmissions;
+
   private boolean refusesUpserts;
   private boolean isClosed;
 
@@ -91,9 +92,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     this.cellWriter = cellWriter;
     reservations = new IdReservations(context.scheduler(), admissionTrigger);
     lastBatchNanos = context.nanoTime();
-    if (GroupReplacer.isReplacement(replica)) {
-      shard.getSessions().recordRebuild();
-    }
+
     context.counters().add(Counter.INTENTS_RESUMED, shard.getOpenIntents().size());
     shard.getOpenIntents().forEach(this::startTask);
     shard.setIntentListener(this::startTask);
@@ -101,26 +100,29 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
 
   @Override
   public void handleRequest(Request request) {
-    if (!(request.getMessage() instanceof WriteRequest message)) {
-      request.replyError(
-          ErrorCode.INVALID_ARGUMENT,
-          "an ID shard does not handle " + request.getMessage().getClass().getSimpleName());
-      return;
+    switch (request.getMessage()) {
+      case WriteRequest message -> {
+        waitingWrites.add(new PendingWrite(context, this, message, request, this::getProposedIds));
+        scheduleAdmission();
+      }
+      case TokenRefresh _ -> {
+        WriteToken token = shard.getOrder().createToken(WriteToken.UNKNOWN_START);
+        request.reply(new TokenReply(List.of(new ShardToken(shard.getShardIndex(), token))));
+      }
+      default ->
+          request.replyError(
+              ErrorCode.INVALID_ARGUMENT,
+              "an ID shard does not handle " + request.getMessage().getClass().getSimpleName());
     }
-    waitingWrites.add(new PendingWrite(context, this, message, request, this::getProposedIds));
-    scheduleAdmission();
   }
 
   @Override
   public void tick() {
     admittedWrites.removeIf(PendingWrite::isAnswered);
-    canExtendAdmissions =
-        canExtendAdmissions || context.map().getFeatureLevel() >= EXTENDED_ADMISSION_LEVEL;
-    SessionTable sessions = shard.getSessions();
     if (context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS
         // A batch proves to a later recovery that the refill has ended.
         && !context.map().getRecovery().isRebuilding(replica.getGroupId())
-        && (sessions.mayRefuseClients() || sessions.getHeapBytes() >= getSessionLimitBytes())) {
+        && shard.getSessions().getHeapBytes() >= getSessionLimitBytes()) {
       isCompletionDue = true;
       scheduleAdmission();
     }
@@ -168,11 +170,6 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public long getSessionLimitBytes() {
     return memory.getSessionLimitBytes(shard.getSessions().getHeapBytes());
-  }
-
-  @Override
-  public boolean canExtendAdmissions() {
-    return canExtendAdmissions;
   }
 
   @Override
@@ -318,7 +315,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
         offerWaitingWrites(round);
       } else {
         waitingWrites.removeIf(PendingWrite::isAnswered);
-        waitingWrites.forEach(PendingWrite::markBlocked);
+        waitingWrites.forEach(write -> write.cells.markWaitingForCell());
         isCompletionDue |= openTasks.isEmpty() && !completedVersions.isEmpty();
       }
     } catch (CorruptSegmentException corruption) {
@@ -365,10 +362,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
           if (!isClosed) {
             for (int index = 0; index < round.admittedRows.size(); index++) {
               AdmissionRound.AdmittedRows admitted = round.admittedRows.get(index);
-              shard.getOrder().setStartNanos(index, admitted.startNanos());
-              if (admitted.pipelined() != null) {
-                shard.getOrder().recordPipelinedAdmission(index, admitted.pipelined());
-              }
+              shard.getOrder().setStartCounter(index, admitted.startCounter());
               onCommitted(admitted);
             }
             admittedWrites.removeIf(PendingWrite::isAnswered);

@@ -4,6 +4,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;
+import dev.coppice.server.write.order.IdReservations;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,6 @@ interface ShardView {
 
   /** See {@link ShardMemory#getSessionLimitBytes}. */
   long getSessionLimitBytes();
-
-  /** Returns whether every node can read the components of an admission that 0.5.0 lacks. */
-  boolean canExtendAdmissions();
 
   /** Returns the id's task unless the cells have applied it, even if that is not logged yet. */
   @Nullable IntentTask getOpenTask(long id);

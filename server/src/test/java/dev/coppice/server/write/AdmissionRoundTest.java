@@ -11,6 +11,7 @@ import dev.coppice.server.cell.CellFixture;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;
+import dev.coppice.server.write.order.IdReservations;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;

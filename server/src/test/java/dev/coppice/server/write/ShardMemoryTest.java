@@ -18,6 +18,7 @@ import dev.coppice.server.idshard.ShardBatch;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;
+import dev.coppice.server.write.order.IdReservations;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;

@@ -190,7 +190,7 @@ public final class WriteQueue {
               message.ids(),
               message.vectors(),
               (int) Math.max(1, message.timeoutMillis() - waitMillis),
-              message.fence());
+              message.precondition());
     }
 
     @Override

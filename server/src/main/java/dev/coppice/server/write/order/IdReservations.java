@@ -1,4 +1,4 @@
-package dev.coppice.server.write;
+package dev.coppice.server.write.order;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -16,9 +16,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the turn of each stale write of a contended id while it fetches a new token. Otherwise the
- * writes that started later would be admitted meanwhile, and make the new token stale too.
+ * writes that started later would be admitted meanwhile, and make the new token stale too. The
+ * timeouts decide only who goes first, never whether a row is stale.
  */
-final class IdReservations {
+public final class IdReservations {
+  /** What the attempts of one write have in common. */
+  public record RequestKey(String clientId, long sequence) {}
+
+  /** One attempt of a write at the leader. */
+  public interface Attempt {
+    RequestKey getRequestKey();
+
+    /** Returns a value of the write counter by which the write had started. */
+    long getStartCounter();
+
+    /** Returns whether the attempt is queued, and needs no cell that has failed to answer. */
+    boolean isWaitingForWrites();
+  }
+
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
   /** Bounds the delay of other writes by a slow caller that has given up. */
@@ -26,47 +41,37 @@ final class IdReservations {
 
   private static final int MAX_RETAINED_REQUEST_COUNT = 256;
 
-  private record RequestKey(String clientId, long sequence) {
-    RequestKey(PendingWrite write) {
-      this(write.message.clientId(), write.message.sequence());
-    }
-  }
-
-  private record Key(long id, String clientId, long sequence) {
-    Key(long id, PendingWrite write) {
-      this(id, write.message.clientId(), write.message.sequence());
+  private record Key(long id, RequestKey request) {
+    Key(long id, Attempt attempt) {
+      this(id, attempt.getRequestKey());
     }
   }
 
   private static final class Reservation {
     final Key key;
-    final long startNanos;
+    final long startCounter;
     long renewalNanos;
     long expiryNanos;
 
-    /** The repeated request, once it has arrived. */
-    @Nullable PendingWrite write;
+    /** The retry, once it has arrived. */
+    @Nullable Attempt attempt;
 
-    Reservation(Key key, long startNanos) {
+    Reservation(Key key, long startCounter) {
       this.key = key;
-      this.startNanos = startNanos;
+      this.startCounter = startCounter;
     }
   }
 
   private static final Comparator<Reservation> START_ORDER =
-      Comparator.<Reservation>comparingLong(reservation -> reservation.startNanos)
-          .thenComparingLong(reservation -> reservation.key.sequence())
-          .thenComparing(reservation -> reservation.key.clientId());
+      Comparator.<Reservation>comparingLong(reservation -> reservation.startCounter)
+          .thenComparingLong(reservation -> reservation.key.request().sequence())
+          .thenComparing(reservation -> reservation.key.request().clientId());
 
   private final Scheduler scheduler;
   private final Runnable onExpiry;
   private final Map<Key, Reservation> reservationsByKey = new HashMap<>();
   private final Long2ObjectMap<NavigableSet<Reservation>> queuesById =
       new Long2ObjectOpenHashMap<>();
-
-  /** The requests whose callers back off, least recently refused first. */
-  private final Object2LongLinkedOpenHashMap<RequestKey> firstStartNanosByRequest =
-      new Object2LongLinkedOpenHashMap<>();
 
   /** When a request was refused whose reservation then expired before its retry. Oldest first. */
   private final Object2LongLinkedOpenHashMap<RequestKey> refusalNanosByLateRequest =
@@ -78,21 +83,54 @@ final class IdReservations {
 
   private boolean isExpiryScheduled;
 
-  IdReservations(Scheduler scheduler, Runnable onExpiry) {
+  public IdReservations(Scheduler scheduler, Runnable onExpiry) {
     this.scheduler = scheduler;
     this.onExpiry = onExpiry;
   }
 
-  void reserveId(long id, PendingWrite write) {
-    queuesById
-        .computeIfAbsent(id, (long _) -> new TreeSet<>(START_ORDER))
-        .add(renewReservation(id, write));
+  /** Keeps the turn of {@code attempt}, which is refused as stale, for its retry. */
+  public void reserveId(long id, Attempt attempt) {
+    Reservation reservation =
+        reservationsByKey.computeIfAbsent(
+            new Key(id, attempt), key -> new Reservation(key, attempt.getStartCounter()));
+    reservation.renewalNanos = scheduler.nanoTime();
+    reservation.expiryNanos =
+        reservation.renewalNanos + computeTimeoutNanos(attempt.getRequestKey());
+    reservation.attempt = null;
+    queuesById.computeIfAbsent(id, (long _) -> new TreeSet<>(START_ORDER)).add(reservation);
+    scheduleExpiry();
   }
 
-  /** Lets a retry of {@code write} precede the writes that started later, but delays none now. */
-  void retainPriority(long id, PendingWrite write) {
-    releaseId(id, write);
-    putBounded(firstStartNanosByRequest, new RequestKey(write), getFirstStartNanos(write));
+  public boolean hasReservation(long id, Attempt attempt) {
+    return findReservation(id, attempt) != null;
+  }
+
+  /**
+   * Notes that {@code attempt} is present. Returns false if one that started earlier goes first.
+   */
+  public boolean claimTurn(long id, Attempt attempt) {
+    NavigableSet<Reservation> queue = queuesById.get(id);
+    if (queue == null) {
+      return true;
+    }
+    Reservation own = findReservation(id, attempt);
+    if (own != null) {
+      own.attempt = attempt;
+      own.expiryNanos = Math.min(own.expiryNanos, scheduler.nanoTime() + TIMEOUT_NANOS);
+    }
+    long startCounter = own == null ? attempt.getStartCounter() : own.startCounter;
+    return startCounter <= queue.first().startCounter;
+  }
+
+  public void releaseId(long id, Attempt attempt) {
+    Reservation own = findReservation(id, attempt);
+    if (own != null) {
+      removeReservation(own);
+    }
+  }
+
+  private @Nullable Reservation findReservation(long id, Attempt attempt) {
+    return queuesById.containsKey(id) ? reservationsByKey.get(new Key(id, attempt)) : null;
   }
 
   private static void putBounded(
@@ -104,8 +142,7 @@ final class IdReservations {
   }
 
   /** A request whose retry has missed its reservation gets twice the time that the retry took. */
-  private long computeTimeoutNanos(PendingWrite write) {
-    var key = new RequestKey(write);
+  private long computeTimeoutNanos(RequestKey key) {
     if (refusalNanosByLateRequest.containsKey(key)) {
       long retryNanos = scheduler.nanoTime() - refusalNanosByLateRequest.removeLong(key);
       putBounded(retryNanosByRequest, key, retryNanos);
@@ -117,52 +154,8 @@ final class IdReservations {
         : Math.clamp(2 * retryNanos, TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   }
 
-  private long getFirstStartNanos(PendingWrite write) {
-    return firstStartNanosByRequest.getOrDefault(new RequestKey(write), write.startNanos);
-  }
-
-  private Reservation renewReservation(long id, PendingWrite write) {
-    Reservation reservation =
-        reservationsByKey.computeIfAbsent(
-            new Key(id, write), key -> new Reservation(key, getFirstStartNanos(write)));
-    reservation.renewalNanos = scheduler.nanoTime();
-    reservation.expiryNanos = reservation.renewalNanos + computeTimeoutNanos(write);
-    reservation.write = null;
-    scheduleExpiry();
-    return reservation;
-  }
-
-  /** Notes that {@code write} is present. Returns false if one that started earlier goes first. */
-  boolean claimTurn(long id, PendingWrite write) {
-    NavigableSet<Reservation> queue = queuesById.get(id);
-    if (queue == null) {
-      return true;
-    }
-    Reservation own = reservationsByKey.get(new Key(id, write));
-    if (own == null && getFirstStartNanos(write) < write.startNanos) {
-      own = renewReservation(id, write);
-    }
-    if (own != null) {
-      own.write = write;
-      own.expiryNanos = Math.min(own.expiryNanos, scheduler.nanoTime() + TIMEOUT_NANOS);
-      queue.add(own);
-    }
-    return (own == null ? write.startNanos : own.startNanos) <= queue.first().startNanos;
-  }
-
-  void releaseId(long id, PendingWrite write) {
-    Reservation own = queuesById.containsKey(id) ? reservationsByKey.get(new Key(id, write)) : null;
-    if (own != null) {
-      removeReservation(own);
-    }
-  }
-
   private void removeReservation(Reservation reservation) {
     reservationsByKey.remove(reservation.key);
-    dequeueReservation(reservation);
-  }
-
-  private void dequeueReservation(Reservation reservation) {
     NavigableSet<Reservation> queue = queuesById.get(reservation.key.id());
     if (queue != null && queue.remove(reservation) && queue.isEmpty()) {
       queuesById.remove(reservation.key.id());
@@ -181,13 +174,13 @@ final class IdReservations {
     isExpiryScheduled = false;
     long nowNanos = scheduler.nanoTime();
     for (Reservation reservation : List.copyOf(reservationsByKey.values())) {
-      PendingWrite write = reservation.write;
-      if (write != null && write.isWaitingForWrites()) {
+      Attempt attempt = reservation.attempt;
+      if (attempt != null && attempt.isWaitingForWrites()) {
         reservation.expiryNanos = nowNanos + TIMEOUT_NANOS;
       } else if (reservation.expiryNanos <= nowNanos) {
-        if (write == null) {
-          var key = new RequestKey(reservation.key.clientId(), reservation.key.sequence());
-          putBounded(refusalNanosByLateRequest, key, reservation.renewalNanos);
+        if (attempt == null) {
+          putBounded(
+              refusalNanosByLateRequest, reservation.key.request(), reservation.renewalNanos);
         }
         removeReservation(reservation);
         onExpiry.run();

@@ -1,13 +1,13 @@
-package dev.coppice.server.idshard;
+package dev.coppice.server.write.order;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact.Recovery;
-import dev.coppice.protocol.message.WriteFence;
+import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.cell.CellFixture;
-import dev.coppice.server.runtime.RecentWrites;
+import dev.coppice.server.idshard.ShardBatch;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +26,7 @@ final class WriteOrderTest {
   @Test
   void onlyALaterWriteOfTheSameIdMakesAFenceStale() {
     admit(ID);
-    WriteFence fence = createFence(leader);
+    WritePrecondition fence = createFence(leader);
     admit(ID + 1);
     assertThat(List.of(leader, follower)).noneMatch(order -> order.isStale(fence, ID));
 
@@ -38,7 +38,7 @@ final class WriteOrderTest {
   void writeThatStartedBeforeTheTokenIsNoConflict() {
     long startNanos = fixture.context.nanoTime();
     fixture.scheduler.advanceMillis(1);
-    WriteFence fence = createFence(leader);
+    WritePrecondition fence = createFence(leader);
     admit(ID);
     leader.setStartNanos(0, startNanos);
 
@@ -60,7 +60,7 @@ final class WriteOrderTest {
     follower.recordAppend(1);
     follower.recordAppend(3);
     fixture.scheduler.advanceMillis(1);
-    WriteFence fence = createFence(follower);
+    WritePrecondition fence = createFence(follower);
     fixture.scheduler.advanceMillis(1);
     follower.recordAppend(2);
     for (long index = 1; index <= 3; index++) {
@@ -74,7 +74,7 @@ final class WriteOrderTest {
 
   @Test
   void restoredReplicaAssumesWritesUpToItsCreation() {
-    WriteFence fence = createFence(leader);
+    WritePrecondition fence = createFence(leader);
     admit(ID);
     WriteOrder restored = createReplica(/* isRestored= */ true);
     fixture.scheduler.advanceMillis(1);
@@ -87,7 +87,7 @@ final class WriteOrderTest {
   void rebuiltShardIgnoresTheLogIndexOfItsPredecessor() {
     admit(ID);
     admit(ID);
-    WriteFence fence = createFence(leader);
+    WritePrecondition fence = createFence(leader);
     fixture.context.map().learnFacts(List.of(new Recovery(4, new long[0], new long[0])));
     WriteOrder rebuilt = createReplica(/* isRestored= */ false);
     rebuilt.recordBatch(1, List.of());
@@ -97,7 +97,7 @@ final class WriteOrderTest {
 
   @Test
   void fullTableForgetsAWriteButStillRejectsEarlierFences() {
-    WriteFence fence = createFence(leader);
+    WritePrecondition fence = createFence(leader);
     admit(ID);
     long maxIdCount = fixture.context.tuning().writeMemoryBytes() / 4 / 32;
     long[] otherIds = LongStream.rangeClosed(ID + 1, ID + maxIdCount).toArray();
@@ -129,13 +129,13 @@ final class WriteOrderTest {
     return new ShardBatch.Admission("client", 1, 1, ids, new float[0], new long[0], 0, false);
   }
 
-  private static WriteFence createFence(WriteOrder issuer) {
+  private static WritePrecondition createFence(WriteOrder issuer) {
     WriteToken token = issuer.createToken(0);
-    return new WriteFence(token, token, 0, false, false, false, false);
+    return new WritePrecondition(token, token, 0, false, false, false, false);
   }
 
-  private static WriteFence createLateFence(WriteToken token, long lateMillis) {
-    return new WriteFence(
+  private static WritePrecondition createLateFence(WriteToken token, long lateMillis) {
+    return new WritePrecondition(
         WriteToken.NONE, token, MILLISECONDS.toNanos(lateMillis), true, false, false, false);
   }
 }

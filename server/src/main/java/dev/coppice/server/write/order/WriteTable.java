@@ -1,6 +1,5 @@
-package dev.coppice.server.runtime;
+package dev.coppice.server.write.order;
 
-import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -8,17 +7,19 @@ import org.jspecify.annotations.Nullable;
  * The last recorded write of each id, in two generations of bounded size. When the older one is
  * dropped, the horizon replaces its entries.
  */
-public sealed class WriteTable permits RecentWrites {
+final class WriteTable {
   /** The position of one admission. Its ids share the instance. */
-  public static final class Entry {
-    public final long logIndex;
+  static final class Entry {
+    final long logIndex;
 
-    /** This write, and every earlier one of its ids, had started by this time. */
-    public long startNanos;
+    /**
+     * This write, and every earlier one of its ids, had started by this value of the write counter.
+     */
+    long startCounter;
 
-    Entry(long logIndex, long startNanos) {
+    Entry(long logIndex, long startCounter) {
       this.logIndex = logIndex;
-      this.startNanos = startNanos;
+      this.startCounter = startCounter;
     }
   }
 
@@ -27,32 +28,36 @@ public sealed class WriteTable permits RecentWrites {
 
   private static final int ENTRY_BYTES = 32;
 
-  private final Scheduler scheduler;
+  private final WriteCounter counter;
   private final long maxGenerationBytes;
   private Long2ObjectOpenHashMap<Entry> currentEntries = new Long2ObjectOpenHashMap<>();
   private Long2ObjectOpenHashMap<Entry> previousEntries = new Long2ObjectOpenHashMap<>();
   private long currentEntryCount;
-  private long previousEndNanos = Long.MIN_VALUE;
-  private long horizonNanos = Long.MIN_VALUE;
+  private long previousEndCounter = Long.MIN_VALUE;
+  private long horizonCounter = Long.MIN_VALUE;
 
-  WriteTable(Scheduler scheduler, long maxGenerationBytes) {
-    this.scheduler = scheduler;
+  WriteTable(WriteCounter counter, long maxGenerationBytes) {
+    this.counter = counter;
     this.maxGenerationBytes = maxGenerationBytes;
   }
 
-  /** Returns a time by which every dropped write had started, or the least value if none is. */
-  public long getHorizonNanos() {
-    return horizonNanos;
+  boolean hasDroppedWrites() {
+    return horizonCounter != Long.MIN_VALUE;
   }
 
-  public @Nullable Entry findEntry(long id) {
+  /** Returns a value of the write counter by which every dropped write had started. */
+  long getHorizonCounter() {
+    return horizonCounter;
+  }
+
+  @Nullable Entry findEntry(long id) {
     Entry entry = currentEntries.get(id);
     return entry == null ? previousEntries.get(id) : entry;
   }
 
   /** Records that the batch at {@code logIndex} admits a write of {@code ids}. */
-  public Entry recordAdmission(long logIndex, long startNanos, long[] ids) {
-    var entry = new Entry(logIndex, startNanos);
+  Entry recordAdmission(long logIndex, long startCounter, long[] ids) {
+    var entry = new Entry(logIndex, startCounter);
     currentEntryCount += Math.min(1, ids.length);
     for (long id : ids) {
       // An id keeps at most one entry reachable.
@@ -69,9 +74,9 @@ public sealed class WriteTable permits RecentWrites {
   private void startGeneration() {
     Long2ObjectOpenHashMap<Entry> reusedEntries = previousEntries;
     reusedEntries.clear();
-    horizonNanos = previousEndNanos;
+    horizonCounter = previousEndCounter;
     previousEntries = currentEntries;
-    previousEndNanos = scheduler.nanoTime();
+    previousEndCounter = counter.nextValue();
     currentEntries = reusedEntries;
     currentEntryCount = 1;
   }

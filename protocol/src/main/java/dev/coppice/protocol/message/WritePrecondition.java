@@ -1,0 +1,108 @@
+package dev.coppice.protocol.message;
+
+import dev.coppice.protocol.codec.Added;
+
+/**
+ * The conditions under which an ID shard admits the rows of a write. Above all, every admitted
+ * write of a row's id must have started before {@code token} was issued. The layout is that of
+ * release 0.6.0, whose clients and leaders also read and write it; {@link #create} hides that.
+ *
+ * @param token was issued while the caller still waited
+ * @param latestToken if {@code isRenewed}, it has the request's start. A 0.6.0 sender may have
+ *     received it after the caller's wait.
+ * @param lateNanos positive if the caller is no longer known to wait. From a 0.6.0 sender it is the
+ *     time from then until {@code latestToken} arrived, which only feature level 3 uses.
+ * @param hasCallerIdentity the caller chose the client id and sequence, and may repeat the request
+ * @param isSequenceWithoutToken a 0.6.0 gateway got a client id, but no token
+ * @param forbidsOverwrite a row is refused if its id has another vector
+ * @param skippedIds the ids whose rows must be refused, in increasing order
+ * @param httpConnection set by a 0.6.0 gateway that got no token
+ * @param turnKey if not 0, it identifies the attempts of a caller that has no identity
+ */
+public record WritePrecondition(
+    WriteToken token,
+    WriteToken latestToken,
+    long lateNanos,
+    boolean isRenewed,
+    boolean hasCallerIdentity,
+    boolean isSequenceWithoutToken,
+    boolean forbidsOverwrite,
+    long[] skippedIds,
+    HttpConnection httpConnection,
+    @Added long turnKey) {
+  /** The connection and the request of a write to a 0.6.0 gateway; otherwise zeros. */
+  public record HttpConnection(long connectionId, long requestIndex) {}
+
+  private static final long[] NO_IDS = {};
+  private static final HttpConnection NO_CONNECTION = new HttpConnection(0, 0);
+
+  /**
+   * Creates the precondition of one attempt.
+   *
+   * @param previousToken that of the reply to the request's previous attempt, or {@code NONE}
+   * @param isFinal see {@link #isFinal}
+   */
+  public static WritePrecondition create(
+      WriteToken token,
+      WriteToken previousToken,
+      boolean isFinal,
+      boolean hasCallerIdentity,
+      boolean forbidsOverwrite,
+      long turnKey) {
+    long startCounter =
+        previousToken.runId() == token.runId()
+            ? previousToken.requestStartCounter()
+            : WriteToken.UNKNOWN_START;
+    return new WritePrecondition(
+        token,
+        token.withRequestStartCounter(startCounter),
+        /* lateNanos= */ isFinal ? 1 : 0,
+        /* isRenewed= */ true,
+        hasCallerIdentity,
+        /* isSequenceWithoutToken= */ false,
+        forbidsOverwrite,
+        NO_IDS,
+        NO_CONNECTION,
+        turnKey);
+  }
+
+  /** Creates that of a first attempt, whose caller still waits and has no identity. */
+  public static WritePrecondition create(WriteToken token) {
+    return create(
+        token,
+        WriteToken.NONE,
+        /* isFinal= */ false,
+        /* hasCallerIdentity= */ false,
+        /* forbidsOverwrite= */ false,
+        /* turnKey= */ 0);
+  }
+
+  public WritePrecondition withSkippedIds(long[] ids) {
+    return new WritePrecondition(
+        token,
+        latestToken,
+        lateNanos,
+        isRenewed,
+        hasCallerIdentity,
+        isSequenceWithoutToken,
+        forbidsOverwrite,
+        ids,
+        httpConnection,
+        turnKey);
+  }
+
+  /** Returns whether the sender cannot use a later token, because its caller may have left. */
+  public boolean isFinal() {
+    return isRenewed && lateNanos > 0;
+  }
+
+  /** Returns whether a retry with a later token may follow if the shard finds a row stale. */
+  public boolean mayBeRepeated() {
+    return !isFinal() || hasCallerIdentity || turnKey != 0;
+  }
+
+  /** Returns whether a 0.6.0 gateway has only guessed that its HTTP caller still waited. */
+  public boolean isGuessed() {
+    return isSequenceWithoutToken || httpConnection.connectionId() != 0;
+  }
+}

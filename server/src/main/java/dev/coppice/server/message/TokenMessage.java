@@ -1,0 +1,25 @@
+package dev.coppice.server.message;
+
+import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.message.WriteToken;
+import java.util.List;
+
+/** The messages with which a node issues and resolves the write tokens of the HTTP API. */
+public sealed interface TokenMessage extends NodeMessage {
+  /** Asks an ID shard's leader for a {@link TokenReply} with its current token. */
+  @Added
+  record TokenRefresh(long groupId) implements TokenMessage, LeaderRequest {}
+
+  /**
+   * Asks the issuer of an HTTP token for a {@link TokenReply} with the shard tokens for which it
+   * stands: those of {@code shardIndexes}, and any that it received after {@code knownCounter}.
+   */
+  @Added
+  record TokenLookup(long runId, long counter, long knownCounter, int[] shardIndexes)
+      implements TokenMessage {}
+
+  @Added
+  record TokenReply(List<ShardToken> tokens) implements TokenMessage {}
+
+  record ShardToken(int shardIndex, WriteToken token) {}
+}

@@ -1,0 +1,266 @@
+package dev.coppice.server.write.order;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.WriteMessage.ClockReply;
+import dev.coppice.protocol.message.WriteMessage.WriteReply;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
+import dev.coppice.protocol.message.WriteToken;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.server.message.TokenMessage.ShardToken;
+import dev.coppice.server.message.TokenMessage.TokenLookup;
+import dev.coppice.server.message.TokenMessage.TokenRefresh;
+import dev.coppice.server.message.TokenMessage.TokenReply;
+import dev.coppice.server.write.order.ThinnedHistory.Sample;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues the write tokens of the HTTP API, and resolves them into the tokens of ID shards. A caller
+ * that has an HTTP token still waited when that was issued, and so also when the issuer's earlier
+ * shard tokens were. Methods need the node's owner thread unless they state otherwise.
+ */
+public final class HttpTokenIssuer {
+  /** Outlasts an election. After it, the write itself finds out whether its shard is lost. */
+  private static final int REFRESH_TIMEOUT_MILLIS = 2500;
+
+  /** A write waits for the lookup, and can be repeated with this node's token. */
+  private static final long LOOKUP_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
+  private final long nodeId;
+  private final int shardCount;
+  private final Rpc rpc;
+  private final ClusterMap map;
+  private final GroupCaller caller;
+  private final WriteCounter counter;
+  private final ShardTokenHistory history;
+
+  /** The latest token of each other node whose shard tokens are in {@link #history}. */
+  private final Long2ObjectMap<HttpToken> mergedTokensByNode = new Long2ObjectOpenHashMap<>();
+
+  private boolean hasRefreshedUnknownShards;
+
+  public HttpTokenIssuer(
+      long nodeId, Rpc rpc, ClusterMap map, GroupCaller caller, RecentWrites recentWrites) {
+    this.nodeId = nodeId;
+    this.rpc = rpc;
+    this.map = map;
+    this.caller = caller;
+    shardCount = map.getSettings().shardCount();
+    counter = recentWrites.getCounter();
+    history = recentWrites.getShardTokens();
+  }
+
+  /** Sends no message. Thread-safe. */
+  public HttpToken issueToken() {
+    return new HttpToken(nodeId, counter.getRunId(), history.issueCounter());
+  }
+
+  /** Records the token of a reply to one of the gateway's writes. Thread-safe. */
+  public void recordShardToken(int shardIndex, WriteToken token) {
+    history.recordReply(shardIndex, token);
+  }
+
+  /** Returns the distinct ID shards of {@code ids}. Thread-safe. */
+  public int[] findShardIndexes(long[] ids) {
+    var shardIndexes = new IntOpenHashSet();
+    Arrays.stream(ids).forEach(id -> shardIndexes.add(Ids.findShardIndex(id, shardCount)));
+    return shardIndexes.toIntArray();
+  }
+
+  /**
+   * Asks the leaders of the shards for their tokens, so that the next HTTP token covers all their
+   * acknowledged writes. The future completes normally also if some do not answer.
+   */
+  public CompletableFuture<@Nullable Void> refreshShardTokens(int[] shardIndexes) {
+    CompletableFuture<?>[] refreshes =
+        Arrays.stream(shardIndexes)
+            .mapToObj(this::refreshShardToken)
+            .toArray(CompletableFuture<?>[]::new);
+    refreshUnknownShardsOnce(shardIndexes);
+    return CompletableFuture.allOf(refreshes);
+  }
+
+  /**
+   * Returns the tokens of at least {@code shardIndexes}, by shard. The result is empty if the
+   * issuer has restarted, runs release 0.6.0 or does not answer.
+   */
+  public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
+      HttpToken token, int[] shardIndexes) {
+    refreshUnknownShardsOnce(shardIndexes);
+    if (token.nodeId() == nodeId) {
+      return completedFuture(resolveOwnToken(token, shardIndexes));
+    }
+    NodeRecord issuer = map.getNode(token.nodeId());
+    if (issuer == null || issuer.featureLevel() < FeatureLevel.CLOCK_FREE) {
+      return completedFuture(Optional.empty());
+    }
+    HttpToken merged = mergedTokensByNode.get(token.nodeId());
+    long knownCounter = merged != null && merged.runId() == token.runId() ? merged.counter() : 0;
+    var result = new CompletableFuture<Optional<Map<Integer, WriteToken>>>();
+    rpc.call(
+        issuer.address(),
+        new TokenLookup(token.runId(), token.counter(), knownCounter, shardIndexes),
+        LOOKUP_TIMEOUT_NANOS,
+        reply -> {
+          if (reply instanceof TokenReply tokens && token.counter() > knownCounter) {
+            mergeTokens(token, tokens);
+          }
+          result.complete(toTokenMap(reply));
+        });
+    return result;
+  }
+
+  /** Like {@link #resolveToken}, but empty for a token of another node. Thread-safe. */
+  public Optional<Map<Integer, WriteToken>> resolveOwnToken(HttpToken token, int[] shardIndexes) {
+    if (token.runId() != counter.getRunId() || token.counter() >= counter.nextValue()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Arrays.stream(shardIndexes)
+            .boxed()
+            .collect(Collectors.toMap(index -> index, index -> findToken(index, token.counter()))));
+  }
+
+  public Message answerLookup(TokenLookup lookup) {
+    var token = new HttpToken(nodeId, lookup.runId(), lookup.counter());
+    Map<Integer, WriteToken> requested = resolveOwnToken(token, lookup.shardIndexes()).orElse(null);
+    if (requested == null) {
+      return new ErrorReply(ErrorCode.NOT_FOUND, "this run of the node has not issued " + token);
+    }
+    var tokens = new ArrayList<ShardToken>();
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+      Sample<WriteToken> sample = history.findSample(shardIndex, token.counter());
+      if (requested.containsKey(shardIndex)
+          || (sample != null && sample.key() > lookup.knownCounter())) {
+        tokens.add(new ShardToken(shardIndex, findToken(shardIndex, token.counter())));
+      }
+    }
+    return new TokenReply(tokens);
+  }
+
+  /** Answers a gateway of release 0.6.0, which computes the age of a token of this node. */
+  public Message answerClockRequest() {
+    return isClockFree()
+        ? new ErrorReply(ErrorCode.NOT_FOUND, "the write tokens of this cluster have no age")
+        : new ClockReply(nodeId, counter.getRunId(), counter.nextValue());
+  }
+
+  /** Call it periodically. */
+  public void checkFeatureLevel() {
+    if (isClockFree()) {
+      counter.stopFollowingClock();
+    }
+  }
+
+  /** For a shard that this node leads, the HTTP token's own counter is the best proof. */
+  private WriteToken findToken(int shardIndex, long issuedCounter) {
+    Sample<WriteToken> sample = history.findSample(shardIndex, issuedCounter);
+    if (sample == null) {
+      return new WriteToken(
+          counter.getRunId(), issuedCounter, WriteToken.UNKNOWN_START, 0, WriteOrder.NO_LOG_INDEX);
+    }
+    WriteToken token = sample.value();
+    return token.runId() == counter.getRunId() ? token.withCounter(issuedCounter) : token;
+  }
+
+  /** This node's next token then covers the writes that the caller sent through other nodes. */
+  private void mergeTokens(HttpToken token, TokenReply reply) {
+    for (ShardToken received : reply.tokens()) {
+      if (received.token().logIndex() != WriteOrder.NO_LOG_INDEX) {
+        history.mergeToken(received.shardIndex(), received.token());
+      }
+    }
+    mergedTokensByNode.put(token.nodeId(), token);
+  }
+
+  private static Optional<Map<Integer, WriteToken>> toTokenMap(Message reply) {
+    return reply instanceof TokenReply tokens
+        ? Optional.of(
+            tokens.tokens().stream()
+                .collect(Collectors.toMap(ShardToken::shardIndex, ShardToken::token)))
+        : Optional.empty();
+  }
+
+  /** Otherwise a caller with a token in the header could get one 409 per shard. */
+  private void refreshUnknownShardsOnce(int[] exceptShardIndexes) {
+    if (!hasRefreshedUnknownShards && isClockFree()) {
+      hasRefreshedUnknownShards = true;
+      var exceptions = new IntOpenHashSet(exceptShardIndexes);
+      IntStream.range(0, shardCount)
+          .filter(index -> !exceptions.contains(index))
+          .filter(index -> history.findSample(index, Long.MAX_VALUE) == null)
+          .forEach(
+              index -> {
+                var _ = refreshShardToken(index);
+              });
+    }
+  }
+
+  private CompletableFuture<@Nullable Void> refreshShardToken(int shardIndex) {
+    long groupId = Ids.getShardGroupId(shardIndex);
+    Message request = isClockFree() ? new TokenRefresh(groupId) : createSkippedWrite(shardIndex);
+    var result = new CompletableFuture<@Nullable Void>();
+    caller.callLeader(
+        groupId,
+        () -> request,
+        rpc.getScheduler().nanoTime() + MILLISECONDS.toNanos(REFRESH_TIMEOUT_MILLIS),
+        outcome -> {
+          WriteToken token =
+              switch (outcome.reply()) {
+                case TokenReply reply -> reply.tokens().getFirst().token();
+                case WriteReply reply -> reply.token();
+                default -> null;
+              };
+          if (token != null) {
+            history.recordReply(shardIndex, token);
+          }
+          result.complete(null);
+        });
+    return result;
+  }
+
+  /** A leader of release 0.6.0 sends tokens only in replies to writes. This one has no effect. */
+  private WriteRequest createSkippedWrite(int shardIndex) {
+    long[] ids =
+        LongStream.iterate(0, id -> id + 1)
+            .filter(id -> Ids.findShardIndex(id, shardCount) == shardIndex)
+            .limit(1)
+            .toArray();
+    long sequence = counter.nextValue();
+    return new WriteRequest(
+        shardIndex,
+        "token-refresh-" + counter.getRunId(),
+        sequence,
+        sequence,
+        ids,
+        new float[0],
+        REFRESH_TIMEOUT_MILLIS,
+        WritePrecondition.create(WriteToken.NONE).withSkippedIds(ids));
+  }
+
+  private boolean isClockFree() {
+    return map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.coppice.server.write.order;
+
+import dev.coppice.protocol.message.WriteToken;
+import dev.coppice.server.write.order.ThinnedHistory.Sample;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tokens that this node has received from each ID shard, by the value of its write counter at
+ * their receipt. An HTTP token is such a value. If memory lacks the shard token that it stands for,
+ * an older one takes its role, which only makes more rows stale. Thread-safe.
+ */
+final class ShardTokenHistory {
+  private static final int SAMPLE_BYTES = 88;
+
+  private final WriteCounter counter;
+  private final long maxSampleCount;
+  private final Int2ObjectMap<ThinnedHistory<WriteToken>> historiesByShard =
+      new Int2ObjectOpenHashMap<>();
+  private long lastIssuedCounter;
+
+  ShardTokenHistory(WriteCounter counter, long maxBytesPerShard) {
+    this.counter = counter;
+    maxSampleCount = maxBytesPerShard / SAMPLE_BYTES;
+  }
+
+  /** Returns a counter that stands for every token recorded so far. */
+  synchronized long issueCounter() {
+    lastIssuedCounter = counter.nextValue();
+    return lastIssuedCounter;
+  }
+
+  /** Records the token of a reply of the shard's leader. */
+  synchronized void recordReply(int shardIndex, WriteToken token) {
+    WriteToken last = findLastToken(shardIndex);
+    addToken(
+        shardIndex,
+        last != null && last.recoveryVersion() == token.recoveryVersion()
+            ? combineTokens(token, last)
+            : token);
+  }
+
+  /** Records a token of another node or of a follower. It keeps the run of the last leader. */
+  synchronized void mergeToken(int shardIndex, WriteToken token) {
+    WriteToken last = findLastToken(shardIndex);
+    if (last == null || last.recoveryVersion() < token.recoveryVersion()) {
+      addToken(shardIndex, token);
+    } else if (last.recoveryVersion() == token.recoveryVersion()) {
+      addToken(shardIndex, combineTokens(last, token));
+    }
+  }
+
+  /** Returns the shard's last token from before {@code issuedCounter}, if any. */
+  synchronized @Nullable Sample<WriteToken> findSample(int shardIndex, long issuedCounter) {
+    ThinnedHistory<WriteToken> history = historiesByShard.get(shardIndex);
+    return history == null ? null : history.findFloor(issuedCounter);
+  }
+
+  /** The counter and the log index are separate proofs, so each may be the higher of the two. */
+  private static WriteToken combineTokens(WriteToken preferred, WriteToken other) {
+    WriteToken token = preferred.withLogIndex(Math.max(preferred.logIndex(), other.logIndex()));
+    return preferred.runId() == other.runId() && other.counter() > preferred.counter()
+        ? token.withCounter(other.counter())
+        : token;
+  }
+
+  private @Nullable WriteToken findLastToken(int shardIndex) {
+    Sample<WriteToken> sample = findSample(shardIndex, Long.MAX_VALUE);
+    return sample == null ? null : sample.value();
+  }
+
+  private void addToken(int shardIndex, WriteToken token) {
+    ThinnedHistory<WriteToken> history =
+        historiesByShard.computeIfAbsent(
+            shardIndex, (int _) -> new ThinnedHistory<>(maxSampleCount));
+    Sample<WriteToken> last = history.getLastSample();
+    if (last != null && last.value().equals(token)) {
+      return;
+    }
+    if (last != null && last.key() > lastIssuedCounter) {
+      // No HTTP token stands for it.
+      history.removeLastSample();
+    }
+    history.addSample(counter.nextValue(), token);
+  }
+}

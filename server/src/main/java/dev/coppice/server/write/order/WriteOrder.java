@@ -1,0 +1,234 @@
+package dev.coppice.server.write.order;
+
+import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.message.WritePrecondition;
+import dev.coppice.protocol.message.WriteToken;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.write.order.ThinnedHistory.Sample;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica of an ID shard knows of the order in which the admitted writes started. It
+ * issues tokens and checks them. It is not replicated state: a replica that knows less only finds
+ * more rows stale.
+ */
+public final class WriteOrder {
+  /**
+   * A position on the node's write counter and in the shard's log. Either part suffices to prove
+   * that a write started before a token was issued.
+   */
+  private record Position(long counter, long logIndex) {
+    boolean mayPrecede(long startCounter, long writeLogIndex) {
+      return startCounter >= counter && writeLogIndex > logIndex;
+    }
+  }
+
+  static final long NO_LOG_INDEX = -1;
+
+  private static final long NO_COUNTER = Long.MIN_VALUE;
+  private static final int VERSION_SAMPLE_BYTES = 64;
+
+  /** Release 0.6.0 allows clock rates to differ by this fraction. */
+  private static final int CLOCK_DRIFT_DIVISOR = 16;
+
+  private final int shardIndex;
+  private final ClusterMap map;
+  private final RecentWrites recentWrites;
+  private final WriteCounter counter;
+
+  /** The writes up to each version had started by that position. */
+  private final ThinnedHistory<Position> positionsByVersion;
+
+  /** When the entries from each index on were appended. A follower may apply them much later. */
+  private final NavigableMap<Long, Long> appendCountersByIndex = new TreeMap<>();
+
+  /** Whether the shard may have had writes that this replica has not applied from the log. */
+  private final boolean hasUnrecordedWrites;
+
+  /** Those writes had started by this counter. */
+  private final long creationCounter;
+
+  /** Those writes are in no later entry. It is unknown until the first batch. */
+  private long unrecordedLogIndex = Long.MAX_VALUE;
+
+  private List<WriteTable.Entry> lastBatchEntries = List.of();
+  private long lastLogIndex;
+  private long lastAppendCounter;
+
+  public WriteOrder(int shardIndex, ClusterMap map, RecentWrites recentWrites, boolean isRestored) {
+    this.shardIndex = shardIndex;
+    this.map = map;
+    this.recentWrites = recentWrites;
+    counter = recentWrites.getCounter();
+    hasUnrecordedWrites = isRestored;
+    creationCounter = counter.nextValue();
+    positionsByVersion =
+        new ThinnedHistory<>(recentWrites.maxHistoryBytesPerShard / VERSION_SAMPLE_BYTES);
+  }
+
+  public void recordAppend(long firstIndex) {
+    appendCountersByIndex.tailMap(firstIndex).clear();
+    appendCountersByIndex.put(firstIndex, counter.nextValue());
+  }
+
+  /**
+   * Records an applied batch, given the ids of each of its admissions. {@code logIndex} 0 stands
+   * for a trial on a copy of the shard.
+   */
+  public void recordBatch(long logIndex, List<long[]> admittedIds) {
+    if (logIndex == 0) {
+      return;
+    }
+    unrecordedLogIndex = Math.min(unrecordedLogIndex, logIndex - 1);
+    lastLogIndex = logIndex;
+    Map.Entry<Long, Long> append = appendCountersByIndex.floorEntry(logIndex);
+    if (append != null) {
+      appendCountersByIndex.headMap(append.getKey()).clear();
+    }
+    // Any other entry was in the log when the replica started.
+    lastAppendCounter = append == null ? creationCounter : append.getValue();
+    lastBatchEntries =
+        admittedIds.stream()
+            .map(ids -> recentWrites.allWrites.recordAdmission(logIndex, lastAppendCounter, ids))
+            .toList();
+    // The node's HTTP tokens then cover this batch, whichever node its writes came through.
+    recentWrites.getShardTokens().mergeToken(shardIndex, createToken(WriteToken.UNKNOWN_START));
+  }
+
+  /** Records the rows that this replica did not get from a batch, up to {@code lastVersion}. */
+  public void recordRestoredRows(long lastVersion) {
+    // The last rule of isStale covers them.
+    positionsByVersion.addSample(lastVersion, new Position(NO_COUNTER, NO_LOG_INDEX));
+  }
+
+  /** Follows {@link #recordBatch} with what the batch did. */
+  public void recordEffects(
+      long logIndex, long lastVersion, long[] deletedIds, long[] unchangedIds) {
+    if (logIndex == 0) {
+      return;
+    }
+    positionsByVersion.addSample(lastVersion, new Position(lastAppendCounter, logIndex));
+    // Every earlier write of these ids had started by the append, also one that has been dropped.
+    recentWrites.deletes.recordAdmission(logIndex, lastAppendCounter, deletedIds);
+    recentWrites.unchangedUpserts.recordAdmission(logIndex, lastAppendCounter, unchangedIds);
+  }
+
+  /**
+   * Replaces the append of an admission of the last batch by the earlier bound that its leader
+   * knows, so that the writes that queued behind it are not stale.
+   */
+  public void setStartCounter(int admissionIndex, long startCounter) {
+    lastBatchEntries.get(admissionIndex).startCounter = startCounter;
+  }
+
+  /** Returns a counter by which a request that arrives now had started. */
+  public long recordArrival(WritePrecondition precondition) {
+    long arrivalCounter = counter.nextValue();
+    WriteToken latest = precondition.latestToken();
+    return precondition.isRenewed() && isOwnToken(latest)
+        ? Math.min(arrivalCounter, latest.requestStartCounter())
+        : arrivalCounter;
+  }
+
+  /** Returns a counter by which the recorded writes of {@code id} had started. */
+  public long getLastStartCounter(long id) {
+    WriteTable.Entry entry = recentWrites.allWrites.findEntry(id);
+    return entry == null ? NO_COUNTER : entry.startCounter;
+  }
+
+  public WriteToken createToken(long requestStartCounter) {
+    return new WriteToken(
+        counter.getRunId(),
+        counter.nextValue(),
+        requestStartCounter,
+        getRecoveryVersion(),
+        lastLogIndex);
+  }
+
+  /**
+   * Returns whether {@code id} may have had a write that started after the token was issued. For a
+   * final precondition, which no new token can help, {@link #mayHaveDroppedWrite} must be checked
+   * too.
+   */
+  public boolean isStale(WritePrecondition precondition, long id) {
+    Position token = findPosition(precondition);
+    if (hasLaterEntry(token, id, recentWrites.allWrites)
+        || (!precondition.isFinal() && precedesHorizon(token, recentWrites.allWrites))) {
+      return true;
+    }
+    // A rebuilt shard starts with an empty log, although its predecessor had writes.
+    return (hasUnrecordedWrites || getRecoveryVersion() > 0)
+        && token.mayPrecede(creationCounter, unrecordedLogIndex);
+  }
+
+  /**
+   * Returns whether {@code id}, whose stored state is {@code row}, may have had a write that
+   * started after the token and that the table of all writes has dropped. The last write of an
+   * absent id was a delete. That of a present one left its version or changed nothing.
+   */
+  public boolean mayHaveDroppedWrite(WritePrecondition precondition, long id, @Nullable Row row) {
+    Position token = findPosition(precondition);
+    if (!precedesHorizon(token, recentWrites.allWrites)) {
+      return false;
+    }
+    WriteTable table = row == null ? recentWrites.deletes : recentWrites.unchangedUpserts;
+    return hasLaterEntry(token, id, table)
+        || precedesHorizon(token, table)
+        || (row != null && precedesVersion(token, row.version()));
+  }
+
+  /** Returns whether a recorded write of {@code id} may have started after the token. */
+  public boolean hasLaterEntry(WritePrecondition precondition, long id) {
+    return hasLaterEntry(findPosition(precondition), id, recentWrites.allWrites);
+  }
+
+  private boolean precedesVersion(Position token, long version) {
+    Sample<Position> sample = positionsByVersion.findCeiling(version);
+    return sample == null || token.mayPrecede(sample.value().counter(), sample.value().logIndex());
+  }
+
+  private boolean precedesHorizon(Position token, WriteTable table) {
+    return table.hasDroppedWrites() && token.mayPrecede(table.getHorizonCounter(), lastLogIndex);
+  }
+
+  private static boolean hasLaterEntry(Position token, long id, WriteTable table) {
+    WriteTable.Entry entry = table.findEntry(id);
+    return entry != null && token.mayPrecede(entry.startCounter, entry.logIndex);
+  }
+
+  /** Returns a position at which the caller had not stopped waiting. */
+  private Position findPosition(WritePrecondition precondition) {
+    boolean isClockFree = map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
+    WriteToken token =
+        isClockFree && precondition.isGuessed() ? WriteToken.NONE : precondition.token();
+    long tokenCounter = isOwnToken(token) ? token.counter() : NO_COUNTER;
+    boolean isOfThisLog = token.runId() != 0 && token.recoveryVersion() == getRecoveryVersion();
+    return new Position(
+        isClockFree ? tokenCounter : Math.max(tokenCounter, estimateCounter(precondition)),
+        isOfThisLog ? token.logIndex() : NO_LOG_INDEX);
+  }
+
+  /**
+   * A busy gateway of release 0.6.0 has no token from its caller's wait, only a later one and the
+   * delay on its clock. It could write nothing without this estimate, which ends with its upgrade.
+   */
+  private long estimateCounter(WritePrecondition precondition) {
+    long lateNanos = precondition.lateNanos();
+    return isOwnToken(precondition.latestToken())
+        ? precondition.latestToken().counter() - lateNanos - lateNanos / CLOCK_DRIFT_DIVISOR
+        : NO_COUNTER;
+  }
+
+  private boolean isOwnToken(WriteToken token) {
+    return token.runId() == counter.getRunId();
+  }
+
+  private long getRecoveryVersion() {
+    return map.getRecovery().version();
+  }
+}
