@@ -14,17 +14,18 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a {@link ShardWrite} from replacing a later write of the same client. A fence from before
- * that write does so by itself, and any other makes the shard skip the row. A skipped row is
- * acknowledged once the later write is, as if it had been applied just before, and is sent again if
- * all later writes are refused.
+ * Keeps a {@link ShardWrite} from replacing a later write of the same client. Once that has
+ * started, each attempt tells the shard to skip their common rows; earlier attempts have too old a
+ * token. A skipped row is sent again if all later writes of its id are refused. If one is
+ * acknowledged, so is the row, as if it had been applied just before. With a {@link WriteIdentity}
+ * it is refused instead, because the shard has no record of it, and would apply a retry.
  */
 final class OrderedShardWrite {
   /** Starts a {@link ShardWrite} of the whole request, which reports on {@code pendingIds}. */
   interface Sender {
     void sendWrite(
         long[] pendingIds,
-        UnaryOperator<WritePrecondition> mapFence,
+        UnaryOperator<WritePrecondition> mapPrecondition,
         Consumer<ShardWrite.Result> onDone);
   }
 
@@ -69,7 +70,7 @@ final class OrderedShardWrite {
     this.callNumber = callNumber;
     this.allIds = allIds;
     this.sender = sender;
-    needsOrder = context.caller().mayStopWaitingUndetected() && !context.hasCallerIdentity();
+    needsOrder = context.caller().mayStopWaitingUndetected();
   }
 
   void start() {
@@ -79,12 +80,13 @@ final class OrderedShardWrite {
 
   private void sendRows(long[] ids) {
     skippedIds = new long[0];
-    sender.sendWrite(ids, fence -> addSkippedIds(fence, ids), result -> handleResult(ids, result));
+    sender.sendWrite(
+        ids, precondition -> addSkippedIds(precondition, ids), result -> handleResult(ids, result));
   }
 
-  private WritePrecondition addSkippedIds(WritePrecondition fence, long[] ids) {
+  private WritePrecondition addSkippedIds(WritePrecondition precondition, long[] ids) {
     if (!needsOrder) {
-      return fence;
+      return precondition;
     }
     var sentIds = new LongOpenHashSet(ids);
     skippedIds =
@@ -95,7 +97,7 @@ final class OrderedShardWrite {
                         || overlaps.findLaterWrite(id, callNumber) != LaterWrite.NONE_OR_REFUSED)
             .sorted()
             .toArray();
-    return fence.withSkippedIds(skippedIds);
+    return precondition.withSkippedIds(skippedIds);
   }
 
   private void handleResult(long[] ids, ShardWrite.Result result) {
@@ -131,18 +133,13 @@ final class OrderedShardWrite {
     var retriedIds = new LongArrayList();
     for (long id : ids) {
       LaterWrite later = overlaps.findLaterWrite(id, callNumber);
-      if (later == LaterWrite.ACKNOWLEDGED) {
+      if (later == LaterWrite.ACKNOWLEDGED && !context.hasCallerIdentity()) {
         overlaps.closeRow(id, callNumber, later);
-      } else if (later == LaterWrite.UNKNOWN || !mayContinue) {
+      } else if (later == LaterWrite.ACKNOWLEDGED || later == LaterWrite.UNKNOWN || !mayContinue) {
         failRow(id);
       } else {
         (later == LaterWrite.OPEN ? waitingIds : retriedIds).add(id);
       }
-    }
-    // A leader of 0.5.0 skips no row, so an attempt must report on all that are not acknowledged.
-    if (!failedIds.isEmpty()) {
-      retriedIds.forEach((long id) -> failRow(id));
-      retriedIds.clear();
     }
     if (!retriedIds.isEmpty()) {
       retriedIds.addAll(waitingIds);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a write what has become of the same client's later writes of its ids. Calls are numbered in
- * the order of their start. See journal/derived-future-timeout.md.
+ * the order of their start.
  */
 final class OverlappingWrites {
   /** The first of these that applies to any later write of an id. */

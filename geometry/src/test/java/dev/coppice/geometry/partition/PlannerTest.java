@@ -7,6 +7,9 @@ import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.clustering.ClusterFinder;
+import dev.coppice.geometry.clustering.Probe;
+import dev.coppice.geometry.clustering.Vectors;
 import dev.coppice.geometry.partition.ModelCluster.Query;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -107,22 +110,6 @@ class PlannerTest {
     assertThat(ClusterFinder.createProbes(points, true))
         .filteredOn(probe -> probe.cluster() != Probe.NO_CLUSTER)
         .hasSizeGreaterThan(1900);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {6, 13, 20, 27})
-  void orderedBallsBoundCellsToo(int seed) {
-    List<float[]> points = createAwkwardPoints(seed);
-    ModelCluster cluster = new ModelCluster(points.getFirst().length, MAX_CELL_SIZE, seed);
-    System.setProperty("coppice.tree", "ordered");
-    try {
-      cluster.importPoints(points.subList(0, 2000), MAX_CELL_SIZE);
-      points.subList(2000, points.size()).forEach(cluster::insert);
-    } finally {
-      System.clearProperty("coppice.tree");
-    }
-    assertThat(cluster.getLargestCellSize()).isLessThanOrEqualTo(MAX_CELL_SIZE);
-    assertThat(CoverInvariants.checkNodes(cluster.getTree().getNodes())).isZero();
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.coppice.server.write;
 
-
-
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Outages;
