@@ -71,9 +71,9 @@ final class CoppiceClientTest {
     var caller =
         new WriteCaller() {
           @Override
-          public long getNanosSinceWaiting() {
+          public @Nullable WriteToken getFinalToken(int shardIndex) {
             if (isThrownInLaterTask) {
-              return 0;
+              return null;
             }
             throw new OutOfMemoryError("scripted");
           }
@@ -98,15 +98,6 @@ final class CoppiceClientTest {
   void callerCanForbidDivision() {
     var caller =
         new WriteCaller() {
-          @Override
-          public long getNanosSinceWaiting() {
-            return 0;
-          }
-
-          @Override
-          public boolean isAbandoned() {
-            return false;
-          }
 
           @Override
           public boolean allowsDivision() {

@@ -20,7 +20,7 @@ final class OverlappingWritesTest {
   void costOfADividedCallDoesNotGrowWithOtherCalls() {
     var callers = new ArrayList<WriteCaller>();
     for (long firstId = 0; firstId < 200_000; firstId += 200) {
-      var caller = new WriteFuture();
+      var caller = new WriteFuture(new LatestTokens(1));
       long[] ids = LongStream.range(firstId, firstId + 200).toArray();
       overlaps.openDividedCall(caller, ids);
       long callNumber = overlaps.assignCallNumber(caller);
@@ -37,8 +37,8 @@ final class OverlappingWritesTest {
 
   @Test
   void idIsTrackedUntilItsLastDividedCallEnds() {
-    var first = new WriteFuture();
-    var second = new WriteFuture();
+    var first = new WriteFuture(new LatestTokens(1));
+    var second = new WriteFuture(new LatestTokens(1));
     overlaps.openDividedCall(first, IDS);
     overlaps.openDividedCall(second, new long[] {7, 7});
     overlaps.openRows(IDS, 2, true);
@@ -56,7 +56,7 @@ final class OverlappingWritesTest {
 
   @Test
   void boundedCallerKeepsTheOrderOfItsCaller() {
-    var caller = new BoundedCaller(new WriteFuture(), new CompletableFuture<>());
+    var caller = new BoundedCaller(new WriteFuture(new LatestTokens(1)), new CompletableFuture<>());
 
     assertThat(caller.mayStopWaitingUndetected()).isTrue();
   }

@@ -4,43 +4,55 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.protocol.message.WriteToken;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class WriteFutureTest {
-  private final WriteFuture write = new WriteFuture();
+  private final LatestTokens tokens = new LatestTokens(1);
+  private final WriteFuture write = new WriteFuture(tokens);
   private final CompletableFuture<Integer> derived = write.thenRun(() -> {}).thenApply(_ -> 1);
 
   @Test
-  void timedOutGetOfADerivedFutureEndsTheWait() throws InterruptedException {
+  void timedOutGetOfADerivedFutureEndsTheWait() {
     assertThat(hasWaitEnded()).isFalse();
     assertThatThrownBy(() -> derived.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
     assertThat(hasWaitEnded()).isTrue();
   }
 
   @Test
-  void orTimeoutOfADerivedFutureEndsTheWait() throws InterruptedException {
+  void finalTokenIsTheLastOneFromBeforeTheEndOfTheWait() {
+    var timely = new WriteToken(1, 1, 0, 0, 1);
+    tokens.recordToken(0, timely);
+    assertThatThrownBy(() -> write.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    tokens.recordToken(0, new WriteToken(1, 2, 0, 0, 2));
+
+    assertThat(write.getFinalToken(0)).isEqualTo(timely);
+  }
+
+  @Test
+  void orTimeoutOfADerivedFutureEndsTheWait() {
     assertThatThrownBy(derived.orTimeout(1, MILLISECONDS)::join)
         .hasCauseInstanceOf(TimeoutException.class);
     assertThat(hasWaitEnded()).isTrue();
   }
 
   @Test
-  void completeOnTimeoutOfADerivedFutureEndsTheWait() throws InterruptedException {
+  void completeOnTimeoutOfADerivedFutureEndsTheWait() {
     assertThat(derived.completeOnTimeout(2, 1, MILLISECONDS).join()).isEqualTo(2);
     assertThat(hasWaitEnded()).isTrue();
   }
 
   @Test
-  void cancelOfADerivedFutureEndsTheWaitButNotTheWrite() throws InterruptedException {
+  void cancelOfADerivedFutureEndsTheWaitButNotTheWrite() {
     derived.cancel(false);
     assertThat(hasWaitEnded()).isTrue();
     assertThat(write.isAbandoned()).isFalse();
   }
 
   @Test
-  void stageThatAnotherFutureCompletesEndsTheWait() throws InterruptedException {
+  void stageThatAnotherFutureCompletesEndsTheWait() {
     var timeout = new CompletableFuture<Integer>();
     var either = derived.applyToEither(timeout, value -> value);
     timeout.complete(2);
@@ -49,13 +61,13 @@ class WriteFutureTest {
   }
 
   @Test
-  void stageWithAnExpiredDeadlineEndsTheWait() throws InterruptedException {
+  void stageWithAnExpiredDeadlineEndsTheWait() {
     derived.applyToEither(CompletableFuture.completedFuture(2), value -> value).join();
     assertThat(hasWaitEnded()).isTrue();
   }
 
   @Test
-  void timedOutGetOfAMinimalStageEndsTheWait() throws InterruptedException {
+  void timedOutGetOfAMinimalStageEndsTheWait() {
     var stage = write.minimalCompletionStage().toCompletableFuture();
     assertThatThrownBy(() -> stage.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
     assertThat(hasWaitEnded()).isTrue();
@@ -73,7 +85,7 @@ class WriteFutureTest {
 
   /** Expected to fail; see journal/derived-future-timeout.md. */
   @Test
-  void timedOutGetOfAllOfEndsTheWait() throws InterruptedException {
+  void timedOutGetOfAllOfEndsTheWait() {
     assertThatThrownBy(() -> CompletableFuture.allOf(write).get(1, MILLISECONDS))
         .isInstanceOf(TimeoutException.class);
     boolean hasEnded = hasWaitEnded();
@@ -81,8 +93,7 @@ class WriteFutureTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  private boolean hasWaitEnded() throws InterruptedException {
-    Thread.sleep(1);
-    return write.getNanosSinceWaiting() > 0;
+  private boolean hasWaitEnded() {
+    return write.getFinalToken(0) != null;
   }
 }

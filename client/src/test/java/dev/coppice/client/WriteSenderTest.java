@@ -53,8 +53,8 @@ final class WriteSenderTest implements Transport, Connection {
   private final EventLoop loop = new EventLoop("client", Throwable::printStackTrace);
   private final BlockingQueue<Envelope> requests = new LinkedBlockingQueue<>();
   private @Nullable Listener listener;
-  private final WriteFuture caller = new WriteFuture();
   private final WriteSender sender = loop.call(this::createSender);
+  private final WriteFuture caller = new WriteFuture(sender.getLatestTokens());
 
   @AfterEach
   void closeLoop() {
@@ -143,7 +143,7 @@ final class WriteSenderTest implements Transport, Connection {
   }
 
   @Test
-  void renewsAStaleFenceWhileTheCallerWaits() throws InterruptedException {
+  void renewsAStaleTokenWhileTheCallerWaits() throws InterruptedException {
     var result = upsert(null, FIRST_ID);
     WriteRequest first = answerRequest(requests.take(), createStaleReply(1));
     answerRequest(requests.take(), createStaleReply(2));
@@ -154,7 +154,7 @@ final class WriteSenderTest implements Transport, Connection {
     assertThat(third.precondition())
         .usingRecursiveComparison()
         .isEqualTo(
-            new WritePrecondition(createToken(2), createToken(2), 0, true, false, false, false));
+            WritePrecondition.create(createToken(2), createToken(2), false, false, false, 0));
   }
 
   @Test
@@ -182,13 +182,14 @@ final class WriteSenderTest implements Transport, Connection {
     Envelope first = requests.take();
     assertThatThrownBy(() -> caller.get(1, TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);
-    Thread.sleep(100);
+
     answerRequest(first, createStaleReply(1));
-    WritePrecondition fence =
+    WritePrecondition precondition =
         requireNonNull(answerRequest(requests.take(), createStaleReply(2)).precondition());
 
-    assertThat(fence.timelyToken()).isEqualTo(WriteToken.NONE);
-    assertThat(fence.lateNanos()).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(99));
+    assertThat(precondition.token()).isEqualTo(WriteToken.NONE);
+    assertThat(precondition.latestToken().runId()).isZero();
+    assertThat(precondition.isFinal()).isTrue();
     assertThat(getFailure(result).isStale()).isTrue();
     assertThat(getFailure(result).getRefusedIds()).containsExactly(FIRST_ID);
   }
@@ -237,10 +238,7 @@ final class WriteSenderTest implements Transport, Connection {
             new Placement(Ids.getShardGroupId(1), 1, new long[] {1}, NO_IDS)));
     var rpc = new Rpc(loop, this, null);
     return new WriteSender(
-        loop,
-        SETTINGS,
-        new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))),
-        rpc.getClockGains());
+        loop, SETTINGS, new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))));
   }
 
   /** Upserts the ids with their row indexes as vectors. */
@@ -271,9 +269,9 @@ final class WriteSenderTest implements Transport, Connection {
     return new WriteReply(new long[] {id}, NO_IDS, "a cell is unavailable");
   }
 
-  private static WriteReply createStaleReply(long nanos) {
+  private static WriteReply createStaleReply(long counter) {
     return new WriteReply(
-        new long[] {FIRST_ID}, NO_IDS, "stale", createToken(nanos), true, false, false);
+        new long[] {FIRST_ID}, NO_IDS, "stale", createToken(counter), true, false, false);
   }
 
   private static WriteReply createUnknownDeferral() {
@@ -281,8 +279,8 @@ final class WriteSenderTest implements Transport, Connection {
         NO_IDS, new long[] {FIRST_ID}, "slow", createToken(1), false, true, false);
   }
 
-  private static WriteToken createToken(long nanos) {
-    return new WriteToken(1, nanos, 0, 0, 0);
+  private static WriteToken createToken(long counter) {
+    return new WriteToken(1, counter, 0, 0, 0);
   }
 
   private static long findIdOfShard(int shardIndex) {

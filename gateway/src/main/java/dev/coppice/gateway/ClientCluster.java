@@ -3,7 +3,6 @@ package dev.coppice.gateway;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.WriteCaller;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,11 +30,6 @@ record ClientCluster(CoppiceClient client) implements Cluster {
           client.upsertAsync(upsert.ids(), upsert.vectors(), upsert.identity(), caller);
       case Write.Delete delete -> client.deleteAsync(delete.ids(), delete.identity(), caller);
     };
-  }
-
-  @Override
-  public CompletableFuture<ClockReply> readClock(long nodeId) {
-    return client.readClockAsync(nodeId);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.coppice.gateway;
 
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.WriteCaller;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +14,6 @@ interface Cluster extends AutoCloseable {
   CompletableFuture<SearchResult> search(Search search);
 
   CompletableFuture<@Nullable Void> write(Write write, WriteCaller caller);
-
-  CompletableFuture<ClockReply> readClock(long nodeId);
 
   CompletableFuture<Optional<float[]>> getVector(long id);
 

@@ -1,18 +1,35 @@
 package dev.coppice.gateway;
 
 import dev.coppice.client.WriteCaller;
+import dev.coppice.protocol.message.WriteToken;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
  * The sender of an HTTP write. An open connection does not show that it still waits, because a
  * proxy can keep one open. So it counts as waiting only until its write token was issued.
  *
- * @param tokenNanos the {@link System#nanoTime} at or after which the request's token was issued
+ * @param tokensByShard the shard tokens for which the request's token stands
  */
-record HttpWriteCaller(long tokenNanos, BooleanSupplier isDisconnected) implements WriteCaller {
+record HttpWriteCaller(
+    TokenIssuer issuer,
+    Map<Integer, WriteToken> tokensByShard,
+    long turnKey,
+    BooleanSupplier isDisconnected)
+    implements WriteCaller {
   @Override
-  public long getNanosSinceWaiting() {
-    return Math.max(0, System.nanoTime() - tokenNanos);
+  public WriteToken getFinalToken(int shardIndex) {
+    return tokensByShard.getOrDefault(shardIndex, WriteToken.NONE);
+  }
+
+  @Override
+  public void recordToken(int shardIndex, WriteToken token) {
+    issuer.recordShardToken(shardIndex, token);
+  }
+
+  @Override
+  public long getTurnKey() {
+    return turnKey;
   }
 
   /** The sender expects a response within one timeout. */

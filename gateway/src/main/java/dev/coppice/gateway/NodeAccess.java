@@ -1,7 +1,6 @@
 package dev.coppice.gateway;
 
 import dev.coppice.client.ClientOptions;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +26,8 @@ public interface NodeAccess {
   /** Returns the id of the node's cluster, or 0 if it has not joined one. */
   long getClusterId();
 
-  /** Returns the time on the node's monotonic clock, or null if the node is not ready. */
-  @Nullable ClockReply readClock();
+  /** Returns null if the node is not ready. */
+  @Nullable TokenIssuer getTokenIssuer();
 
   CompletableFuture<NodeStats> getStats();
 

@@ -52,7 +52,7 @@ final class WriteEndpoint {
     }
     String token = request.getWriteToken();
     return token == null
-        ? tokens.issueToken(cluster, write).thenApply(issued -> createRedirect(request, issued, 1))
+        ? tokens.issueToken(write).thenApply(issued -> createRedirect(request, issued, 1))
         : tokens
             .write(cluster, write, token, request::isCancelled)
             .thenApply(_ -> Response.createOk());
@@ -71,7 +71,8 @@ final class WriteEndpoint {
     WriteRedirect redirect = request.getRedirect();
     // The next attempt would apply an admitted row a second time.
     if (redirect != null && !redirect.isLastAttempt() && failure.refusesAllIds(write)) {
-      return createRedirect(request, token, redirect.attempt() + 1);
+      return createRedirect(
+          request, WriteTokens.copyTurnKey(redirect.token(), token), redirect.attempt() + 1);
     }
     return failure
         .withError(new ApiError(409, "STALE_WRITE_TOKEN", failure.error().message()))

@@ -1,31 +1,31 @@
 package dev.coppice.gateway;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.coppice.client.WriteException;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.Limits;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
-import dev.coppice.raft.ClockDrift;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The header with which an HTTP caller proves that it had not stopped waiting at some time. A token
- * is a reading of one node's monotonic clock; another node asks that one for the token's age.
+ * The tokens with which an HTTP caller proves that it still waited at some point. The text is an
+ * {@link HttpToken} in hexadecimal. In a redirect a random turn key follows, by which an ID shard
+ * recognizes the retries of a caller that has no client id.
  */
 final class WriteTokens {
   static final String HEADER = "Coppice-Write-Token";
 
   private static final Pattern TOKEN =
-      Pattern.compile("([0-9a-f]{16})([0-9a-f]{16})([0-7][0-9a-f]{15})");
+      Pattern.compile("([0-9a-f]{16})([0-9a-f]{16})([0-7][0-9a-f]{15})([0-9a-f]{16}|)");
+  private static final int TURN_KEY_GROUP = 4;
+  private static final HexFormat HEX = HexFormat.of();
 
   private final NodeAccess node;
 
@@ -35,78 +35,94 @@ final class WriteTokens {
 
   /** Returns null if the node is not ready, or is isolated, so that no other node could ask it. */
   @Nullable String getToken() {
-    ClockReply reading = node.readClock();
-    return reading == null || node.isIsolated() ? null : formatToken(reading);
+    TokenIssuer issuer = node.getTokenIssuer();
+    return issuer == null || node.isIsolated() ? null : formatToken(issuer.issueToken());
   }
 
-  /** Returns a token that no acknowledged write of the ids of {@code write} has made stale. */
-  CompletableFuture<String> issueToken(Cluster cluster, Write write) {
-    String token = getToken();
-    return token == null
-        ? CompletableFuture.failedFuture(
-            new CoppiceException(
-                ErrorCode.UNAVAILABLE, "the node is cut off from the cluster; try another node"))
-        : completedFuture(token);
-  }
-
-  /** Runs {@code write}, without the rows whose ids may have been written since {@code token}. */
-  CompletableFuture<@Nullable Void> write(
-      Cluster cluster, Write write, String token, BooleanSupplier isAbandoned) {
-    return findIssueNanos(parseToken(token), cluster)
-        .<@Nullable Void>thenCompose(
-            issueNanos -> {
-              if (issueNanos.isEmpty()) {
-                throw new WriteException(
+  /** Returns a token for a redirect, which covers all acknowledged writes of the write's ids. */
+  CompletableFuture<String> issueToken(Write write) {
+    return requireIssuer()
+        .refreshShardTokens(write.ids())
+        .thenApply(
+            _ -> {
+              String token = getToken();
+              if (token == null) {
+                throw new CoppiceException(
                     ErrorCode.UNAVAILABLE,
-                    "the node that issued the write token has restarted, was paused or does not"
-                        + " answer",
-                    Arrays.stream(write.ids()).distinct().toArray(),
-                    new long[0],
-                    /* isStale= */ true);
+                    "the node is cut off from the cluster; try another node");
               }
-              return cluster.write(write, new HttpWriteCaller(issueNanos.getAsLong(), isAbandoned));
+              return token + HEX.toHexDigits(ThreadLocalRandom.current().nextLong());
             });
   }
 
-  static String formatToken(ClockReply reading) {
-    HexFormat hex = HexFormat.of();
-    return hex.toHexDigits(reading.nodeId())
-        + hex.toHexDigits(reading.clockId())
-        + hex.toHexDigits(reading.nanos());
+  /** Returns {@code newToken} with the turn key of {@code staleToken}, if that has one. */
+  static String copyTurnKey(String staleToken, String newToken) {
+    return newToken + matchToken(staleToken).group(TURN_KEY_GROUP);
   }
 
-  /** Throws {@code INVALID_ARGUMENT} unless {@code text} is a result of {@link #formatToken}. */
-  private static ClockReply parseToken(String text) {
+  /**
+   * Runs {@code write}, without the rows whose ids may have been written since the token {@code
+   * text}. After a stale failure, the node's next token covers the writes that caused it.
+   */
+  CompletableFuture<@Nullable Void> write(
+      Cluster cluster, Write write, String text, BooleanSupplier isAbandoned) {
+    Matcher matcher = matchToken(text);
+    var token =
+        new HttpToken(parseGroup(matcher, 1), parseGroup(matcher, 2), parseGroup(matcher, 3));
+    long turnKey = parseGroup(matcher, TURN_KEY_GROUP);
+    TokenIssuer issuer = requireIssuer();
+    return issuer
+        .resolveToken(token, write.ids())
+        .<@Nullable Void>thenCompose(
+            tokens ->
+                tokens.isEmpty()
+                    ? refuseUnknownToken(issuer, write)
+                    : cluster.write(
+                        write, new HttpWriteCaller(issuer, tokens.get(), turnKey, isAbandoned)));
+  }
+
+  static String formatToken(HttpToken token) {
+    return HEX.toHexDigits(token.nodeId())
+        + HEX.toHexDigits(token.runId())
+        + HEX.toHexDigits(token.counter());
+  }
+
+  private static CompletableFuture<@Nullable Void> refuseUnknownToken(
+      TokenIssuer issuer, Write write) {
+    return issuer
+        .refreshShardTokens(write.ids())
+        .<@Nullable Void>thenCompose(
+            _ ->
+                CompletableFuture.failedFuture(
+                    new WriteException(
+                        ErrorCode.UNAVAILABLE,
+                        "the node that issued the write token is unknown, has restarted, runs"
+                            + " release 0.6.0 or does not answer",
+                        Arrays.stream(write.ids()).distinct().toArray(),
+                        new long[0],
+                        /* isStale= */ true)));
+  }
+
+  private TokenIssuer requireIssuer() {
+    TokenIssuer issuer = node.getTokenIssuer();
+    if (issuer == null) {
+      throw ClusterConnector.createNotReadyException();
+    }
+    return issuer;
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} unless {@code text} has the form of a token. */
+  private static Matcher matchToken(String text) {
     Matcher matcher = TOKEN.matcher(text);
     if (!matcher.matches()) {
       throw Limits.createInvalidArgument(
           "%s=%s is not the value of that header in a response".formatted(HEADER, text));
     }
-    return new ClockReply(
-        HexFormat.fromHexDigitsToLong(matcher.group(1)),
-        HexFormat.fromHexDigitsToLong(matcher.group(2)),
-        HexFormat.fromHexDigitsToLong(matcher.group(3)));
+    return matcher;
   }
 
-  /**
-   * Returns a {@link System#nanoTime} at or after which {@code token} was issued. It is empty if
-   * the issuing node has restarted or does not answer.
-   */
-  private CompletableFuture<OptionalLong> findIssueNanos(ClockReply token, Cluster cluster) {
-    long startNanos = System.nanoTime();
-    ClockReply localReading = node.readClock();
-    boolean isLocal = localReading != null && localReading.nodeId() == token.nodeId();
-    return (isLocal ? completedFuture(localReading) : cluster.readClock(token.nodeId()))
-        .handle(
-            (reading, _) -> {
-              if (reading == null
-                  || reading.clockId() != token.clockId()
-                  || reading.nanos() < token.nanos()) {
-                return OptionalLong.empty();
-              }
-              long ageNanos = reading.nanos() - token.nanos();
-              return OptionalLong.of(
-                  startNanos - (isLocal ? ageNanos : ClockDrift.computeMaxNanos(ageNanos)));
-            });
+  /** An empty group is 0. */
+  private static long parseGroup(Matcher matcher, int group) {
+    return HexFormat.fromHexDigitsToLong(matcher.group(group));
   }
 }

@@ -11,7 +11,8 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
+import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
@@ -31,11 +32,11 @@ import java.util.function.Function;
 /**
  * A node and a cluster of three dimensions in memory, whose searches and writes can be replaced.
  */
-final class FakeCluster implements Cluster, NodeAccess {
+final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   static final int DIMENSION = 3;
   static final long NODE_ID = 7;
-  static final long OTHER_NODE_ID = 8;
-  static final long CLOCK_ID = 99;
+  static final long RUN_ID = 99;
+  static final WriteToken SHARD_TOKEN = new WriteToken(5, 6, 0, 0, 7);
   static final SearchResult.Stats STATS = new SearchResult.Stats(2, 1, 100);
 
   private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2);
@@ -43,13 +44,14 @@ final class FakeCluster implements Cluster, NodeAccess {
       new NodeHealth(5000, 0, 100, 100, 0, 0, 0, List.of());
 
   final Map<Long, float[]> points = new ConcurrentHashMap<>();
+  final Map<Integer, WriteToken> recordedTokens = new ConcurrentHashMap<>();
   final AtomicInteger failureCount = new AtomicInteger();
   volatile ClusterHealth health = new ClusterHealth(List.of(), true);
   volatile boolean isIsolated;
   volatile boolean isReady = true;
   volatile Write lastWrite;
   volatile WriteCaller lastCaller;
-  volatile long clockNanos = 1;
+  volatile long[] refreshedIds = {};
   volatile Function<Search, CompletableFuture<SearchResult>> searchHandler = this::scanPoints;
   volatile Function<Write, CompletableFuture<Void>> writeHandler = this::applyWrite;
 
@@ -84,16 +86,31 @@ final class FakeCluster implements Cluster, NodeAccess {
   }
 
   @Override
-  public ClockReply readClock() {
-    return new ClockReply(NODE_ID, CLOCK_ID, clockNanos);
+  public TokenIssuer getTokenIssuer() {
+    return this;
   }
 
-  /** One other node answers, and its clock equals this one's. */
   @Override
-  public CompletableFuture<ClockReply> readClock(long nodeId) {
-    return nodeId == OTHER_NODE_ID
-        ? completedFuture(new ClockReply(nodeId, CLOCK_ID, clockNanos))
-        : CompletableFuture.failedFuture(new CoppiceException(ErrorCode.UNAVAILABLE, "no reply"));
+  public HttpToken issueToken() {
+    return new HttpToken(NODE_ID, RUN_ID, 1);
+  }
+
+  @Override
+  public void recordShardToken(int shardIndex, WriteToken token) {
+    recordedTokens.put(shardIndex, token);
+  }
+
+  @Override
+  public CompletableFuture<Void> refreshShardTokens(long[] ids) {
+    refreshedIds = ids;
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
+      HttpToken token, long[] ids) {
+    return completedFuture(
+        token.equals(issueToken()) ? Optional.of(Map.of(0, SHARD_TOKEN)) : Optional.empty());
   }
 
   @Override

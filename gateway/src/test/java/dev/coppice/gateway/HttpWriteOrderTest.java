@@ -1,11 +1,11 @@
 package dev.coppice.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.gateway.TestConnection.Reply;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
+import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.net.TransportSecurity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,15 +13,12 @@ import java.nio.ByteOrder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the gateway tells the routing client about the caller of a write. */
 @Timeout(60)
 final class HttpWriteOrderTest {
   private static final String DELETE = "POST /v1/points/delete";
   private static final String IDS = "{\"ids\":[1]}";
-  private static final long TOKEN_AGE_NANOS = HOURS.toNanos(1);
 
   private final FakeCluster cluster = new FakeCluster();
   private final HttpServer server =
@@ -42,37 +39,40 @@ final class HttpWriteOrderTest {
   }
 
   @Test
-  void callerCountsAsWaitingUntilItsTokenWasIssued() throws IOException {
+  void writeCarriesOnlyTheShardTokensThatItsTokenStandsFor() throws IOException {
     String token = connection.call("GET /healthz", "").headers().get(WriteTokens.HEADER);
-    cluster.clockNanos = 1 + TOKEN_AGE_NANOS;
 
     assertThat(deleteWithToken(token).status()).isEqualTo(200);
 
-    assertThat(cluster.lastCaller.getNanosSinceWaiting())
-        .isBetween(TOKEN_AGE_NANOS, TOKEN_AGE_NANOS * 33 / 32);
+    assertThat(cluster.lastCaller.getFinalToken(0)).isEqualTo(FakeCluster.SHARD_TOKEN);
+    assertThat(cluster.lastCaller.getFinalToken(1)).isEqualTo(WriteToken.NONE);
+    assertThat(cluster.lastCaller.getTurnKey()).isZero();
+    assertThat(cluster.refreshedIds).isEmpty();
+    cluster.lastCaller.recordToken(1, FakeCluster.SHARD_TOKEN);
+    assertThat(cluster.recordedTokens).containsEntry(1, FakeCluster.SHARD_TOKEN);
   }
 
   @Test
-  void ageOfAnotherNodesTokenIncludesTheDrift() throws IOException {
-    var reading = new ClockReply(FakeCluster.OTHER_NODE_ID, FakeCluster.CLOCK_ID, 1);
-    cluster.clockNanos = 1 + TOKEN_AGE_NANOS;
+  void turnKeyOfARedirectSurvivesARenewal() {
+    var tokens = new WriteTokens(cluster);
+    var write = new Write.Delete(new long[] {1}, null);
+    String token = tokens.issueToken(write).join();
+    assertThat(cluster.refreshedIds).containsExactly(1);
+    tokens.write(cluster, write, token, () -> false).join();
+    long turnKey = cluster.lastCaller.getTurnKey();
 
-    assertThat(deleteWithToken(WriteTokens.formatToken(reading)).status()).isEqualTo(200);
+    tokens
+        .write(cluster, write, WriteTokens.copyTurnKey(token, tokens.getToken()), () -> false)
+        .join();
 
-    assertThat(cluster.lastCaller.getNanosSinceWaiting()).isGreaterThan(TOKEN_AGE_NANOS * 21 / 20);
+    assertThat(cluster.lastCaller.getTurnKey()).isEqualTo(turnKey).isNotZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"unreachable", "restarted", "future"})
-  void tokenOfUnknownAgeIsRefusedWithANewOne(String cause) throws IOException {
-    var reading =
-        new ClockReply(
-            cause.equals("unreachable") ? 123 : FakeCluster.NODE_ID,
-            FakeCluster.CLOCK_ID + (cause.equals("restarted") ? 1 : 0),
-            cluster.clockNanos + (cause.equals("future") ? 1 : 0));
+  @Test
+  void tokenOfZerosIsRefusedWithAFreshOne() throws IOException {
+    Reply refusal = deleteWithToken("0".repeat(48));
 
-    Reply refusal = deleteWithToken(WriteTokens.formatToken(reading));
-
+    assertThat(cluster.refreshedIds).containsExactly(1);
     assertThat(refusal.status()).isEqualTo(409);
     assertThat(refusal.getErrorCode()).isEqualTo("STALE_WRITE_TOKEN");
     assertThat(refusal.getJson().at("/error/refused_ids/0").asString()).isEqualTo("1");
@@ -85,7 +85,7 @@ final class HttpWriteOrderTest {
   void isolatedNodeIssuesNoTokenAndAsksForNoRetryWithOne() throws IOException {
     cluster.isIsolated = true;
 
-    Reply refusal = deleteWithToken(WriteTokens.formatToken(new ClockReply(123, 1, 1)));
+    Reply refusal = deleteWithToken(WriteTokens.formatToken(new HttpToken(123, 1, 1)));
 
     assertThat(refusal.status()).isEqualTo(503);
     assertThat(refusal.headers().get(WriteTokens.HEADER)).isNull();

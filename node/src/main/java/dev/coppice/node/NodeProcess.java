@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.client.ClientOptions;
 import dev.coppice.gateway.HttpServer;
 import dev.coppice.gateway.NodeAccess;
+import dev.coppice.gateway.TokenIssuer;
 import dev.coppice.index.Searcher;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.planner.PlannerOptions;
@@ -12,7 +13,6 @@ import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.protocol.net.NettyTransport;
@@ -37,6 +37,7 @@ import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import dev.coppice.server.storage.DivergedStores;
 import dev.coppice.server.storage.FileDisk;
+import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -276,8 +277,10 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     @Override
-    public @Nullable ClockReply readClock() {
-      return run.node().readClock();
+    public @Nullable TokenIssuer getTokenIssuer() {
+      Run current = run;
+      HttpTokenIssuer issuer = current.node().getTokenIssuer();
+      return issuer == null ? null : new GatewayTokenIssuer(issuer, current.loop());
     }
 
     @Override

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.WriteCaller;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.message.HttpToken;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -21,7 +21,7 @@ final class DroppedWriteTest {
   private static final long[] BULK_IDS = LongStream.range(1000, 4000).toArray();
 
   private final ManualCluster cluster = new ManualCluster(1);
-  private ClientCore gateway;
+  private SimulatedGateway gateway;
   private ClientCore other;
 
   /** A write to ids whose vectors are {@code [0]}. */
@@ -35,18 +35,18 @@ final class DroppedWriteTest {
   void startCluster() {
     cluster.settings = new ClusterSettings(1, 1, 100_000, true, true);
     cluster.limitWriteMemory(128 << 10);
-    cluster.foundCluster(ADDRESSES, 3);
-    gateway = cluster.connect(ADDRESSES);
+    gateway = new SimulatedGateway(cluster, cluster.foundCluster(ADDRESSES, 3).getFirst());
     other = cluster.connect(ADDRESSES);
   }
 
   @Test
   void writesLargerThanTheTableSucceed() {
     for (float value : new float[] {0, 1, 1}) {
-      upsertPoints(gateway, BULK_IDS, value, cluster.createRemoteCaller());
+      upsertWithToken(BULK_IDS, value, issueToken());
     }
     for (int count = 0; count < 2; count++) {
-      cluster.await(() -> gateway.delete(BULK_IDS, null, cluster.createRemoteCaller()));
+      HttpToken token = issueToken();
+      cluster.await(() -> gateway.write(BULK_IDS, new float[0], token));
     }
 
     assertThat(cluster.await(() -> other.get(BULK_IDS[BULK_IDS.length - 1]))).isEmpty();
@@ -54,12 +54,12 @@ final class DroppedWriteTest {
 
   @Test
   void overwriteOfAnEarlierWriteSucceeds() {
-    upsertPoints(other, IDS, 0, WriteCaller.WAITING);
+    upsertPoints(IDS, 0);
     cluster.runSeconds(1);
-    WriteCaller caller = cluster.createRemoteCaller();
-    upsertPoints(other, BULK_IDS, 0, WriteCaller.WAITING);
+    HttpToken token = issueToken();
+    upsertPoints(BULK_IDS, 0);
 
-    upsertPoints(gateway, IDS, 2, caller);
+    upsertWithToken(IDS, 2, token);
 
     assertThat(cluster.await(() -> other.get(IDS[0])).orElseThrow()).containsExactly(2);
   }
@@ -73,16 +73,16 @@ final class DroppedWriteTest {
     "DELETE,DELETE"
   })
   void lateWriteDoesNotReplaceADroppedOne(Kind laterKind, Kind bulkKind) {
-    upsertPoints(other, IDS, 0, WriteCaller.WAITING);
-    upsertPoints(other, BULK_IDS, 0, WriteCaller.WAITING);
+    upsertPoints(IDS, 0);
+    upsertPoints(BULK_IDS, 0);
     cluster.runSeconds(1);
-    WriteCaller caller = cluster.createRemoteCaller();
+    HttpToken token = issueToken();
     cluster.runSeconds(1);
     writePoints(IDS, laterKind);
     float[] expected = cluster.await(() -> other.get(IDS[0])).orElse(null);
     writePoints(BULK_IDS, bulkKind);
 
-    assertThatThrownBy(() -> upsertPoints(gateway, IDS, 2, caller))
+    assertThatThrownBy(() -> upsertWithToken(IDS, 2, token))
         .hasMessageContaining("more writes than it can track");
     assertThat(cluster.await(() -> other.get(IDS[0])).orElse(null)).isEqualTo(expected);
   }
@@ -91,13 +91,25 @@ final class DroppedWriteTest {
     if (kind == Kind.DELETE) {
       cluster.await(() -> other.delete(ids, null));
     } else {
-      upsertPoints(other, ids, kind == Kind.CHANGE ? 1 : 0, WriteCaller.WAITING);
+      upsertPoints(ids, kind == Kind.CHANGE ? 1 : 0);
     }
   }
 
-  private void upsertPoints(ClientCore client, long[] ids, float value, WriteCaller caller) {
+  private HttpToken issueToken() {
+    return cluster.await(() -> gateway.issueFreshToken(IDS));
+  }
+
+  private void upsertPoints(long[] ids, float value) {
+    cluster.await(() -> other.upsert(ids, createVectors(ids, value), null));
+  }
+
+  private void upsertWithToken(long[] ids, float value, HttpToken token) {
+    cluster.await(() -> gateway.write(ids, createVectors(ids, value), token));
+  }
+
+  private static float[] createVectors(long[] ids, float value) {
     float[] vectors = new float[ids.length];
     Arrays.fill(vectors, value);
-    cluster.await(() -> client.upsert(ids, vectors, null, caller));
+    return vectors;
   }
 }

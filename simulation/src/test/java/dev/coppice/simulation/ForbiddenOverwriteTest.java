@@ -15,15 +15,6 @@ final class ForbiddenOverwriteTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
 
   private static final class Importer implements WriteCaller {
-    @Override
-    public long getNanosSinceWaiting() {
-      return 0;
-    }
-
-    @Override
-    public boolean isAbandoned() {
-      return false;
-    }
 
     @Override
     public boolean forbidsOverwrite() {

@@ -11,15 +11,14 @@ import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
-import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
-import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.runtime.Counters.Counter;
-import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
@@ -41,7 +40,8 @@ final class LateWriteTest {
 
   private final ManualCluster cluster = new ManualCluster(1);
   private final List<Server> servers = new ArrayList<>(cluster.foundCluster(ADDRESSES, 3));
-  private final ClientCore first = cluster.connect(ADDRESSES);
+  private final SimulatedGateway gateway = new SimulatedGateway(cluster, findFollower());
+  private final ClientCore first = gateway.client;
   private final ClientCore second = cluster.connect(ADDRESSES);
 
   @ParameterizedTest
@@ -68,6 +68,7 @@ final class LateWriteTest {
   @ValueSource(booleans = {false, true})
   void hiddenPauseOfAGatewayDoesNotUndoALaterDelete(boolean isWallClockCorrected) {
     cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    HttpToken token = issueToken();
     long readNanos = cluster.clientProcess.nanoTime();
     cluster.runSeconds(1);
     cluster.await(() -> second.delete(IDS, null));
@@ -75,20 +76,8 @@ final class LateWriteTest {
     long pauseNanos = cluster.clientProcess.nanoTime() - readNanos - MILLISECONDS.toNanos(1);
     cluster.clientProcess.advanceMonotonicClock(-pauseNanos);
     cluster.clientProcess.shiftWallClock(isWallClockCorrected ? 0 : -pauseNanos);
-    var caller =
-        new WriteCaller() {
-          @Override
-          public long getNanosSinceWaiting() {
-            return cluster.clientProcess.nanoTime() - readNanos;
-          }
 
-          @Override
-          public boolean isAbandoned() {
-            return false;
-          }
-        };
-
-    CompletableFuture<Void> late = startUpsert(first, 1, caller);
+    CompletableFuture<Void> late = startRemoteUpsert(1, token);
     cluster.waitUntil(late::isDone);
 
     assertThat(getPoint()).isEmpty();
@@ -99,10 +88,11 @@ final class LateWriteTest {
   void writeThatWaitsForItsCellDoesNotUndoALaterDelete() {
     cluster.await(() -> first.upsert(OTHER_IDS, new float[] {0}, null));
     cluster.runSeconds(2);
+    HttpToken token = issueToken();
     ReplicaFinder.findCellMajority(servers, Ids.FIRST_LABEL, SHARD_ID)
         .forEach(server -> server.process.pause(MILLISECONDS.toNanos(2200)));
     cluster.events.runFor(MILLISECONDS.toNanos(600));
-    CompletableFuture<Void> late = startRemoteUpsert(1);
+    CompletableFuture<Void> late = startRemoteUpsert(1, token);
     cluster.runSeconds(1);
     assertThat(late).isNotDone();
 
@@ -117,12 +107,13 @@ final class LateWriteTest {
   @ValueSource(booleans = {false, true})
   void gatewayThatWasCutOffDoesNotOverwriteALaterWrite(boolean killsLeader) {
     cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    HttpToken token = issueToken();
     long healNanos = cluster.events.getNowNanos() + SECONDS.toNanos(5);
     cluster.network.addRule(
         (source, _, _) ->
             source.equals("client0") ? Math.max(0, healNanos - cluster.events.getNowNanos()) : 0,
         SECONDS.toNanos(5));
-    CompletableFuture<Void> late = startRemoteUpsert(1);
+    CompletableFuture<Void> late = startRemoteUpsert(1, token);
     cluster.runSeconds(2);
     cluster.await(() -> second.upsert(IDS, new float[] {2}, null));
     if (killsLeader) {
@@ -140,10 +131,10 @@ final class LateWriteTest {
   @Test
   void gatewayOverwritesItsOwnPreviousWriteDuringAFailover() {
     Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
-    cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    cluster.await(() -> gateway.writeWithRedirects(IDS, new float[] {0}));
     leader.kill();
 
-    CompletableFuture<Void> write = startRemoteUpsert(1);
+    CompletableFuture<Void> write = startRemoteUpsert(1, gateway.getToken());
     cluster.waitUntil(write::isDone);
 
     assertThat(write).isCompleted();
@@ -167,158 +158,32 @@ final class LateWriteTest {
     cluster.events.runFor(MILLISECONDS.toNanos(200));
     leader.kill();
 
-    CompletableFuture<Void> write = startRemoteUpsert(1);
-    cluster.waitUntil(() -> write.isDone() && previous.isDone());
+    cluster.await(() -> gateway.writeWithRedirects(IDS, new float[] {1}));
+    cluster.waitUntil(previous::isDone);
 
-    assertThat(write).isCompleted();
     assertThat(getPoint().orElseThrow()).containsExactly(1);
   }
 
-  /** A gateway of 0.5.0 sends no fence, also in the second before it learns of its removal. */
-  @Test
-  void lateWriteThroughAnOldGatewayDoesNotUndoALaterDelete() {
-    addRemovedOldNode();
-    var oldNode = new OldNodeStub(cluster);
+  /**
+   * A removed node of release 0.5.0 sends no precondition, and nothing need listen at its address.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeWithoutAPreconditionDoesNotUndoALaterDelete(boolean isRelayed) {
     cluster.await(() -> second.delete(IDS, null));
-
-    sendUnfencedUpsert(oldNode.rpc, /* attemptCount= */ 3);
-
-    assertThat(getPoint()).isEmpty();
-  }
-
-  @Test
-  void lastWriteOfAnOldGatewayThatHasExitedIsNotApplied() {
-    addRemovedOldNode();
-
-    sendUnfencedUpsert(cluster.createClientRpc(), /* attemptCount= */ 1);
-
-    assertThat(getPoint()).isEmpty();
-  }
-
-  @Test
-  void oldJavaClientWaitsForOneShortProbePerConnection() {
-    addRemovedOldNode();
-    long delayNanos = SECONDS.toNanos(60);
-    cluster.network.addRule(
-        (_, target, _) -> target.equals(OldNodeStub.ADDRESS) ? delayNanos : 0, delayNanos);
-    Rpc sender = cluster.createClientRpc();
-    String address = ReplicaFinder.findLeader(servers, SHARD_ID).address;
-    cluster.await(() -> cluster.call(sender, address, createUnfencedUpsert("first")));
-    cluster.events.runFor(MILLISECONDS.toNanos(400));
-
-    for (String clientId : List.of("first", "second")) {
-      assertThat(cluster.await(() -> cluster.call(sender, address, createUnfencedUpsert(clientId))))
-          .isInstanceOf(WriteReply.class);
-    }
-  }
-
-  @Test
-  void oldGatewayCannotUseTheAcceptedConnectionOfARelay() {
-    addRemovedOldNode();
     Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
-    String relayAddress = servers.get(leader == servers.getFirst() ? 1 : 0).address;
-    long leaderId = leader.node.getContext().nodeId();
-    relayWrite(
-        cluster.createClientRpc(),
-        relayAddress,
-        new RelayedWrite(leaderId, createUnfencedUpsert("client")));
-    assertThat(getPoint()).isPresent();
-    cluster.await(() -> second.delete(IDS, null));
+    var write = new WriteRequest(0, "old", 1, 1, IDS, new float[] {1}, 1000, null);
 
-    relayWrite(
-        new OldNodeStub(cluster).rpc,
-        relayAddress,
-        new RelayedWrite(leaderId, createUnfencedUpsert("old")));
+    Message reply =
+        cluster.await(
+            () ->
+                isRelayed
+                    ? cluster.call(
+                        findFollower().address, new RelayedWrite(leader.getNodeId(), write))
+                    : cluster.call(leader.address, write));
 
     assertThat(getPoint()).isEmpty();
-  }
-
-  @Test
-  void oldGatewayThatAnswersNoProbeDoesNotUndoALaterDelete() {
-    addRemovedOldNode();
-    var oldNode = new OldNodeStub(cluster);
-    dropProbesOfOldNode(oldNode);
-    cluster.await(() -> second.delete(IDS, null));
-
-    sendUnfencedUpsert(oldNode.rpc, /* attemptCount= */ 2);
-
-    assertThat(getPoint()).isEmpty();
-  }
-
-  @Test
-  void certificateIdentifiesAnOldGatewayAtAnyAddress() {
-    cluster.network.addNodeCertificate(OldNodeStub.ADDRESS);
-
-    sendUnfencedUpsert(new OldNodeStub(cluster).rpc, /* attemptCount= */ 3);
-
-    assertThat(getPoint()).isEmpty();
-  }
-
-  @Test
-  void upgradedNodeWithACertificateRelaysForAnOldJavaClient() {
-    addRemovedOldNode();
-    ADDRESSES.forEach(cluster.network::addNodeCertificate);
-    Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
-
-    relayWrite(
-        cluster.createClientRpc(),
-        servers.get(leader == servers.getFirst() ? 1 : 0).address,
-        new RelayedWrite(leader.getNodeId(), createUnfencedUpsert("client")));
-
-    assertThat(getPoint()).isPresent();
-  }
-
-  @Test
-  void oldGatewayWithoutAListenerDoesNotUndoALaterDelete() {
-    addRemovedOldNode();
-    cluster.await(() -> second.delete(IDS, null));
-
-    sendUnfencedUpsert(cluster.createClientRpc(), /* attemptCount= */ 2);
-
-    Optional<float[]> point = getPoint();
-    KnownIssue.expectFailure(() -> assertThat(point).isEmpty());
-  }
-
-  @Test
-  void oldJavaClientWritesWhileTheRemovedNodeIsStopped() {
-    addRemovedOldNode();
-
-    sendUnfencedUpsert(cluster.createClientRpc(), /* attemptCount= */ 2);
-
-    assertThat(getPoint()).isPresent();
-  }
-
-  @Test
-  void oldJavaClientWritesWhileTheSuccessorIsPaused() {
-    startSuccessor().process.pauseThread(SECONDS.toNanos(600));
-    cluster.runSeconds(60);
-
-    sendUnfencedUpsert(cluster.createClientRpc(), /* attemptCount= */ 2);
-
-    Optional<float[]> point = getPoint();
-    KnownIssue.expectFailure(() -> assertThat(point).isPresent());
-  }
-
-  @Test
-  void oldGatewayThatRestartsAfterItsSuccessorIsRejected() {
-    startSuccessor().kill();
-    cluster.runSeconds(60);
-
-    sendUnfencedUpsert(new OldNodeStub(cluster).rpc, /* attemptCount= */ 3);
-
-    assertThat(getPoint()).isEmpty();
-  }
-
-  @Test
-  void oldGatewayThatRestartsAfterItsSuccessorAndAnswersNoProbeIsRejected() {
-    startSuccessor().kill();
-    cluster.runSeconds(60);
-    var oldNode = new OldNodeStub(cluster);
-    dropProbesOfOldNode(oldNode);
-
-    sendUnfencedUpsert(oldNode.rpc, /* attemptCount= */ 3);
-
-    assertThat(getPoint()).isEmpty();
+    assertThat(((ErrorReply) reply).code()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
   }
 
   @Test
@@ -347,9 +212,10 @@ final class LateWriteTest {
 
   @Test
   void gatewayWritesThatQueueForOneIdAreNotRefused() {
-    var writes = new ArrayList<CompletableFuture<Void>>();
+    var gateways = List.of(gateway, new SimulatedGateway(cluster, servers.getLast()));
+    var writes = new ArrayList<CompletableFuture<Integer>>();
     for (int index = 0; index < 40; index++) {
-      writes.add(startUpsert(index % 2 == 0 ? first : second, index, cluster.createRemoteCaller()));
+      writes.add(gateways.get(index % 2).writeWithRedirects(IDS, new float[] {index}));
       cluster.events.runFor(MILLISECONDS.toNanos(12));
     }
     cluster.waitUntil(() -> writes.stream().allMatch(CompletableFuture::isDone));
@@ -388,53 +254,22 @@ final class LateWriteTest {
     assertThat(getPoint().orElseThrow()).containsExactly(1);
   }
 
-  private void addRemovedOldNode() {
-    Server server = servers.getFirst();
-    var records = List.of(OldNodeStub.RECORD.withState(NodeState.REPLACED));
-    server.process.execute(() -> server.node.getContext().map().learnFacts(records));
-    cluster.runSeconds(5);
-  }
-
-  /** Starts an upgraded member at the address of a removed node of 0.5.0. */
-  private Server startSuccessor() {
-    addRemovedOldNode();
-    Server successor = cluster.start(OldNodeStub.ADDRESS, ADDRESSES, new InMemoryDisk());
-    cluster.runSeconds(30);
-    return successor;
-  }
-
-  private static void dropProbesOfOldNode(OldNodeStub oldNode) {
-    oldNode.rpc.setRequestHandler(_ -> {});
-  }
-
-  private static WriteRequest createUnfencedUpsert(String clientId) {
-    return new WriteRequest(0, clientId, 1, 1, IDS, new float[] {1}, 1000, null);
-  }
-
-  private void relayWrite(Rpc sender, String relayAddress, RelayedWrite write) {
-    for (int attempt = 0; attempt < 3; attempt++) {
-      cluster.await(() -> cluster.call(sender, relayAddress, write));
-      cluster.runSeconds(2);
-    }
-  }
-
-  private void sendUnfencedUpsert(Rpc sender, int attemptCount) {
-    WriteRequest write = createUnfencedUpsert("old");
-    for (int attempt = 0; attempt < attemptCount; attempt++) {
-      String address = ReplicaFinder.findLeader(servers, SHARD_ID).address;
-      cluster.await(() -> cluster.call(sender, address, write));
-      cluster.runSeconds(2);
-    }
-  }
-
   private void delayFirstClient(long delayNanos, long durationNanos) {
     cluster.network.addRule(
         (source, _, type) -> source.equals("client0") && type.contains("Write") ? delayNanos : 0,
         durationNanos);
   }
 
-  private CompletableFuture<Void> startRemoteUpsert(float value) {
-    return startUpsert(first, value, cluster.createRemoteCaller());
+  private Server findFollower() {
+    return servers.get(ReplicaFinder.findLeader(servers, SHARD_ID) == servers.getFirst() ? 1 : 0);
+  }
+
+  private HttpToken issueToken() {
+    return cluster.await(() -> gateway.issueFreshToken(IDS));
+  }
+
+  private CompletableFuture<Void> startRemoteUpsert(float value, HttpToken token) {
+    return gateway.write(IDS, new float[] {value}, token);
   }
 
   private CompletableFuture<Void> startUpsert(ClientCore client, float value, WriteCaller caller) {

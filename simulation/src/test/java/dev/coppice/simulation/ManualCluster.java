@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.WriteCaller;
 import dev.coppice.node.Node;
 import dev.coppice.node.NodeConfig;
 import dev.coppice.planner.PlannerOptions;
@@ -33,7 +32,7 @@ import java.util.function.Supplier;
 /** Simulated nodes whose addresses, seeds and disks a test chooses at each start. */
 final class ManualCluster {
   /** The settings and the tuning of the nodes that start from now on. */
-  ClusterSettings settings = new ClusterSettings(1, 1, 1000, true, true);
+  ClusterSettings settings = createSettings(1);
 
   NodeTuning tuning = NodeTuning.createDefault();
 
@@ -108,6 +107,10 @@ final class ManualCluster {
             writeMemoryBytes);
   }
 
+  static ClusterSettings createSettings(int shardCount) {
+    return new ClusterSettings(1, shardCount, 1000, true, true);
+  }
+
   static InMemoryDisk createFoundingDisk() {
     var disk = new InMemoryDisk();
     disk.create(ClusterJoiner.FOUNDING_MARKER).close();
@@ -164,22 +167,6 @@ final class ManualCluster {
   ClientCore connect(List<String> seeds) {
     Transport transport = createClientTransport();
     return await(() -> ClientCore.connect(clientProcess, transport, seeds, Duration.ofSeconds(30)));
-  }
-
-  /** Returns the caller of a gateway, which is known to wait only at the present instant. */
-  WriteCaller createRemoteCaller() {
-    long startNanos = events.getNowNanos();
-    return new WriteCaller() {
-      @Override
-      public long getNanosSinceWaiting() {
-        return events.getNowNanos() - startNanos;
-      }
-
-      @Override
-      public boolean isAbandoned() {
-        return false;
-      }
-    };
   }
 
   /** Sends {@code request} to one node, without retries. */

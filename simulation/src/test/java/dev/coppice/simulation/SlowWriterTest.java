@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,16 +22,16 @@ final class SlowWriterTest {
 
   private final ManualCluster cluster = new ManualCluster(1);
   private final ClientCore farClient;
-  private final ClientCore gateway;
+  private final SimulatedGateway gateway;
   private final ClientCore nearClient;
   private final Scheduler scheduler;
   private int nearWriteCount;
   private int nearFailureCount;
 
   SlowWriterTest() {
-    cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    var servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     farClient = cluster.connect(ADDRESSES);
-    gateway = cluster.connect(ADDRESSES);
+    gateway = new SimulatedGateway(cluster, servers.getFirst());
     nearClient = cluster.connect(ADDRESSES);
     scheduler = cluster.createClientRpc().getScheduler();
     cluster.await(
@@ -83,12 +83,12 @@ final class SlowWriterTest {
    */
   private boolean tryUpsert(long uploadMillis, int maxAttemptCount) {
     for (int attempt = 0; attempt < maxAttemptCount; attempt++) {
-      WriteCaller caller = cluster.createRemoteCaller();
+      HttpToken token = gateway.getToken();
       cluster.events.runFor(MILLISECONDS.toNanos(uploadMillis));
       if (cluster.await(
           () ->
               gateway
-                  .upsert(IDS, new float[] {-1}, IDENTITY, caller)
+                  .write(IDS, new float[] {-1}, token, IDENTITY, 0)
                   .handle((_, failure) -> failure == null))) {
         return true;
       }

@@ -26,15 +26,6 @@ final class WrappedWriteTest {
   private final ClientCore client;
 
   private record AsyncCaller(boolean forbidsOverwrite) implements WriteCaller {
-    @Override
-    public long getNanosSinceWaiting() {
-      return 0;
-    }
-
-    @Override
-    public boolean isAbandoned() {
-      return false;
-    }
 
     @Override
     public boolean mayStopWaitingUndetected() {
@@ -59,6 +50,22 @@ final class WrappedWriteTest {
 
     assertThat(getVector(7)).isEmpty();
     assertThat(getVector(8)).containsExactly(1);
+  }
+
+  @Test
+  void delayedUpsertWithAnIdentityDoesNotUndoALaterDelete() {
+    delayNextWrite(2);
+    var caller = new AsyncCaller(/* forbidsOverwrite= */ false);
+    var identity = new WriteIdentity("caller", 1);
+    var first =
+        startWrite(() -> client.upsert(new long[] {7, 8}, new float[] {1, 1}, identity, caller));
+    cluster.await(() -> client.delete(IDS, null));
+
+    cluster.waitUntil(first::isDone);
+
+    assertThat(getVector(7)).isEmpty();
+    assertThat(getVector(8)).containsExactly(1);
+    assertThat(((WriteException) first.exceptionNow()).getRefusedIds()).containsExactly(7);
   }
 
   @Test

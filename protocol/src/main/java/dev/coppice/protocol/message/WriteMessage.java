@@ -23,6 +23,26 @@ public sealed interface WriteMessage extends ClientMessage {
       int timeoutMillis,
       @Added @Nullable WritePrecondition precondition)
       implements WriteMessage {
+    /** Creates a request without a token, which is stale if its ids may ever have been written. */
+    public WriteRequest(
+        int shardIndex,
+        String clientId,
+        long sequence,
+        long minOpenSequence,
+        long[] ids,
+        float[] vectors,
+        int timeoutMillis) {
+      this(
+          shardIndex,
+          clientId,
+          sequence,
+          minOpenSequence,
+          ids,
+          vectors,
+          timeoutMillis,
+          WritePrecondition.create(WriteToken.NONE));
+    }
+
     /** Returns the precondition of a request that the node has validated. */
     public WritePrecondition requirePrecondition() {
       return requireNonNull(precondition);

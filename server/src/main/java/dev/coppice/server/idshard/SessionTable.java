@@ -32,8 +32,8 @@ public final class SessionTable {
    */
   private static final int CLOSED_REQUEST_COUNT = 8;
 
-  /** This many of the latest sessions never expire, so a clock alone cannot remove a session. */
-  private static final int MIN_SESSION_COUNT = 64;
+  /** Up to this many small sessions never expire, so that a fast clock alone removes none. */
+  private static final int MIN_SESSION_COUNT = 32;
 
   /** The stored form of the table. */
   record Image(long clockMillis, List<SessionImage> sessions) {}
@@ -141,7 +141,7 @@ public final class SessionTable {
     return 8 * heapBytes < allowedEighths * limitBytes;
   }
 
-  void recordAdmission(ShardBatch.Admission admission) {
+  public void recordAdmission(ShardBatch.Admission admission) {
     ClientSession known = removeSession(admission.clientId());
     ClientSession session = known == null ? new ClientSession() : known;
     session.lastUseMillis = clockMillis;
@@ -152,7 +152,7 @@ public final class SessionTable {
     putSession(admission.clientId(), session, /* isNew= */ known == null);
   }
 
-  void advanceClock(long elapsedMillis) {
+  public void advanceClock(long elapsedMillis) {
     clockMillis += elapsedMillis;
     while (isOldestExpired()) {
       removeSession(sessions.firstKey());
@@ -160,8 +160,15 @@ public final class SessionTable {
   }
 
   private boolean isOldestExpired() {
-    return sessions.size() > MIN_SESSION_COUNT
-        && clockMillis - requireNonNull(sessions.get(sessions.firstKey())).lastUseMillis
+    if (sessions.isEmpty()) {
+      return false;
+    }
+    ClientSession oldest = requireNonNull(sessions.get(sessions.firstKey()));
+    boolean isSmall =
+        oldest.getRequestCount() <= 2 * CLOSED_REQUEST_COUNT
+            && !oldest.hasRefusedIdsBefore(Long.MAX_VALUE);
+    return (sessions.size() > MIN_SESSION_COUNT || !isSmall)
+        && clockMillis - oldest.lastUseMillis
             > (sessions.size() > MAX_SESSION_COUNT ? MIN_RETENTION_MILLIS : RETENTION_MILLIS);
   }
 

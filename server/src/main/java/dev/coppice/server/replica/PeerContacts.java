@@ -37,7 +37,7 @@ public final class PeerContacts {
 
   PeerContacts(NodeContext context) {
     this.context = context;
-    instanceCheck = new InstanceCheck(context.caches().recentWrites().getClockId());
+    instanceCheck = new InstanceCheck(context.caches().recentWrites().getRunId());
   }
 
   public void setDirectoryAvailable(boolean isAvailable) {

@@ -18,6 +18,7 @@ import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.write.admission.QueuedRequest;
 import dev.coppice.server.write.intent.IntentTask;
+import dev.coppice.server.write.order.IdReservations;
 import dev.coppice.server.write.order.IdReservations.RequestKey;
 import dev.coppice.server.write.order.WriteOrder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -127,11 +127,6 @@ final class AdmissionRoundTest implements ShardView {
   }
 
   @Override
-  public boolean canExtendAdmissions() {
-    return canExtendAdmissions;
-  }
-
-  @Override
   public IdReservations getReservations() {
     return reservations;
   }

@@ -66,7 +66,7 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
     shard.getSessions().advanceClock(30 * 60_000);
     assertThat(shard.getSessions().getRefusedIds("client-0", 1)).isEmpty();
     shard.getSessions().advanceClock(1);
-    assertThat(shard.getSessions().getHeapBytes()).isZero();
+    assertThat(shard.getSessions().getRefusedIds("client-0", 1)).isNull();
     assertThat(tryWrite("new", 1)).isTrue();
   }
 
@@ -186,11 +186,6 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
   @Override
   public long getSessionLimitBytes() {
     return SESSION_LIMIT_BYTES;
-  }
-
-  @Override
-  public boolean canExtendAdmissions() {
-    return true;
   }
 
   @Override

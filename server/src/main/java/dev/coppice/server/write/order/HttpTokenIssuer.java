@@ -59,7 +59,7 @@ public final class HttpTokenIssuer {
   /** The latest token of each other node whose shard tokens are in {@link #history}. */
   private final Long2ObjectMap<HttpToken> mergedTokensByNode = new Long2ObjectOpenHashMap<>();
 
-  private boolean hasRefreshedUnknownShards;
+  private volatile boolean hasRefreshedUnknownShards;
 
   public HttpTokenIssuer(
       long nodeId, Rpc rpc, ClusterMap map, GroupCaller caller, RecentWrites recentWrites) {
@@ -132,15 +132,9 @@ public final class HttpTokenIssuer {
     return result;
   }
 
-  /** Like {@link #resolveToken}, but empty for a token of another node. Thread-safe. */
-  public Optional<Map<Integer, WriteToken>> resolveOwnToken(HttpToken token, int[] shardIndexes) {
-    if (token.runId() != counter.getRunId() || token.counter() >= counter.nextValue()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        Arrays.stream(shardIndexes)
-            .boxed()
-            .collect(Collectors.toMap(index -> index, index -> findToken(index, token.counter()))));
+  /** Returns whether {@link #resolveToken} needs no message for {@code token}. Thread-safe. */
+  public boolean canResolveOnAnyThread(HttpToken token) {
+    return token.nodeId() == nodeId && hasRefreshedUnknownShards;
   }
 
   public Message answerLookup(TokenLookup lookup) {
@@ -172,6 +166,16 @@ public final class HttpTokenIssuer {
     if (isClockFree()) {
       counter.stopFollowingClock();
     }
+  }
+
+  private Optional<Map<Integer, WriteToken>> resolveOwnToken(HttpToken token, int[] shardIndexes) {
+    if (token.runId() != counter.getRunId() || token.counter() >= counter.nextValue()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Arrays.stream(shardIndexes)
+            .boxed()
+            .collect(Collectors.toMap(index -> index, index -> findToken(index, token.counter()))));
   }
 
   /** For a shard that this node leads, the HTTP token's own counter is the best proof. */

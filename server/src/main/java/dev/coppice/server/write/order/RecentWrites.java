@@ -32,6 +32,11 @@ public final class RecentWrites {
     shardTokens = new ShardTokenHistory(counter, maxHistoryBytesPerShard);
   }
 
+  /** Returns a random number that identifies this run of the node. */
+  public long getRunId() {
+    return counter.getRunId();
+  }
+
   WriteCounter getCounter() {
     return counter;
   }

@@ -4,138 +4,167 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact.Recovery;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.cell.CellFixture;
-import dev.coppice.server.idshard.ShardBatch;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Two replicas of one shard, each with a node's table and clock of its own. */
+/** Two replicas of one shard, each with a node's tables of its own. The clock stands still. */
 final class WriteOrderTest {
   private static final long ID = 1;
 
   private final CellFixture fixture = new CellFixture();
-  private final RecentWrites recentWrites =
-      new RecentWrites(fixture.scheduler, fixture.context.tuning());
-  private final WriteOrder leader = new WriteOrder(fixture.context, recentWrites, false);
+  private final RecentWrites recentWrites = createRecentWrites();
+  private final WriteOrder leader = new WriteOrder(0, fixture.context.map(), recentWrites, false);
   private final WriteOrder follower = createReplica(/* isRestored= */ false);
   private long logIndex;
 
   @Test
-  void onlyALaterWriteOfTheSameIdMakesAFenceStale() {
+  void onlyALaterWriteOfTheSameIdMakesATokenStale() {
     admit(ID);
-    WritePrecondition fence = createFence(leader);
+    WritePrecondition precondition = createPrecondition(leader);
     admit(ID + 1);
-    assertThat(List.of(leader, follower)).noneMatch(order -> order.isStale(fence, ID));
+    assertThat(List.of(leader, follower)).noneMatch(order -> order.isStale(precondition, ID));
 
     admit(ID);
-    assertThat(List.of(leader, follower)).allMatch(order -> order.isStale(fence, ID));
+    assertThat(List.of(leader, follower)).allMatch(order -> order.isStale(precondition, ID));
   }
 
   @Test
   void writeThatStartedBeforeTheTokenIsNoConflict() {
-    long startNanos = fixture.context.nanoTime();
-    fixture.scheduler.advanceMillis(1);
-    WritePrecondition fence = createFence(leader);
-    admit(ID);
-    leader.setStartNanos(0, startNanos);
+    long startCounter = leader.recordArrival(WritePrecondition.create(WriteToken.NONE));
 
-    assertThat(leader.isStale(fence, ID)).isFalse();
+    WritePrecondition precondition = createPrecondition(leader);
+    admit(ID);
+    leader.setStartCounter(0, startCounter);
+
+    assertThat(leader.isStale(precondition, ID)).isFalse();
   }
 
   @Test
-  void lateTokenProvesOnlyTheCallersWaitLessTheDrift() {
+  void lateTokenOfRelease060IsDatedUntilTheUpgradeEnds() {
     admit(ID);
     fixture.scheduler.advanceMillis(999);
     WriteToken token = leader.createToken(0);
 
-    assertThat(leader.isStale(createLateFence(token, 940), ID)).isFalse();
-    assertThat(leader.isStale(createLateFence(token, 950), ID)).isTrue();
+    assertThat(leader.isStale(createLatePrecondition(token, 940), ID)).isFalse();
+    assertThat(leader.isStale(createLatePrecondition(token, 950), ID)).isTrue();
+
+    fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
+    assertThat(leader.isStale(createLatePrecondition(token, 1), ID)).isTrue();
+  }
+
+  @Test
+  void gatewayOfRelease060CannotWriteWithoutATokenAfterTheUpgrade() {
+    admit(ID);
+    WriteToken token = leader.createToken(0);
+    var guessed =
+        new WritePrecondition(
+            token,
+            token,
+            0,
+            true,
+            false,
+            false,
+            false,
+            new long[0],
+            new WritePrecondition.HttpConnection(5, 0),
+            0);
+    assertThat(leader.isStale(guessed, ID)).isFalse();
+
+    fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
+
+    assertThat(leader.isStale(guessed, ID)).isTrue();
   }
 
   @Test
   void followerDatesAWriteByTheLastAppendOfItsEntry() {
     follower.recordAppend(1);
     follower.recordAppend(3);
-    fixture.scheduler.advanceMillis(1);
-    WritePrecondition fence = createFence(follower);
-    fixture.scheduler.advanceMillis(1);
+
+    WritePrecondition precondition = createPrecondition(follower);
+
     follower.recordAppend(2);
     for (long index = 1; index <= 3; index++) {
-      follower.recordBatch(index, List.of(createAdmission(index)));
+      follower.recordBatch(index, List.of(new long[] {index}));
     }
 
-    assertThat(follower.isStale(fence, 1)).isFalse();
-    assertThat(follower.isStale(fence, 2)).isTrue();
-    assertThat(follower.isStale(fence, 3)).isTrue();
+    assertThat(follower.isStale(precondition, 1)).isFalse();
+    assertThat(follower.isStale(precondition, 2)).isTrue();
+    assertThat(follower.isStale(precondition, 3)).isTrue();
   }
 
   @Test
   void restoredReplicaAssumesWritesUpToItsCreation() {
-    WritePrecondition fence = createFence(leader);
+    WritePrecondition precondition = createPrecondition(leader);
     admit(ID);
     WriteOrder restored = createReplica(/* isRestored= */ true);
-    fixture.scheduler.advanceMillis(1);
 
-    assertThat(restored.isStale(fence, ID)).isTrue();
-    assertThat(restored.isStale(createFence(restored), ID)).isFalse();
+    assertThat(restored.isStale(precondition, ID)).isTrue();
+    assertThat(restored.isStale(createPrecondition(restored), ID)).isFalse();
   }
 
   @Test
   void rebuiltShardIgnoresTheLogIndexOfItsPredecessor() {
     admit(ID);
     admit(ID);
-    WritePrecondition fence = createFence(leader);
+    WritePrecondition precondition = createPrecondition(leader);
     fixture.context.map().learnFacts(List.of(new Recovery(4, new long[0], new long[0])));
     WriteOrder rebuilt = createReplica(/* isRestored= */ false);
     rebuilt.recordBatch(1, List.of());
 
-    assertThat(rebuilt.isStale(fence, ID)).isTrue();
+    assertThat(rebuilt.isStale(precondition, ID)).isTrue();
   }
 
   @Test
-  void fullTableForgetsAWriteButStillRejectsEarlierFences() {
-    WritePrecondition fence = createFence(leader);
+  void fullTableForgetsAWriteButStillRejectsEarlierTokens() {
+    WritePrecondition precondition = createPrecondition(leader);
     admit(ID);
     long maxIdCount = fixture.context.tuning().writeMemoryBytes() / 4 / 32;
     long[] otherIds = LongStream.rangeClosed(ID + 1, ID + maxIdCount).toArray();
     leader.recordAppend(++logIndex);
-    leader.recordBatch(logIndex, List.of(createAdmission(otherIds)));
-    fixture.scheduler.advanceMillis(1);
+    leader.recordBatch(logIndex, List.of(otherIds));
 
-    assertThat(recentWrites.findEntry(ID)).isNull();
-    assertThat(leader.isStale(fence, ID)).isTrue();
-    assertThat(leader.isStale(createFence(leader), ID)).isFalse();
+    assertThat(recentWrites.allWrites.findEntry(ID)).isNull();
+    assertThat(leader.isStale(precondition, ID)).isTrue();
+    assertThat(leader.isStale(createPrecondition(leader), ID)).isFalse();
   }
 
   private WriteOrder createReplica(boolean isRestored) {
-    return new WriteOrder(
-        fixture.context, new RecentWrites(fixture.scheduler, fixture.context.tuning()), isRestored);
+    return new WriteOrder(0, fixture.context.map(), createRecentWrites(), isRestored);
   }
 
   private void admit(long id) {
     logIndex++;
-    fixture.scheduler.advanceMillis(1);
+
     for (WriteOrder order : List.of(leader, follower)) {
       order.recordAppend(logIndex);
-      order.recordBatch(logIndex, List.of(createAdmission(id)));
+      order.recordBatch(logIndex, List.of(new long[] {id}));
     }
-    fixture.scheduler.advanceMillis(1);
   }
 
-  private static ShardBatch.Admission createAdmission(long... ids) {
-    return new ShardBatch.Admission("client", 1, 1, ids, new float[0], new long[0], 0, false);
+  private RecentWrites createRecentWrites() {
+    return new RecentWrites(fixture.scheduler, fixture.context.tuning().writeMemoryBytes(), 1);
   }
 
-  private static WritePrecondition createFence(WriteOrder issuer) {
-    WriteToken token = issuer.createToken(0);
-    return new WritePrecondition(token, token, 0, false, false, false, false);
+  private static WritePrecondition createPrecondition(WriteOrder issuer) {
+    return WritePrecondition.create(issuer.createToken(0));
   }
 
-  private static WritePrecondition createLateFence(WriteToken token, long lateMillis) {
+  private static WritePrecondition createLatePrecondition(WriteToken token, long lateMillis) {
     return new WritePrecondition(
-        WriteToken.NONE, token, MILLISECONDS.toNanos(lateMillis), true, false, false, false);
+        WriteToken.NONE,
+        token,
+        MILLISECONDS.toNanos(lateMillis),
+        true,
+        false,
+        false,
+        false,
+        new long[0],
+        new WritePrecondition.HttpConnection(0, 0),
+        0);
   }
 }

@@ -1,0 +1,60 @@
+package dev.coppice.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.gateway.TokenIssuer;
+import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.WriteToken;
+import dev.coppice.server.write.order.HttpTokenIssuer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the gateway's calls to the node's issuer, on the owner thread if they send messages. */
+record GatewayTokenIssuer(HttpTokenIssuer issuer, Executor ownerThread) implements TokenIssuer {
+  /** Above the issuer's own timeouts, which do not run on a stalled or stopped owner thread. */
+  private static final int TIMEOUT_SECONDS = 3;
+
+  @Override
+  public HttpToken issueToken() {
+    return issuer.issueToken();
+  }
+
+  @Override
+  public void recordShardToken(int shardIndex, WriteToken token) {
+    issuer.recordShardToken(shardIndex, token);
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> refreshShardTokens(long[] ids) {
+    int[] shardIndexes = issuer.findShardIndexes(ids);
+    return this.<@Nullable Void>callOwnerThread(
+        () -> issuer.refreshShardTokens(shardIndexes), null);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
+      HttpToken token, long[] ids) {
+    int[] shardIndexes = issuer.findShardIndexes(ids);
+    return issuer.canResolveOnAnyThread(token)
+        ? issuer.resolveToken(token, shardIndexes)
+        : callOwnerThread(() -> issuer.resolveToken(token, shardIndexes), Optional.empty());
+  }
+
+  /** Returns {@code fallback} if the owner thread has stopped or does not finish in time. */
+  private <T extends @Nullable Object> CompletableFuture<T> callOwnerThread(
+      Supplier<CompletableFuture<T>> start, T fallback) {
+    try {
+      return CompletableFuture.supplyAsync(start, ownerThread)
+          .<T>thenCompose(Function.identity())
+          .completeOnTimeout(fallback, TIMEOUT_SECONDS, SECONDS);
+    } catch (RejectedExecutionException _) {
+      return CompletableFuture.completedFuture(fallback);
+    }
+  }
+}
