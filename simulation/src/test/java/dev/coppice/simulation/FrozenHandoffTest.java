@@ -12,6 +12,8 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
+import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -26,6 +28,7 @@ final class FrozenHandoffTest {
   private static final int BATCH_SIZE = 40;
 
   private final Simulation simulation = startCluster();
+  private WriteToken token = WriteToken.NONE;
   private long sequence = 1;
   private int raftBatchCount;
 
@@ -156,7 +159,8 @@ final class FrozenHandoffTest {
     List<Message> replies = new ArrayList<>();
     simulation.operator.call(
         requireNonNull(simulation.cluster.findLeader(Ids.getShardGroupId(0))).getAddress(),
-        new WriteRequest(0, "test", sequence, sequence, ids, vectors, 3000),
+        new WriteRequest(
+            0, "test", sequence, sequence, ids, vectors, 3000, WritePrecondition.create(token)),
         replies::add);
     return replies;
   }
@@ -164,7 +168,9 @@ final class FrozenHandoffTest {
   private WriteReply waitForReply(List<Message> replies) {
     simulation.events.runUntil(() -> !replies.isEmpty(), SECONDS.toNanos(10));
     assertThat(replies).singleElement().isInstanceOf(WriteReply.class);
-    return (WriteReply) replies.getFirst();
+    var reply = (WriteReply) replies.getFirst();
+    token = reply.token();
+    return reply;
   }
 
   /** Uses the first seed with one ID shard and one cell. */

@@ -8,6 +8,8 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
+import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,7 @@ final class IntentMemoryTest {
   private static final long FIRST_ID = 1_000_000;
 
   private final Simulation simulation = startCluster();
+  private WriteToken token = WriteToken.NONE;
   private long sequence;
   private long maxIntentBytes;
 
@@ -47,7 +50,9 @@ final class IntentMemoryTest {
   private void writePoints(long firstId, int count, float[] vectors) {
     long[] ids = LongStream.range(firstId, firstId + count).toArray();
     sequence++;
-    var request = new WriteRequest(0, "test", sequence, sequence, ids, vectors, 10_000);
+    var request =
+        new WriteRequest(
+            0, "test", sequence, sequence, ids, vectors, 10_000, WritePrecondition.create(token));
     long groupId = Ids.getShardGroupId(0);
     SimulatedMachine leader = requireNonNull(simulation.cluster.findLeader(groupId));
     Replica replica = leader.findReplica(groupId);
@@ -62,6 +67,7 @@ final class IntentMemoryTest {
     WriteReply reply = (WriteReply) replies.getFirst();
     assertThat(reply.refusedIds()).as(reply.reason()).isEmpty();
     assertThat(reply.unknownIds()).isEmpty();
+    token = reply.token();
   }
 
   /** Uses the first seed with one ID shard, little write memory and two different leaders. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
@@ -29,8 +30,16 @@ import org.jspecify.annotations.Nullable;
  * sessions.
  */
 public final class IdShard implements StateMachine {
-  /** The stored form of everything but the rows. */
-  record Metadata(long lastVersion, List<Intent> openIntents, SessionTable.Image sessions) {}
+  /**
+   * The stored form of everything but the rows.
+   *
+   * @param writeEndIndex see {@link WriteOrder#getWriteEndIndex}
+   */
+  record Metadata(
+      long lastVersion,
+      List<Intent> openIntents,
+      SessionTable.Image sessions,
+      @Added long writeEndIndex) {}
 
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final OkReply OK = new OkReply();
@@ -56,15 +65,11 @@ public final class IdShard implements StateMachine {
     dimension = context.getSettings().dimension();
     sessions = new SessionTable();
     rows = stores.isEmpty() ? context.createStore(false) : stores.getFirst();
-    order =
-        new WriteOrder(
-            shardIndex,
-            context.map(),
-            context.caches().recentWrites(),
-            /* isRestored= */ encodedMetadata.length > 0);
+    order = new WriteOrder(shardIndex, context.map(), context.caches().recentWrites());
     if (encodedMetadata.length > 0) {
       Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
       lastVersion = metadata.lastVersion();
+      order.recordSnapshot(metadata.writeEndIndex());
       order.recordRestoredRows(lastVersion);
       metadata.openIntents().forEach(this::openIntent);
       sessions.load(metadata.sessions());
@@ -162,7 +167,11 @@ public final class IdShard implements StateMachine {
   @Override
   public byte[] saveMetadata() {
     return METADATA_CODEC.encode(
-        new Metadata(lastVersion, List.copyOf(openByVersion.values()), sessions.save()));
+        new Metadata(
+            lastVersion,
+            List.copyOf(openByVersion.values()),
+            sessions.save(),
+            order.getWriteEndIndex()));
   }
 
   @Override

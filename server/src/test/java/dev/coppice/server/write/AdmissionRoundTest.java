@@ -18,8 +18,6 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rounds on a shard whose cells are all available, and where a row takes {@code rowMillis}. */
 final class AdmissionRoundTest implements ShardView {
@@ -27,7 +25,7 @@ final class AdmissionRoundTest implements ShardView {
   private final IdShard shard = new IdShard(fixture.context, 0, new byte[0], List.of());
   private final IdReservations reservations = new IdReservations(fixture.scheduler, () -> {});
   private long rowMillis;
-  private boolean canExtendAdmissions = true;
+
   private long sequence;
 
   @Test
@@ -77,18 +75,17 @@ final class AdmissionRoundTest implements ShardView {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void retryAdmitsExactlyTheRemainingRows(boolean isExtendedAtFirst) {
+  @Test
+  void retryAdmitsExactlyTheRemainingRows() {
     rowMillis = 3;
-    canExtendAdmissions = isExtendedAtFirst;
+
     PendingWrite write = createWrite(1000, 1100);
     var round = new AdmissionRound(fixture.context, this);
     assertThat(round.offerWrite(write)).isFalse();
     shard.getSessions().recordAdmission(round.admissions.getFirst());
 
     rowMillis = 0;
-    canExtendAdmissions = true;
+
     sequence--;
     var retryRound = new AdmissionRound(fixture.context, this);
     assertThat(retryRound.offerWrite(createWrite(1000, 1100))).isTrue();

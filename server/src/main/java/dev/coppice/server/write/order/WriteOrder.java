@@ -30,6 +30,8 @@ public final class WriteOrder {
 
   static final long NO_LOG_INDEX = -1;
 
+  private static final long FIRST_LOG_INDEX = 1;
+  private static final long UNKNOWN_END_INDEX = 0;
   private static final long NO_COUNTER = Long.MIN_VALUE;
   private static final int VERSION_SAMPLE_BYTES = 64;
 
@@ -48,27 +50,46 @@ public final class WriteOrder {
   private final NavigableMap<Long, Long> appendCountersByIndex = new TreeMap<>();
 
   /** Whether the shard may have had writes that this replica has not applied from the log. */
-  private final boolean hasUnrecordedWrites;
+  private boolean hasUnrecordedWrites;
 
   /** Those writes had started by this counter. */
   private final long creationCounter;
 
-  /** Those writes are in no later entry. It is unknown until the first batch. */
+  /** Those writes are in no later entry. Without a snapshot's record, the first batch bounds it. */
   private long unrecordedLogIndex = Long.MAX_VALUE;
 
   private List<WriteTable.Entry> lastBatchEntries = List.of();
+  private long writeEndIndex = FIRST_LOG_INDEX;
   private long lastLogIndex;
   private long lastAppendCounter;
 
-  public WriteOrder(int shardIndex, ClusterMap map, RecentWrites recentWrites, boolean isRestored) {
+  public WriteOrder(int shardIndex, ClusterMap map, RecentWrites recentWrites) {
     this.shardIndex = shardIndex;
     this.map = map;
     this.recentWrites = recentWrites;
     counter = recentWrites.getCounter();
-    hasUnrecordedWrites = isRestored;
+
     creationCounter = counter.nextValue();
     positionsByVersion =
         new ThinnedHistory<>(recentWrites.maxHistoryBytesPerShard / VERSION_SAMPLE_BYTES);
+  }
+
+  /**
+   * Returns an index from which on the applied entries have no write, or 0 if none is known. A
+   * snapshot stores it, so that a token from after the last write stays valid on a restored
+   * replica. Release 0.6.0 can read only 0.
+   */
+  public long getWriteEndIndex() {
+    return isClockFree() ? writeEndIndex : UNKNOWN_END_INDEX;
+  }
+
+  /** Records that the replica starts from a snapshot, whose writes it has not seen. */
+  public void recordSnapshot(long storedWriteEndIndex) {
+    writeEndIndex = storedWriteEndIndex;
+    hasUnrecordedWrites = writeEndIndex != FIRST_LOG_INDEX;
+    if (writeEndIndex > FIRST_LOG_INDEX) {
+      unrecordedLogIndex = writeEndIndex - 1;
+    }
   }
 
   public void recordAppend(long firstIndex) {
@@ -86,6 +107,9 @@ public final class WriteOrder {
     }
     unrecordedLogIndex = Math.min(unrecordedLogIndex, logIndex - 1);
     lastLogIndex = logIndex;
+    if (!admittedIds.isEmpty()) {
+      writeEndIndex = logIndex + 1;
+    }
     Map.Entry<Long, Long> append = appendCountersByIndex.floorEntry(logIndex);
     if (append != null) {
       appendCountersByIndex.headMap(append.getKey()).clear();
@@ -203,13 +227,13 @@ public final class WriteOrder {
 
   /** Returns a position at which the caller had not stopped waiting. */
   private Position findPosition(WritePrecondition precondition) {
-    boolean isClockFree = map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
+
     WriteToken token =
-        isClockFree && precondition.isGuessed() ? WriteToken.NONE : precondition.token();
+        isClockFree() && precondition.isGuessed() ? WriteToken.NONE : precondition.token();
     long tokenCounter = isOwnToken(token) ? token.counter() : NO_COUNTER;
     boolean isOfThisLog = token.runId() != 0 && token.recoveryVersion() == getRecoveryVersion();
     return new Position(
-        isClockFree ? tokenCounter : Math.max(tokenCounter, estimateCounter(precondition)),
+        isClockFree() ? tokenCounter : Math.max(tokenCounter, estimateCounter(precondition)),
         isOfThisLog ? token.logIndex() : NO_LOG_INDEX);
   }
 
@@ -222,6 +246,10 @@ public final class WriteOrder {
     return isOwnToken(precondition.latestToken())
         ? precondition.latestToken().counter() - lateNanos - lateNanos / CLOCK_DRIFT_DIVISOR
         : NO_COUNTER;
+  }
+
+  private boolean isClockFree() {
+    return map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
   }
 
   private boolean isOwnToken(WriteToken token) {

@@ -18,8 +18,8 @@ final class WriteOrderTest {
 
   private final CellFixture fixture = new CellFixture();
   private final RecentWrites recentWrites = createRecentWrites();
-  private final WriteOrder leader = new WriteOrder(0, fixture.context.map(), recentWrites, false);
-  private final WriteOrder follower = createReplica(/* isRestored= */ false);
+  private final WriteOrder leader = new WriteOrder(0, fixture.context.map(), recentWrites);
+  private final WriteOrder follower = createReplica();
   private long logIndex;
 
   @Test
@@ -101,10 +101,26 @@ final class WriteOrderTest {
   void restoredReplicaAssumesWritesUpToItsCreation() {
     WritePrecondition precondition = createPrecondition(leader);
     admit(ID);
-    WriteOrder restored = createReplica(/* isRestored= */ true);
+    WriteOrder restored = createReplica();
+    restored.recordSnapshot(leader.getWriteEndIndex());
 
     assertThat(restored.isStale(precondition, ID)).isTrue();
     assertThat(restored.isStale(createPrecondition(restored), ID)).isFalse();
+  }
+
+  @Test
+  void restoredReplicaAcceptsATokenFromAfterTheLastWrite() {
+    fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
+    admit(ID);
+    WritePrecondition earlier = createPrecondition(leader);
+    admit(ID);
+    WritePrecondition later = createPrecondition(leader);
+    leader.recordBatch(++logIndex, List.of());
+    WriteOrder restored = createReplica();
+    restored.recordSnapshot(leader.getWriteEndIndex());
+
+    assertThat(restored.isStale(earlier, ID)).isTrue();
+    assertThat(restored.isStale(later, ID)).isFalse();
   }
 
   @Test
@@ -113,7 +129,7 @@ final class WriteOrderTest {
     admit(ID);
     WritePrecondition precondition = createPrecondition(leader);
     fixture.context.map().learnFacts(List.of(new Recovery(4, new long[0], new long[0])));
-    WriteOrder rebuilt = createReplica(/* isRestored= */ false);
+    WriteOrder rebuilt = createReplica();
     rebuilt.recordBatch(1, List.of());
 
     assertThat(rebuilt.isStale(precondition, ID)).isTrue();
@@ -133,8 +149,8 @@ final class WriteOrderTest {
     assertThat(leader.isStale(createPrecondition(leader), ID)).isFalse();
   }
 
-  private WriteOrder createReplica(boolean isRestored) {
-    return new WriteOrder(0, fixture.context.map(), createRecentWrites(), isRestored);
+  private WriteOrder createReplica() {
+    return new WriteOrder(0, fixture.context.map(), createRecentWrites());
   }
 
   private void admit(long id) {
