@@ -14,6 +14,7 @@ import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,7 @@ final class WriteOverloadTest {
 
   private final ManualCluster cluster = new ManualCluster(1);
   private final List<WriteException> failures = new ArrayList<>();
+  private List<Server> servers;
   private Server shardLeader;
   private ClientCore client;
   private int requestCount;
@@ -46,7 +48,7 @@ final class WriteOverloadTest {
   void startCluster() {
     cluster.settings = new ClusterSettings(DIMENSION, 1, 1_000_000, true, true);
     cluster.limitWriteMemory(256 << 20);
-    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
+    servers = cluster.foundCluster(ADDRESSES, 3);
     Transport transport =
         cluster.network.createTransport("writer", cluster.clientProcess, Role.READ_WRITE);
     client =
@@ -54,7 +56,7 @@ final class WriteOverloadTest {
             () ->
                 ClientCore.connect(
                     cluster.clientProcess, transport, ADDRESSES, Duration.ofSeconds(10)));
-    separateLeaders(servers);
+    separateLeaders();
     initialRowCount = getWrittenRowCount();
     cluster.network.addRule(
         (_, _, type) -> type.equals("CellWriteReply") ? REPLY_DELAY_NANOS : 0,
@@ -91,8 +93,7 @@ final class WriteOverloadTest {
   /** The client gives up its calls after 400 ms of silence, and ignores their late refusals. */
   @Test
   void excessWritesAreRefusedDespiteAShortStallOfTheLeader() {
-    cluster.events.schedule(
-        SECONDS.toNanos(8), () -> shardLeader.process.pauseThread(MILLISECONDS.toNanos(700)));
+    cluster.events.schedule(SECONDS.toNanos(8), () -> stallShardLeader(MILLISECONDS.toNanos(700)));
     sendUpserts(/* writeCount= */ 500, /* intervalMillis= */ 40, _ -> new long[] {1});
 
     assertThat(failures).isNotEmpty();
@@ -115,7 +116,7 @@ final class WriteOverloadTest {
   }
 
   /** A rule delays no message within a node, so the shard and the cell need different leaders. */
-  private void separateLeaders(List<Server> servers) {
+  private void separateLeaders() {
     shardLeader = ReplicaFinder.findLeader(servers, SHARD_ID);
     while (shardLeader.equals(ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL))) {
       shardLeader.process.pause(SECONDS.toNanos(4));
@@ -123,6 +124,16 @@ final class WriteOverloadTest {
       cluster.runSeconds(10);
       shardLeader = ReplicaFinder.findLeader(servers, SHARD_ID);
     }
+  }
+
+  /** The cell's leader must not take over the shard, because that would end the overload. */
+  private void stallShardLeader(long durationNanos) {
+    String cellLeaderAddress = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL).address;
+    shardLeader.process.pauseThread(durationNanos);
+    cluster.network.addRule(
+        (source, _, type) ->
+            source.equals(cellLeaderAddress) && type.equals("RaftBatch") ? Rule.DROP : 0,
+        durationNanos);
   }
 
   private long getWrittenRowCount() {
