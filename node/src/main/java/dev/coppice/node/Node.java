@@ -1,7 +1,6 @@
 package dev.coppice.node;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.SegmentCatalog;
