@@ -18,7 +18,7 @@ final class WriteFuture extends ObservedFuture<@Nullable Void> implements WriteC
   @Override
   public boolean complete(@Nullable Void value) {
     callerWait.releaseTokens();
-    return super.complete(value);
+    return super.complete(null);
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +49,8 @@ record GatewayTokenIssuer(HttpTokenIssuer issuer, Executor ownerThread) implemen
   private <T extends @Nullable Object> CompletableFuture<T> callOwnerThread(
       Supplier<CompletableFuture<T>> start, T fallback) {
     try {
-      return CompletableFuture.supplyAsync(start, ownerThread)
-          .<T>thenCompose(Function.identity())
+      return CompletableFuture.completedFuture(start)
+          .<T>thenComposeAsync(Supplier::get, ownerThread)
           .completeOnTimeout(fallback, TIMEOUT_SECONDS, SECONDS);
     } catch (RejectedExecutionException _) {
       return CompletableFuture.completedFuture(fallback);

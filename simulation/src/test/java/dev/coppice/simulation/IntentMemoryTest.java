@@ -50,6 +50,16 @@ final class IntentMemoryTest {
   private void writePoints(long firstId, int count, float[] vectors) {
     long[] ids = LongStream.range(firstId, firstId + count).toArray();
     sequence++;
+    WriteReply reply = sendWrite(ids, vectors);
+    // As a client does. The tiny table of recent writes can outrun the token within one request.
+    for (int retryCount = 0; reply.isStale() && retryCount < 20; retryCount++) {
+      reply = sendWrite(ids, vectors);
+    }
+    assertThat(reply.refusedIds()).as(reply.reason()).isEmpty();
+    assertThat(reply.unknownIds()).isEmpty();
+  }
+
+  private WriteReply sendWrite(long[] ids, float[] vectors) {
     var request =
         new WriteRequest(
             0, "test", sequence, sequence, ids, vectors, 10_000, WritePrecondition.create(token));
@@ -65,9 +75,8 @@ final class IntentMemoryTest {
         },
         SECONDS.toNanos(20));
     WriteReply reply = (WriteReply) replies.getFirst();
-    assertThat(reply.refusedIds()).as(reply.reason()).isEmpty();
-    assertThat(reply.unknownIds()).isEmpty();
     token = reply.token();
+    return reply;
   }
 
   /** Uses the first seed with one ID shard, little write memory and two different leaders. */

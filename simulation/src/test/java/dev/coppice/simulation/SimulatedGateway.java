@@ -111,8 +111,8 @@ final class SimulatedGateway {
   }
 
   private <T> CompletableFuture<T> callNode(Supplier<CompletableFuture<T>> start) {
-    return CompletableFuture.supplyAsync(start, server.process::execute)
-        .thenCompose(Function.identity())
-        .thenApplyAsync(Function.identity(), cluster.clientProcess::execute);
+    return CompletableFuture.completedFuture(start)
+        .thenComposeAsync(Supplier::get, server.process)
+        .thenApplyAsync(Function.identity(), cluster.clientProcess);
   }
 }
