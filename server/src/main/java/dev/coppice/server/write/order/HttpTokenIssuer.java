@@ -99,7 +99,7 @@ public final class HttpTokenIssuer {
             .mapToObj(this::refreshShardToken)
             .toArray(CompletableFuture<?>[]::new);
     refreshUnknownShardsOnce(shardIndexes);
-    return CompletableFuture.allOf(refreshes);
+    return CompletableFuture.allOf(refreshes).<@Nullable Void>thenApply(_ -> null);
   }
 
   /**
