@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * waits can follow a redirect, so the request that has this query proves what a token proves.
  *
  * @param attempt 1 after the request without a token, and 1 more after each stale token
- * @param endpoint the last segment of the request's path; see {@link #restorePath}
+ * @param path the path of the redirected request; see {@link #restorePath}
  */
-record WriteRedirect(String token, int attempt, String endpoint) {
+record WriteRedirect(String token, int attempt, String path) {
   static final int STATUS = 307;
 
   /** Three redirects are within the default limit of common HTTP clients. */
@@ -23,11 +23,10 @@ record WriteRedirect(String token, int attempt, String endpoint) {
 
   private static final String TOKEN_PARAMETER = "write_token";
   private static final String ATTEMPT_PARAMETER = "attempt";
-  private static final String ENDPOINT_PARAMETER = "endpoint";
+  private static final String PATH_PARAMETER = "path";
 
   static WriteRedirect create(String token, int attempt, Route route) {
-    String path = route.getPathTemplate();
-    return new WriteRedirect(token, attempt, path.substring(path.lastIndexOf('/') + 1));
+    return new WriteRedirect(token, attempt, route.getPathTemplate());
   }
 
   /** Returns null unless the query of {@code target} is one that {@link #formatLocation} gives. */
@@ -41,9 +40,7 @@ record WriteRedirect(String token, int attempt, String endpoint) {
       return attempt < 1 || attempt > MAX_ATTEMPT
           ? null
           : new WriteRedirect(
-              getValue(parameters, TOKEN_PARAMETER),
-              attempt,
-              getValue(parameters, ENDPOINT_PARAMETER));
+              getValue(parameters, TOKEN_PARAMETER), attempt, getValue(parameters, PATH_PARAMETER));
     } catch (IllegalArgumentException _) {
       return null;
     }
@@ -68,16 +65,19 @@ record WriteRedirect(String token, int attempt, String endpoint) {
     var encoder = new QueryStringEncoder("");
     encoder.addParam(TOKEN_PARAMETER, token);
     encoder.addParam(ATTEMPT_PARAMETER, String.valueOf(attempt));
-    encoder.addParam(ENDPOINT_PARAMETER, endpoint);
+    encoder.addParam(PATH_PARAMETER, path);
     return encoder.toString();
   }
 
   /**
-   * Returns the path of the redirected request. The JDK's HTTP clients resolve a {@code Location}
-   * by RFC 2396, under which one that has only a query removes the last segment of the path.
+   * Returns the path that a request for {@code receivedPath} means. The JDK's HTTP clients resolve
+   * a {@code Location} by RFC 2396, under which one that has only a query removes the last segment
+   * of the path. Code that sends a {@code Location} unresolved has no path at all. No other path is
+   * replaced, so that a proxy can still filter by path.
    */
-  String restorePath(String path) {
-    return path.endsWith("/") && !endpoint.contains("/") ? path + endpoint : path;
+  String restorePath(String receivedPath) {
+    String parentPath = path.substring(0, path.lastIndexOf('/') + 1);
+    return receivedPath.isEmpty() || receivedPath.equals(parentPath) ? path : receivedPath;
   }
 
   private static String getValue(Map<String, List<String>> parameters, String name) {

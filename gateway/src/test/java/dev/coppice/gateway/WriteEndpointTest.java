@@ -166,9 +166,9 @@ final class WriteEndpointTest {
 
   /** A proxy that permits only some paths must not be bypassed. */
   @ParameterizedTest
-  @CsvSource({"/v1/search, delete", "/v1/, points/delete", "/, v1/points/delete"})
-  void queryOfARedirectTurnsNoOtherPathIntoAWrite(String path, String endpoint) throws IOException {
-    String location = connection.callOnce(DELETE, IDS).getLocation().replace("delete", endpoint);
+  @ValueSource(strings = {"/v1/search", "/v1/", "/dashboard/", "/"})
+  void queryOfARedirectTurnsNoOtherPathIntoAWrite(String path) throws IOException {
+    String location = connection.callOnce(DELETE, IDS).getLocation();
 
     assertThat(connection.callOnce("POST " + path + location, IDS).status()).isBetween(400, 405);
     assertThat(cluster.lastWrite).isNull();
@@ -189,6 +189,13 @@ final class WriteEndpointTest {
           .isEqualTo(200);
     }
     assertThat(cluster.lastWrite.ids()).contains(1, 2);
+  }
+
+  @Test
+  void unresolvedLocationIsAValidTarget() throws IOException {
+    String location = connection.callOnce(DELETE, IDS).getLocation();
+
+    assertThat(connection.callOnce("POST " + location, IDS).status()).isEqualTo(200);
   }
 
   @ParameterizedTest
@@ -217,8 +224,8 @@ final class WriteEndpointTest {
   void eachPipelinedWriteIsRedirected() throws IOException {
     connection.send(formatRequest(UPSERT, POINTS) + formatRequest(DELETE, IDS));
 
-    assertThat(connection.readReply().getLocation()).endsWith("=upsert");
-    assertThat(connection.readReply().getLocation()).endsWith("=delete");
+    assertThat(connection.readReply().getLocation()).endsWith("upsert");
+    assertThat(connection.readReply().getLocation()).endsWith("delete");
     assertThat(cluster.lastWrite).isNull();
   }
 
