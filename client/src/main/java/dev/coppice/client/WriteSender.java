@@ -1,14 +1,13 @@
 package dev.coppice.client;
 
-import dev.coppice.client.ShardWrite.ReceivedToken;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
-import dev.coppice.protocol.rpc.ClockGains;
+import dev.coppice.protocol.message.WritePrecondition;
+import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,7 +15,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -31,11 +29,10 @@ final class WriteSender {
   private final Scheduler scheduler;
   private final ClusterSettings settings;
   private final GroupCaller caller;
-  private final ClockGains clockGains;
+
   private final String clientId;
 
-  /** The last token of each ID shard. */
-  private final ReceivedToken[] tokens;
+  private final LatestTokens tokens;
 
   /** The sequences of this client's unfinished writes, in increasing order. */
   private final LongLinkedOpenHashSet openSequences = new LongLinkedOpenHashSet();
@@ -43,24 +40,26 @@ final class WriteSender {
   private final OverlappingWrites overlaps = new OverlappingWrites();
   private long nextSequence = 1;
 
-  WriteSender(
-      Scheduler scheduler, ClusterSettings settings, GroupCaller caller, ClockGains clockGains) {
-    this.clockGains = clockGains;
+  WriteSender(Scheduler scheduler, ClusterSettings settings, GroupCaller caller) {
+
     this.scheduler = scheduler;
     this.settings = settings;
     this.caller = caller;
-    tokens = new ReceivedToken[settings.shardCount()];
-    Arrays.fill(tokens, ReceivedToken.NONE);
+    tokens = new LatestTokens(settings.shardCount());
     caller.setRelayWrapper(WriteRequest.class, RelayedWrite::new);
     clientId =
         new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong()).toString();
   }
 
+  LatestTokens getLatestTokens() {
+    return tokens;
+  }
+
   /** Returns the recovery version in the last reply of each ID shard that has sent a token. */
   long[] getRecoveryVersions() {
-    return Arrays.stream(tokens)
-        .filter(received -> !received.equals(ReceivedToken.NONE))
-        .mapToLong(received -> received.token().recoveryVersion())
+    return tokens.getSnapshot().stream()
+        .filter(token -> !token.equals(WriteToken.NONE))
+        .mapToLong(WriteToken::recoveryVersion)
         .toArray();
   }
 
@@ -144,8 +143,8 @@ final class WriteSender {
 
     void sendShardWrite(int shardIndex, long[] ids, float[] vectors) {
       pendingShardCount++;
-      Function<WriteFence, WriteRequest> createRequest =
-          fence ->
+      Function<WritePrecondition, WriteRequest> createRequest =
+          precondition ->
               new WriteRequest(
                   shardIndex,
                   identity.clientId(),
@@ -154,32 +153,25 @@ final class WriteSender {
                   ids,
                   vectors,
                   Replies.getRemainingMillis(scheduler, deadlineNanos),
-                  fence);
+                  precondition);
       new OrderedShardWrite(
               createContext(this::recordResult),
               overlaps,
               callNumber,
               ids,
-              (pendingIds, mapFence, onDone) ->
+              (pendingIds, mapPrecondition, onDone) ->
                   new ShardWrite(
                           createContext(onDone),
                           shardIndex,
                           pendingIds,
-                          mapFence.andThen(createRequest))
+                          mapPrecondition.andThen(createRequest))
                       .start())
           .start();
     }
 
     private ShardWrite.Context createContext(Consumer<ShardWrite.Result> onDone) {
       return new ShardWrite.Context(
-          scheduler,
-          caller,
-          clockGains,
-          tokens,
-          writeCaller,
-          !isOwnIdentity,
-          deadlineNanos,
-          onDone);
+          scheduler, caller, tokens, writeCaller, !isOwnIdentity, deadlineNanos, onDone);
     }
 
     private void recordResult(ShardWrite.Result result) {
@@ -188,7 +180,7 @@ final class WriteSender {
       hasShardReply |=
           result.hasShardReply()
               || (result.error() != null && result.error().code() == ErrorCode.OVERLOADED);
-      // Any other error outranks a stale fence, for which a retry needs no backoff.
+      // Any other error outranks a stale token, for which a retry needs no backoff.
       if (result.error() != null && (error == null || !result.isStale())) {
         error = result.error();
         isStale = result.isStale();
