@@ -24,7 +24,6 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.MapSynchronizer;
-import dev.coppice.protocol.rpc.PauseDetector;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -178,10 +177,6 @@ public final class Node {
   /** Returns the id of the node's cluster, or 0 if it has none yet. Thread-safe. */
   public long getClusterId() {
     return clusterId;
-  }
-
-  PauseDetector getPauseDetector() {
-    return rpc.getPauseDetector();
   }
 
   /** Returns the counters of a node that is ready. */

@@ -8,7 +8,9 @@ enum Fault {
   POWER_LOSS,
   CLUSTER_POWER_LOSS,
   CRASH_IN_DISK_OPERATION,
+  /** All threads pause, or only the owner thread, while the query loops go on serving reads. */
   PAUSE,
+  PAUSE_OF_ALL_THREADS,
   /** The target reaches no other node, but clients still reach it. */
   ISOLATION,
   PARTITION,

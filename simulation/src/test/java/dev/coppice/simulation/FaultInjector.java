@@ -135,6 +135,7 @@ final class FaultInjector {
       case CRASH_IN_DISK_OPERATION ->
           target.crashDuringDiskOperation(durationNanos / 2, durationNanos / 2);
       case PAUSE -> target.getProcess().pause(durationNanos);
+      case PAUSE_OF_ALL_THREADS -> target.getProcess().pauseAllThreads(durationNanos);
       case ISOLATION -> isolateMachine(target, durationNanos);
       case PARTITION, ONE_WAY_PARTITION ->
           partitionNetwork(durationNanos, fault == Fault.PARTITION);

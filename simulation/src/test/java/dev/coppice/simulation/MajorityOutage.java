@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * the request needs.
  */
 final class MajorityOutage {
-  /** Leases expire and the other groups elect their leaders within this time. */
+  /** The other groups elect their leaders within this time. */
   private static final long SETTLE_NANOS = SECONDS.toNanos(2);
 
   /** Covers the settling and two rounds of requests that take their whole timeout. */
@@ -110,7 +110,7 @@ final class MajorityOutage {
       }
     }
     simulation.environment.writeTrace("lostGroupIds=" + lostGroupIds);
-    List<Fault> faults = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE);
+    List<Fault> faults = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE_OF_ALL_THREADS);
     targets.forEach(
         target ->
             simulation.faults.injectFault(

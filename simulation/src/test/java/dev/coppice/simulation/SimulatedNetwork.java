@@ -237,10 +237,5 @@ final class SimulatedNetwork {
     public Object getIdentity() {
       return remoteEnd;
     }
-
-    @Override
-    public Object getOrigin() {
-      return remoteEnd.owner.address;
-    }
   }
 }

@@ -83,10 +83,14 @@ final class SimulatedProcess implements Loop {
     busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos() + durationNanos);
   }
 
-  /** Pauses all event loops and stops all clocks, as a hypervisor can. */
-  void pauseWithClocks(long durationNanos) {
+  void pauseAllThreads(long durationNanos) {
     siblings.forEach(sibling -> sibling.pauseThread(durationNanos));
     pauseThread(durationNanos);
+  }
+
+  /** Pauses all event loops and stops all clocks, as a hypervisor can. */
+  void pauseWithClocks(long durationNanos) {
+    pauseAllThreads(durationNanos);
     clock.setRate(0, durationNanos);
   }
 

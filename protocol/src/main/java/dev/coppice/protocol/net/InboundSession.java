@@ -27,7 +27,6 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslHandler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -46,14 +45,14 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
   private final Long2ObjectMap<Charge> charges = new Long2ObjectOpenHashMap<>(2);
 
   private final String peerAddress;
-  private Object origin;
+
   private Role role = Role.READ_ONLY;
   private boolean isPaused;
 
   InboundSession(NettyTransport transport, Channel channel) {
     super(transport);
     peerAddress = String.valueOf(channel.remoteAddress());
-    origin = channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress() : this;
+
     // A peer without TLS gets as far as the handshake, only to be told why it is refused.
     transport
         .getSecurity()
@@ -85,11 +84,6 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
   }
 
   @Override
-  public Object getOrigin() {
-    return origin;
-  }
-
-  @Override
   Connection getConnection() {
     return this;
   }
@@ -102,10 +96,6 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
       throw new CoppiceException(
           ErrorCode.OVERLOADED,
           "the node has as many connections as its limit of open files allows");
-    }
-    if (Sockets.isFromThisProcess(getChannel())) {
-      // The node's own gateway has checked its caller's time, unlike a client on this machine.
-      origin = this;
     }
     writeVerdict(new OkReply());
     limitOutput(transport.getBudgets().getOutputBudget(role));

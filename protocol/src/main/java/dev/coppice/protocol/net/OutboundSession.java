@@ -146,7 +146,6 @@ final class OutboundSession extends Session {
   /** Starts TLS only now, so that the attempts to reach a stopped node create no TLS engines. */
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    Sockets.registerOutboundChannel(context.channel());
     transport
         .getSecurity()
         .getClientContext()

@@ -16,11 +16,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.Socket;
-import java.net.SocketAddress;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** The choice between epoll and NIO, and the socket options. */
 final class Sockets {
@@ -38,22 +33,7 @@ final class Sockets {
   private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
-  /** The local and remote addresses of this process's outbound connections. */
-  private static final Set<List<SocketAddress>> OUTBOUND_ADDRESSES = ConcurrentHashMap.newKeySet();
-
   private Sockets() {}
-
-  static void registerOutboundChannel(Channel channel) {
-    List<SocketAddress> addresses = Arrays.asList(channel.localAddress(), channel.remoteAddress());
-    OUTBOUND_ADDRESSES.add(addresses);
-    var _ = channel.closeFuture().addListener(_ -> OUTBOUND_ADDRESSES.remove(addresses));
-  }
-
-  /** Returns whether this process has opened the connection that {@code inbound} has accepted. */
-  static boolean isFromThisProcess(Channel inbound) {
-    return OUTBOUND_ADDRESSES.contains(
-        Arrays.asList(inbound.remoteAddress(), inbound.localAddress()));
-  }
 
   /**
    * Returns false if {@code address} belongs to this machine and no process listens on it. Unlike a

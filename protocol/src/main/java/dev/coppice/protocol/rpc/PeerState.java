@@ -39,7 +39,7 @@ public final class PeerState {
 
   final String address;
   final Long2ObjectMap<Rpc.Call> calls = new Long2ObjectLinkedOpenHashMap<>();
-  final ReplyClock clock = new ReplyClock();
+
   private final List<CreditWindow> windowsByClass = new ArrayList<>(1);
 
   private double reportedLoad;
@@ -85,11 +85,6 @@ public final class PeerState {
 
   PeerState(String address) {
     this.address = address;
-  }
-
-  /** Returns whether a reply since {@code startNanos} suggests a hidden pause of this process. */
-  public boolean hasClockGainedSince(long startNanos) {
-    return clock.hasGainedSince(startNanos);
   }
 
   public String getAddress() {

@@ -30,11 +30,6 @@ public interface Request {
   /** Returns whether the request came from this process. */
   boolean isLocal();
 
-  /** Returns whether the time of the request rules out a hidden pause of this process. */
-  default boolean mayUseLease() {
-    return isLocal();
-  }
-
   /** Sends the reply. Call it at most once; it does nothing for a one-way message. */
   void reply(Message reply);
 

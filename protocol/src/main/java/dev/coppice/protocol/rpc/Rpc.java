@@ -1,8 +1,8 @@
 package dev.coppice.protocol.rpc;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
@@ -55,8 +55,7 @@ public final class Rpc implements Transport.Listener {
   private final IdentityHashMap<Connection, PeerState> peersByConnection = new IdentityHashMap<>();
   private final List<PeerState> connectedPeers = new ArrayList<>();
   private final Set<String> foreignAddresses = new HashSet<>();
-  private final PauseDetector pauseDetector;
-  private final ClockGains clockGains;
+
   private Consumer<Request> requestHandler = _ -> {};
   private Consumer<String> peerLossListener = _ -> {};
   private IntSupplier loadSupplier = () -> 0;
@@ -72,25 +71,12 @@ public final class Rpc implements Transport.Listener {
    * @param localAddress the address of this node, or null in a client
    */
   public Rpc(Scheduler scheduler, Transport transport, @Nullable String localAddress) {
-    this(scheduler, transport, localAddress, new PauseDetector(scheduler));
-    if (localAddress != null) {
-      pauseDetector.start();
-    }
-  }
-
-  /** Creates the instance of a node's further event loop, which shares {@code pauseDetector}. */
-  public Rpc(
-      Scheduler scheduler,
-      Transport transport,
-      @Nullable String localAddress,
-      PauseDetector pauseDetector) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.localAddress = localAddress;
     // A reply to an earlier run of this process must not match a new request.
     nextRequestId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE / 2);
-    this.pauseDetector = pauseDetector;
-    clockGains = new ClockGains(scheduler);
+
     watcher = new PeerWatcher(this, address -> peerLossListener.accept(address));
     transport.setListener(this);
   }
@@ -117,15 +103,6 @@ public final class Rpc implements Transport.Listener {
 
   public void setLoadSupplier(IntSupplier loadSupplier) {
     this.loadSupplier = loadSupplier;
-  }
-
-  /** Returns the detector of a node; that of a client is not started. */
-  public ClockGains getClockGains() {
-    return clockGains;
-  }
-
-  public PauseDetector getPauseDetector() {
-    return pauseDetector;
   }
 
   public Scheduler getScheduler() {
@@ -274,8 +251,8 @@ public final class Rpc implements Transport.Listener {
     boolean isForeign =
         clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
     if (!envelope.isReply()) {
-      boolean mayUseLease = !isForeign && recordSendTime(connection, envelope);
-      var request = new RemoteRequest(connection, envelope, mayUseLease);
+
+      var request = new RemoteRequest(connection, envelope);
       if (isForeign) {
         request.reply(new RedirectReply(0, null));
       } else {
@@ -306,7 +283,7 @@ public final class Rpc implements Transport.Listener {
       if (envelope.requestId() == Transport.PROGRESS_REQUEST_ID) {
         peer.lastTransferNanos = peer.lastReceiveNanos;
       }
-      recordReplyTime(peer, envelope);
+
       completeCall(peer, envelope.requestId(), envelope.message());
     }
   }
@@ -327,32 +304,14 @@ public final class Rpc implements Transport.Listener {
     }
   }
 
-  /** Returns whether the time in {@code request} rules out a hidden pause. */
-  private boolean recordSendTime(Connection connection, Envelope request) {
-    boolean isClient = request.message() instanceof ClientMessage;
-    // A client of 0.5.0 reports neither a lag nor a step, and either can conceal a pause.
-    if (isClient && request.load() == 0) {
-      return false;
-    }
-    // Only the hash, because the detector outlasts the connection.
-    long clockId = System.identityHashCode(connection.getIdentity());
-    return pauseDetector.recordSendTime(
-        connection.getOrigin(),
-        clockId,
-        request.sendMillis(),
-        isClient,
-        switch (request.load()) {
-          case Envelope.LAGGING_CLOCK -> SenderLag.PRESENT;
-          case Envelope.SET_BACK_CLOCK -> SenderLag.SET_BACK;
-          default -> SenderLag.ABSENT;
-        });
-  }
-
-  private void recordReplyTime(PeerState peer, Envelope reply) {
-    Call call = peer.calls.get(reply.requestId());
-    if (call != null && reply.sendMillis() > 0) {
-      clockGains.recordReply(peer, reply.sendMillis(), call.startNanos());
-    }
+  /**
+   * A node of 0.6.0 detects its own hidden pauses from the time in replies. Requests have no time,
+   * which keeps such a node from answering them under a read lease.
+   */
+  private long getReplyMillis() {
+    return map != null && map.getEnabledFeatureLevel() < FeatureLevel.CLOCK_FREE
+        ? scheduler.currentTimeMillis()
+        : 0;
   }
 
   private void handleRequest(Request request) {
@@ -424,15 +383,9 @@ public final class Rpc implements Transport.Listener {
       peer.wasDialed = true;
       dialedPeerCount++;
     }
-    long sendMillis = clockGains.readSendMillis();
-    int clockState = clockGains.hasLagged() ? Envelope.LAGGING_CLOCK : Envelope.TIMELY_CLOCK;
-    // Only the reply to a call ends the report.
-    if (requestId > 0 && clockGains.hasUnreportedSetBack(peer)) {
-      clockState = Envelope.SET_BACK_CLOCK;
-    }
     transport
         .getConnection(peer.address)
-        .send(new Envelope(requestId, false, clusterId, clockState, sendMillis, message));
+        .send(new Envelope(requestId, false, clusterId, 0, message));
   }
 
   private static void completeCall(PeerState peer, long requestId, Message reply) {
@@ -477,17 +430,10 @@ public final class Rpc implements Transport.Listener {
   private final class RemoteRequest implements Request {
     private final Connection connection;
     private final Envelope envelope;
-    private final boolean mayUseLease;
 
-    RemoteRequest(Connection connection, Envelope envelope, boolean mayUseLease) {
+    RemoteRequest(Connection connection, Envelope envelope) {
       this.connection = connection;
       this.envelope = envelope;
-      this.mayUseLease = mayUseLease;
-    }
-
-    @Override
-    public boolean mayUseLease() {
-      return mayUseLease;
     }
 
     @Override
@@ -525,12 +471,7 @@ public final class Rpc implements Transport.Listener {
       if (envelope.requestId() != 0) {
         connection.send(
             new Envelope(
-                envelope.requestId(),
-                true,
-                clusterId,
-                getLocalLoad(),
-                scheduler.currentTimeMillis(),
-                reply));
+                envelope.requestId(), true, clusterId, getLocalLoad(), getReplyMillis(), reply));
       }
     }
   }

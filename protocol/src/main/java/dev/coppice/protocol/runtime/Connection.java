@@ -27,11 +27,4 @@ public interface Connection {
   default Object getIdentity() {
     return this;
   }
-
-  /**
-   * Returns a value that is equal for the connections from one machine, as far as that is known.
-   */
-  default Object getOrigin() {
-    return this;
-  }
 }

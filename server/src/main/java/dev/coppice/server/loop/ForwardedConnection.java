@@ -31,9 +31,4 @@ record ForwardedConnection(Connection socket, Consumer<Envelope> sender) impleme
   public Object getIdentity() {
     return socket.getIdentity();
   }
-
-  @Override
-  public Object getOrigin() {
-    return socket.getOrigin();
-  }
 }

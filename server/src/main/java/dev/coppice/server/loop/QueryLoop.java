@@ -104,11 +104,6 @@ final class QueryLoop {
   }
 
   private void routeRequest(Connection socket, Envelope envelope) {
-    QueryServices current = services;
-    if (current != null) {
-      // A scan that waits for the disk stalls only this loop, and delays the writes that it reads.
-      current.context.rpc().getPauseDetector().recordStall(thread.transport().getLastTurnNanos());
-    }
     if (envelope.requestId() == 0
         || !(envelope.message() instanceof SearchRequest
             || envelope.message() instanceof ScanRequest

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.NoReply;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
@@ -32,6 +35,10 @@ final class QueryServices {
   /** Outlasts the timeouts of a read barrier and of a sync, by which such calls end. */
   private static final long OWNER_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+  /** Replaces {@link NoReply}, which cannot be passed on to another process. */
+  private static final ErrorReply OWNER_TIMEOUT_REPLY =
+      new ErrorReply(ErrorCode.UNAVAILABLE, "the node's owner thread did not answer in time");
+
   final NodeContext context;
   final LoopSampler sampler;
 
@@ -52,8 +59,7 @@ final class QueryServices {
     this.owner = owner;
     QueryThread thread = queryLoop.thread;
     NodeContext ownerContext = owner.context();
-    var rpc =
-        new Rpc(thread.loop(), transport, self.address(), ownerContext.rpc().getPauseDetector());
+    var rpc = new Rpc(thread.loop(), transport, self.address());
     ClusterMap map = ClusterMap.create(wholeMap);
     map.setLocalNode(self);
     var synchronizer = new MapSynchronizer(rpc, map, owner.seeds());
@@ -118,6 +124,10 @@ final class QueryServices {
                 requireNonNull(ownerRpc.getLocalAddress()),
                 message,
                 OWNER_TIMEOUT_NANOS,
-                reply -> queryLoop.submitFromOwner(() -> onReply.accept(reply))));
+                reply ->
+                    queryLoop.submitFromOwner(
+                        () ->
+                            onReply.accept(
+                                reply instanceof NoReply ? OWNER_TIMEOUT_REPLY : reply))));
   }
 }

@@ -93,8 +93,7 @@ public final class NodeAnnouncer {
   private void checkRecord(Runnable onDone) {
     // A node that was removed during an upgrade learns of the new level only after it has started.
     checkFeatureLevel(map);
-    rpc.getPauseDetector()
-        .setHasOtherMachines(map.getNodes().stream().anyMatch(this::mayBeOnOtherMachine));
+
     NodeRecord known = map.getNode(self.nodeId());
     if (known == null || known.address().equals(self.address())) {
       updateRecord();
@@ -118,12 +117,6 @@ public final class NodeAnnouncer {
           updateRecord();
           onDone.run();
         });
-  }
-
-  private boolean mayBeOnOtherMachine(NodeRecord node) {
-    return node.nodeId() != self.nodeId()
-        && node.state() != NodeState.REPLACED
-        && (node.machineId().isEmpty() || !node.machineId().equals(self.machineId()));
   }
 
   private void updateRecord() {
