@@ -1,6 +1,7 @@
 package dev.coppice.client;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -66,7 +67,20 @@ public final class ClientCore {
     var rpc = new Rpc(scheduler, transport, null);
     return new SeedConnector(rpc, seeds, timeout.toNanos(), clusterId)
         .fetchMap()
-        .thenApply(map -> new ClientCore(rpc, map, seeds, timeout));
+        .thenApply(map -> new ClientCore(rpc, checkRelease(map, seeds), seeds, timeout));
+  }
+
+  private static ClusterMap checkRelease(ClusterMap map, List<String> seeds) {
+    // A node's own record is current, even if those of the others are from before an upgrade.
+    if (!map.getNodes().isEmpty()
+        && map.getNodes().stream()
+            .allMatch(node -> node.featureLevel() < FeatureLevel.MIN_SUPPORTED)) {
+      throw new CoppiceException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the nodes of seeds=%s run a release before 0.6.0; use their release's client, or %s"
+              .formatted(seeds, FeatureLevel.UPGRADE_ADVICE));
+    }
+    return map;
   }
 
   public ClusterSettings getSettings() {

@@ -70,7 +70,7 @@ final class Exporter {
     if (batch.ids().length == 0) {
       return;
     }
-    if (!page.reply().acceptsAction()) {
+    if (page.reply().cursorId() == 0) {
       consumer.accept(batch);
       return;
     }

@@ -42,6 +42,7 @@ import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.membership.UpgradeCheck;
 import dev.coppice.server.message.MembershipMessage.Announcement;
 import dev.coppice.server.message.MembershipMessage.JoinReply;
 import dev.coppice.server.message.MembershipMessage.JoinRequest;
@@ -227,13 +228,13 @@ public final class Node {
     isIdentityDurable = true;
     ClusterMap recoveredMap = store.getMap();
     if (recoveredMap != null) {
-      NodeAnnouncer.checkFeatureLevel(recoveredMap);
+      UpgradeCheck.checkFeatureLevel(recoveredMap);
       recoverReplicas(recoveredMap);
       return;
     }
     Consumer<ClusterMap> onJoined =
         map -> {
-          NodeAnnouncer.checkFeatureLevel(map);
+          UpgradeCheck.checkFeatureLevel(map);
           store.setMap(map);
           store.whenAllDurable(() -> rpc.getScheduler().defer(() -> recoverReplicas(map)));
         };
@@ -281,8 +282,13 @@ public final class Node {
             newServices.startQueryLoops(queryLoops, config.seeds());
           }
         };
-    announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
-    announcer.start(() -> newServices.replicas.recoverReplicas(checkpoints, serve));
+    UpgradeCheck.checkMembers(
+        rpc,
+        map,
+        () -> {
+          announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
+          announcer.start(() -> newServices.replicas.recoverReplicas(checkpoints, serve));
+        });
   }
 
   /**
@@ -311,10 +317,7 @@ public final class Node {
       case JoinRequest join when isIdentityDurable && (context == null || join.isProbe()) ->
           request.reply(
               new JoinReply(
-                  self,
-                  context == null
-                      ? null
-                      : MapServer.createJoinDelta(context.map(), join.acceptsSummary())));
+                  self, context == null ? null : MapServer.createJoinDelta(context.map())));
       case InitRequest _ when clusterId != 0 ->
           request.reply(InitReply.createForMember(self.nodeId(), clusterId));
       case InitRequest init ->

@@ -273,8 +273,7 @@ final class NodeServices implements GroupFactory {
       case ExportRequest export -> shardReader.exportPage(export, request);
       // It follows the eviction check, because an evicted seed's map names groups that are gone.
       case JoinRequest join ->
-          request.reply(
-              new JoinReply(self, MapServer.createJoinDelta(context.map(), join.acceptsSummary())));
+          request.reply(new JoinReply(self, MapServer.createJoinDelta(context.map())));
       case MapPageRequest page -> request.reply(mapServer.getPage(page));
       case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));

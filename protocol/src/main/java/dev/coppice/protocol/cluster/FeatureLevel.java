@@ -4,27 +4,35 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import java.util.Collection;
 
 /**
- * Numbers the behaviors that all nodes must support before any node uses them. A release that adds
- * one, such as a log command, raises {@link #CURRENT}, and uses the behavior only once {@code
- * ClusterMap.getFeatureLevel} has reached the new value. Level 0 is that of the records of 0.3.0
- * and earlier.
+ * The one list of feature levels. A level numbers the behaviors that all nodes must support before
+ * any node uses them, such as a new log command. A release that adds some appends a constant, and
+ * uses them only once {@code ClusterMap.getFeatureLevel} has reached it. When {@link
+ * #MIN_SUPPORTED} rises, the constants up to it go, with every branch that tests them.
  */
 public final class FeatureLevel {
   /**
-   * The level of 0.7.0: reads, departures and write tokens need no clock, and histories have ids.
+   * The level of 0.6.0, the oldest release whose nodes and Java clients can work with this one.
+   * Stored maps also have the levels 0 (up to 0.3.0), 1 (0.4.0) and 2 (0.5.0).
+   */
+  public static final int MIN_SUPPORTED = 3;
+
+  /**
+   * The level of 0.7.0: reads, departures and write tokens need no clock, histories have ids, and
+   * segments have a section table.
    */
   public static final int CLOCK_FREE = 4;
 
   public static final int CURRENT = CLOCK_FREE;
 
-  /** The level of 0.5.0, which neither commits a level nor opens a stored map that has one. */
-  public static final int MAX_UNCOMMITTED = 2;
+  /** Tells an operator how a cluster below {@link #MIN_SUPPORTED} reaches this release. */
+  public static final String UPGRADE_ADVICE =
+      "finish a rolling upgrade to 0.6.0 first, or stop all nodes and start them with this release";
 
   private FeatureLevel() {}
 
   /**
    * Returns the lowest level of the nodes that are up or may return. It can be too high if a record
-   * is stale, because a node may go back to an earlier release.
+   * is stale, because a node may go back to an earlier release, so it enables no behavior.
    */
   public static int getClusterLevel(Collection<NodeRecord> nodes) {
     return nodes.stream()

@@ -32,8 +32,7 @@ public sealed interface LookupMessage extends ClientMessage {
   /**
    * One page. {@code cursorId} is valid on the same node, and is 0 after the last page.
    *
-   * @param acceptsAction the cursor accepts a {@link CursorAction}; false from release 0.5.0, which
-   *     would read a page instead
+   * @param acceptsAction whether there is a cursor; read only by clients of 0.6.0
    */
   record ExportReply(long cursorId, long[] ids, float[] vectors, @Added boolean acceptsAction)
       implements LookupMessage {

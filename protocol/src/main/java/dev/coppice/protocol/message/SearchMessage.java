@@ -14,7 +14,7 @@ public sealed interface SearchMessage extends ClientMessage {
    * @param maxDistance the greatest distance of a neighbor, or infinity
    * @param costClass the class that the client expects, whose credit the request spends
    * @param isLeaseForbidden each cell must be read by ReadIndex
-   * @param cellTimeoutMillis how long to wait for an unavailable cell; 0 from release 0.5.0
+   * @param cellTimeoutMillis how long to wait for an unavailable cell; 0 for the longest wait
    * @param willRetry the client asks another node if this one finds a cell unavailable
    */
   record SearchRequest(

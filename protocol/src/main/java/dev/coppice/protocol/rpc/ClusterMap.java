@@ -242,7 +242,8 @@ public final class ClusterMap {
   /** Makes the level of the nodes final. Only the directory and a cluster's founder do this. */
   public void commitFeatureLevel() {
     int level = FeatureLevel.getClusterLevel(nodes.values());
-    if (level > FeatureLevel.MAX_UNCOMMITTED) {
+    // The replay of an older directory's log commits no level, as its release did not.
+    if (level >= FeatureLevel.MIN_SUPPORTED) {
       committedFeatureLevel = Math.max(committedFeatureLevel, level);
     }
   }
@@ -265,12 +266,11 @@ public final class ClusterMap {
   /**
    * Returns the level whose behaviors may be used. The records alone do not decide it, because they
    * may be of different times, and so show a level that the nodes never had together. No record
-   * lowers an enabled level, on which other nodes and callers already rely.
+   * lowers an enabled level, on which other nodes and callers already rely. It is at least {@link
+   * FeatureLevel#MIN_SUPPORTED}, because older nodes are refused.
    */
   public int getFeatureLevel() {
-    return enabledFeatureLevel > 0
-        ? enabledFeatureLevel
-        : Math.min(FeatureLevel.getClusterLevel(nodes.values()), FeatureLevel.MAX_UNCOMMITTED);
+    return Math.max(enabledFeatureLevel, FeatureLevel.MIN_SUPPORTED);
   }
 
   /**

@@ -90,11 +90,11 @@ public final class MapServer {
   }
 
   /**
-   * Returns the whole map, or a summary if it exceeds a page and {@code acceptsSummary}. A summary
-   * lacks the routing tree; see {@link MapDownload}.
+   * Returns the whole map, or a summary if it exceeds a page. A summary lacks the routing tree; see
+   * {@link MapDownload}.
    */
-  public static MapDelta createJoinDelta(ClusterMap map, boolean acceptsSummary) {
-    return acceptsSummary && isLarge(map.streamFacts(0, 0))
+  public static MapDelta createJoinDelta(ClusterMap map) {
+    return isLarge(map.streamFacts(0, 0))
         ? map.createDelta(
             map.streamFacts(0, 0).filter(fact -> !(fact instanceof Region)).toList(),
             MapDelta.SUMMARY_VERSION)

@@ -50,6 +50,7 @@ public final class Rpc implements Transport.Listener {
 
   private final Scheduler scheduler;
   private final Transport transport;
+  private final ReleaseFilter releaseFilter;
   private final @Nullable String localAddress;
   private final Map<String, PeerState> peersByAddress = new LinkedHashMap<>();
   private final IdentityHashMap<Connection, PeerState> peersByConnection = new IdentityHashMap<>();
@@ -86,6 +87,7 @@ public final class Rpc implements Transport.Listener {
       PauseDetector pauseDetector) {
     this.scheduler = scheduler;
     this.transport = transport;
+    releaseFilter = new ReleaseFilter(scheduler);
     this.localAddress = localAddress;
     // A reply to an earlier run of this process must not match a new request.
     nextRequestId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE / 2);
@@ -271,6 +273,9 @@ public final class Rpc implements Transport.Listener {
 
   @Override
   public void onEnvelope(Connection connection, Envelope envelope) {
+    if (!envelope.isReply() && !releaseFilter.admitRequest(connection, envelope)) {
+      return;
+    }
     boolean isForeign =
         clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
     if (!envelope.isReply()) {
@@ -330,10 +335,6 @@ public final class Rpc implements Transport.Listener {
   /** Returns whether the time in {@code request} rules out a hidden pause. */
   private boolean recordSendTime(Connection connection, Envelope request) {
     boolean isClient = request.message() instanceof ClientMessage;
-    // A client of 0.5.0 reports neither a lag nor a step, and either can conceal a pause.
-    if (isClient && request.load() == 0) {
-      return false;
-    }
     // Only the hash, because the detector outlasts the connection.
     long clockId = System.identityHashCode(connection.getIdentity());
     return pauseDetector.recordSendTime(

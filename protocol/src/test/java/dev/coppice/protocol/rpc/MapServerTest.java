@@ -62,7 +62,7 @@ class MapServerTest {
   void joiningNodeCompletesTheSummaryOfALargeMapFromASeedThatAnswers() throws Exception {
     ClusterMap source = SyntheticMap.create("unused:1", 10, 60, 60);
     var server = new MapServer(source, loop);
-    MapDelta summary = MapServer.createJoinDelta(source, true);
+    MapDelta summary = MapServer.createJoinDelta(source);
     assertThat(summary.facts()).noneMatch(Fact.Region.class::isInstance);
     ClusterMap copy = ClusterMap.create(summary);
     var completion = new CompletableFuture<Boolean>();
@@ -79,7 +79,6 @@ class MapServerTest {
 
     completion.get(30, TimeUnit.SECONDS);
     assertEqualMaps(copy, source);
-    assertEqualMaps(ClusterMap.create(MapServer.createJoinDelta(source, false)), source);
   }
 
   @Test

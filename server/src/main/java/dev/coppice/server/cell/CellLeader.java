@@ -70,7 +70,7 @@ public final class CellLeader implements LeaderRole {
 
   @Override
   public Message createProbeReply(QuorumProbe probe) {
-    return probe.acceptsCellWriteReply()
+    return probe.requestsCellWriteReply()
         ? createWriteReply(new long[0], new long[0])
         : new OkReply();
   }

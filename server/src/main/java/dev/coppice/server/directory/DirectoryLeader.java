@@ -127,7 +127,7 @@ public final class DirectoryLeader implements LeaderRole {
       }
     }
     registerNode(report.node());
-    durableLevelsByNodeId.put(nodeId, report.durableFeatureLevel());
+    durableLevelsByNodeId.put(nodeId, report.enforcedFeatureLevel());
     failureDetector.recordReport(nodeId);
     status.recordReport(nodeId, report.load(), report.health());
     long nowNanos = context.nanoTime();

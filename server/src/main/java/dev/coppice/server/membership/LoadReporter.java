@@ -162,6 +162,7 @@ public final class LoadReporter {
             map.getVersion(),
             isLarge && !isMapCurrent ? List.of() : facts,
             map.getRecovery().version(),
+            /* legacyFeatureLevel= */ 0,
             store.getDurableFeatureLevel());
     isInFlight = true;
     sampler.onReportSent();

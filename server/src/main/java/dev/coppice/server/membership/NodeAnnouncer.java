@@ -3,7 +3,6 @@ package dev.coppice.server.membership;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Rpc;
@@ -73,16 +72,6 @@ public final class NodeAnnouncer {
     return node.version() >>> Integer.SIZE != 0;
   }
 
-  /** Throws a {@link NodeConflictException} if the cluster may use what this release lacks. */
-  public static void checkFeatureLevel(ClusterMap map) {
-    int clusterLevel = FeatureLevel.getClusterLevel(map.getNodes());
-    if (clusterLevel > FeatureLevel.CURRENT) {
-      throw new NodeConflictException(
-          "the cluster uses featureLevel=%d, but this release supports only %d; upgrade this node"
-              .formatted(clusterLevel, FeatureLevel.CURRENT));
-    }
-  }
-
   /** Merges the record of a member. A new node is introduced by the directory alone. */
   public void learnAnnouncement(Announcement announcement) {
     if (map.getNode(announcement.node().nodeId()) != null) {
@@ -92,7 +81,7 @@ public final class NodeAnnouncer {
 
   private void checkRecord(Runnable onDone) {
     // A node that was removed during an upgrade learns of the new level only after it has started.
-    checkFeatureLevel(map);
+    UpgradeCheck.checkFeatureLevel(map);
     rpc.getPauseDetector()
         .setHasOtherMachines(map.getNodes().stream().anyMatch(this::mayBeOnOtherMachine));
     NodeRecord known = map.getNode(self.nodeId());

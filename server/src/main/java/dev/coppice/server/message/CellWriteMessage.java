@@ -9,9 +9,10 @@ public sealed interface CellWriteMessage extends NodeMessage {
   /**
    * Succeeds if the group has a leader with a majority.
    *
-   * @param acceptsCellWriteReply a cell may answer with its read-only leaves
+   * @param requestsCellWriteReply a cell answers with its read-only leaves, in place of an {@code
+   *     OkReply}
    */
-  record QuorumProbe(long groupId, @Added boolean acceptsCellWriteReply)
+  record QuorumProbe(long groupId, @Added boolean requestsCellWriteReply)
       implements CellWriteMessage, LeaderRequest {
     public QuorumProbe(long groupId) {
       this(groupId, false);

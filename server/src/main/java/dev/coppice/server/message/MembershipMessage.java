@@ -21,7 +21,7 @@ public sealed interface MembershipMessage extends NodeMessage {
    *
    * @param isProbe the sender needs only the identity, so the reply does not wait for the seed's
    *     eviction check
-   * @param acceptsSummary a large map may come without its routing tree; false from 0.5.0
+   * @param acceptsSummary always true, and read only by 0.6.0
    */
   record JoinRequest(@Added boolean isProbe, @Added boolean acceptsSummary)
       implements MembershipMessage {
@@ -62,7 +62,10 @@ public sealed interface MembershipMessage extends NodeMessage {
    * @param isComplete whether {@code replicas} lists every replica, or only those that changed
    * @param facts what the node knows and the directory has not published
    * @param recoveryVersion that of the node's map
-   * @param durableFeatureLevel the committed level that the node has synced to its disk, or 0
+   * @param legacyFeatureLevel 0, and read only by a directory leader of 0.6.0. That release would
+   *     report and enable a level that it does not support itself.
+   * @param enforcedFeatureLevel the committed level below which no release starts on the node's
+   *     disk, or 0
    */
   record NodeReport(
       NodeRecord node,
@@ -73,7 +76,8 @@ public sealed interface MembershipMessage extends NodeMessage {
       long mapVersion,
       List<Fact> facts,
       @Added long recoveryVersion,
-      @Added int durableFeatureLevel)
+      @Added int legacyFeatureLevel,
+      @Added int enforcedFeatureLevel)
       implements MembershipMessage, LeaderRequest {
     @Override
     public long groupId() {

@@ -3,6 +3,7 @@ package dev.coppice.server.persistence;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
@@ -175,14 +176,18 @@ public final class NodeStore {
               savedEnabledFeatureLevel);
       wal.append(CODEC.encode(new MapPart(delta)));
     }
-    if (savedFeatureLevel > syncingFeatureLevel) {
+    if (map != null
+        && savedFeatureLevel > syncingFeatureLevel
+        && savedFeatureLevel <= FeatureLevel.CURRENT
+        // A node of 0.6.0 decides by the stored records alone whether it may start.
+        && savedFeatureLevel <= FeatureLevel.getClusterLevel(map.getNodes())) {
       int level = savedFeatureLevel;
       syncingFeatureLevel = level;
       whenAllDurable(() -> durableFeatureLevel = level);
     }
   }
 
-  /** Returns the committed level on the disk, which a release below that level cannot open. */
+  /** Returns the committed level on the disk, below which no release starts on it. */
   public int getDurableFeatureLevel() {
     return durableFeatureLevel;
   }

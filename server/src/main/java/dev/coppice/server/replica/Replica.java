@@ -79,9 +79,7 @@ public final class Replica {
       raft.restoreCommitPosition(positions.findPosition(groupId, memberId));
       raft.restoreIntactIndex(positions.findIntactIndex(groupId, memberId));
     }
-    if (owner.areRunFencesEnabled()) {
-      raft.enableRunFences();
-    }
+    raft.enableRunFences();
     readBarrier = new ReadBarrier(context, raft, this::scheduleFlush);
     proposals = new ProposalQueue(context.scheduler(), raft);
     leadership = new Leadership(owner, this, proposals, readBarrier);

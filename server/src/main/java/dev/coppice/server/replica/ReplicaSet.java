@@ -61,9 +61,6 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
 
-  private static final int RUN_FENCE_FEATURE_LEVEL = 3;
-  private static final int DISK_STALL_NOTICE_LEVEL = 3;
-
   public final NodeContext context;
   public final NodeStore store;
   final GroupFactory factory;
@@ -96,7 +93,6 @@ public final class ReplicaSet {
   private Runnable structureListener = () -> {};
   private Consumer<Replica> changeListener = _ -> {};
   private long nextTransferNanos;
-  private boolean areRunFencesEnabled;
   private boolean isReserveCheckScheduled;
   private boolean isStopping;
 
@@ -147,7 +143,6 @@ public final class ReplicaSet {
                 memory.isAnyBufferFull()
                     || reserveMonitor.getRestriction() != WriteRestriction.NONE,
             () -> context.counters().get(Counter.MAINTENANCE_TASKS));
-    enableRunFencesIfSupported();
   }
 
   /** Sets the listener for changes that the planner should hear of at once. */
@@ -413,7 +408,6 @@ public final class ReplicaSet {
   /** Runs the periodic work of all replicas, and keeps the WAL short. */
   public void tick() {
     leaseHorizon.tick();
-    enableRunFencesIfSupported();
     long[] groupIds = uncreatedGroupIds.toLongArray();
     uncreatedGroupIds.clear();
     Arrays.stream(groupIds)
@@ -456,16 +450,14 @@ public final class ReplicaSet {
       return;
     }
     stalledNodes.recordStall(context.nodeId(), restriction);
-    if (context.map().getFeatureLevel() >= DISK_STALL_NOTICE_LEVEL) {
-      var notice = new DiskStallNotice(context.nodeId(), restriction);
-      getAll().stream()
-          .map(replica -> replica.getRaft().getConfiguration().voters())
-          .flatMapToLong(Arrays::stream)
-          .map(Ids::getNodeId)
-          .distinct()
-          .filter(nodeId -> nodeId != context.nodeId())
-          .forEach(nodeId -> context.sendToNode(nodeId, notice));
-    }
+    var notice = new DiskStallNotice(context.nodeId(), restriction);
+    getAll().stream()
+        .map(replica -> replica.getRaft().getConfiguration().voters())
+        .flatMapToLong(Arrays::stream)
+        .map(Ids::getNodeId)
+        .distinct()
+        .filter(nodeId -> nodeId != context.nodeId())
+        .forEach(nodeId -> context.sendToNode(nodeId, notice));
   }
 
   /** The upserts of one tick can exceed the reserve. */
@@ -518,17 +510,6 @@ public final class ReplicaSet {
       }
     }
     return isDone;
-  }
-
-  private void enableRunFencesIfSupported() {
-    if (!areRunFencesEnabled && context.map().getFeatureLevel() >= RUN_FENCE_FEATURE_LEVEL) {
-      areRunFencesEnabled = true;
-      replicas.values().forEach(replica -> replica.updateRaft(RaftNode::enableRunFences));
-    }
-  }
-
-  boolean areRunFencesEnabled() {
-    return areRunFencesEnabled;
   }
 
   boolean isStopping() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.TreeNode;
-import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
@@ -34,7 +33,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -257,26 +255,19 @@ public final class CellWriter {
     @Override
     public void probeCell(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
       long sentNanos = context.nanoTime();
-      BiConsumer<GroupCaller.Outcome, long[]> onConfirmed =
-          (outcome, leafIds) -> {
-            readOnlyLeaves.recordAnswer(label, outcome.address(), sentNanos, leafIds);
-            onDone.accept(ProbeResult.CONFIRMED);
-          };
       context
           .caller()
           .callLeader(
               label,
-              () -> new QuorumProbe(label, /* acceptsCellWriteReply= */ true),
+              () -> new QuorumProbe(label, /* requestsCellWriteReply= */ true),
               sentNanos + timeoutNanos,
               outcome -> {
                 switch (outcome.reply()) {
                   case CellWriteReply reply -> {
                     monitor.setRefusesUpserts(label, reply.refusesUpserts());
-                    onConfirmed.accept(outcome, reply.readOnlyLeafIds());
-                  }
-                  case OkReply _ -> {
-                    monitor.setRefusesUpserts(label, false);
-                    onConfirmed.accept(outcome, new long[0]);
+                    readOnlyLeaves.recordAnswer(
+                        label, outcome.address(), sentNanos, reply.readOnlyLeafIds());
+                    onDone.accept(ProbeResult.CONFIRMED);
                   }
                   case RedirectReply _ ->
                       repairMap(

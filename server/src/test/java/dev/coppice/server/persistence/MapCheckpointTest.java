@@ -76,6 +76,27 @@ final class MapCheckpointTest {
     assertThat(recovered.getCommittedFeatureLevel()).isEqualTo(FeatureLevel.CURRENT);
   }
 
+  /** A node of 0.6.0 would start on a disk whose map has a record of its own level. */
+  @Test
+  void committedFeatureLevelIsDurableOnlyWithTheRecordsThatShowIt() {
+    var scheduler = new ManualScheduler();
+    NodeStore store = openStore(new InMemoryDisk(), scheduler);
+    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+    map.publishFacts(List.of(new NodeRecord(1, 1, "a:1", "", "", NodeState.UP)));
+    map.learnFacts(
+        List.of(new NodeRecord(1, 2, "a:1", "", "", NodeState.UP, "", FeatureLevel.MIN_SUPPORTED)));
+    store.setMap(map);
+
+    store.saveFeatureLevel();
+    scheduler.advanceMillis(200);
+    assertThat(store.getDurableFeatureLevel()).isZero();
+
+    map.learnFacts(List.of(new NodeRecord(1, 3, "a:1", "", "", NodeState.UP)));
+    store.saveFeatureLevel();
+    scheduler.advanceMillis(200);
+    assertThat(store.getDurableFeatureLevel()).isEqualTo(FeatureLevel.CURRENT);
+  }
+
   private static NodeStore openStore(InMemoryDisk disk, ManualScheduler scheduler) {
     NodeTuning defaults = NodeTuning.createDefault();
     var tuning =
