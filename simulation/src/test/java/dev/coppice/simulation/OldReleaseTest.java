@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import dev.coppice.protocol.message.MapMessage.MapPage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,11 +11,11 @@ import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.MapMessage.MapPage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
-import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Transport;

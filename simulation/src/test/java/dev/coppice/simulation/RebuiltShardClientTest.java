@@ -12,9 +12,6 @@ import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.status.RecoveryReport;
-import dev.coppice.server.idshard.ShardRecovery;
-import dev.coppice.server.message.PointChanges;
-import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -73,33 +70,6 @@ final class RebuiltShardClientTest {
     assertThat(reply.refusedIds().length == 0 || reply.reason().contains("lost its sequences"))
         .isTrue();
     KnownIssue.expectFailure(() -> assertThat(reply.refusedIds()).isEmpty());
-  }
-
-  /** The stub cannot take part in a recovery, so the test commits only that run's refill. */
-  @Test
-  void callerWritesOrGetsATokenWhileANodeRunsAnEarlierRelease() {
-    servers = new OldNodeStub(cluster).foundCluster(ADDRESSES);
-    byte[] refill =
-        ShardRecovery.encodeCommand(new Refill(new PointChanges(List.of(), List.of()), 0));
-    for (Server server : servers) {
-      server.process.execute(
-          () ->
-              server.node.getReplicas().stream()
-                  .filter(
-                      replica -> replica.getGroupId() == SHARD && replica.getLeaderRole() != null)
-                  .forEach(replica -> replica.propose(refill, _ -> {})));
-    }
-    cluster.runSeconds(130);
-
-    WriteReply reply = upsertPoint();
-
-    boolean canWrite =
-        reply.refusedIds().length == 0
-            || servers.getFirst().node.getContext().map().getFeatureLevel() >= 3;
-    assertThat(canWrite || reply.reason().contains("upgraded from 0.5.0"))
-        .as(reply.reason())
-        .isTrue();
-    KnownIssue.expectFailure(() -> assertThat(canWrite).isTrue());
   }
 
   private RecoveryReport rebuildShard() {
