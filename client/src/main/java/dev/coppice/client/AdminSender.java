@@ -72,8 +72,8 @@ final class AdminSender {
   /** The caller waits for a release, and the cursor expires without one. */
   private static final long CURSOR_RELEASE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  /** A coordinator below this level can discard writes that a present replica has. */
-  private static final int COORDINATOR_FEATURE_LEVEL = 3;
+  /** A coordinator below this level evicts nodes without starting a new history. */
+  private static final int COORDINATOR_FEATURE_LEVEL = FeatureLevel.CLOCK_FREE;
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -364,7 +364,7 @@ final class AdminSender {
           if (address.isEmpty() && options.acceptsDataLoss() && !options.isDryRun()) {
             throw new CoppiceException(
                 ErrorCode.UNAVAILABLE,
-                ("--accept-data-loss needs a release after 0.5.0, which %s does not run; upgrade"
+                ("--accept-data-loss needs a release after 0.6.0, which %s does not run; upgrade"
                      + " the present nodes first, or make an upgraded one the first seed. Nothing"
                      + " was changed")
                     .formatted(readyAddress));

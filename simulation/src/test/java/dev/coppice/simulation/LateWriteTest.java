@@ -10,6 +10,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ErrorCode;
@@ -390,7 +391,8 @@ final class LateWriteTest {
 
   private void addRemovedOldNode() {
     Server server = servers.getFirst();
-    var records = List.of(OldNodeStub.RECORD.withState(NodeState.REPLACED));
+    var records =
+        List.of(new NodeRecord(1, 2, OldNodeStub.ADDRESS, "", "", NodeState.REPLACED, "", 2));
     server.process.execute(() -> server.node.getContext().map().learnFacts(records));
     cluster.runSeconds(5);
   }

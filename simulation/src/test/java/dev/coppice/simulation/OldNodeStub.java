@@ -1,6 +1,7 @@
 package dev.coppice.simulation;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
@@ -12,10 +13,11 @@ import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A founding member with the feature level of 0.5.0, which keeps its cluster at that level. */
+/** A founding member with the feature level of 0.6.0, which keeps its cluster at that level. */
 final class OldNodeStub {
   static final String ADDRESS = "old:1";
-  static final NodeRecord RECORD = new NodeRecord(1, 1, ADDRESS, "", "", NodeState.UP, "", 2);
+  static final NodeRecord RECORD =
+      new NodeRecord(1, 1, ADDRESS, "", "", NodeState.UP, "", FeatureLevel.MIN_SUPPORTED);
 
   final Rpc rpc;
   final SimulatedProcess process;
