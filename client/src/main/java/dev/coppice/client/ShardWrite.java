@@ -3,11 +3,10 @@ package dev.coppice.client;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
-import dev.coppice.protocol.rpc.ClockGains;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -19,16 +18,11 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a write that concerns one ID shard. If the shard finds its fence stale, the request
- * is repeated with the token of that reply, for as long as that proves more. It is also repeated if
+ * The part of a write that concerns one ID shard. If the shard finds its token stale, the request
+ * is repeated with the token of that reply, for as long as the caller waits. It is also repeated if
  * the shard defers it.
  */
 final class ShardWrite {
-  /** A token, with the time of its receipt on the client's clock. */
-  record ReceivedToken(WriteToken token, long receivedNanos) {
-    static final ReceivedToken NONE = new ReceivedToken(WriteToken.NONE, Long.MIN_VALUE);
-  }
-
   /**
    * The ids that are not acknowledged.
    *
@@ -42,12 +36,11 @@ final class ShardWrite {
       boolean isStale,
       boolean hasShardReply) {}
 
-  /** What the parts of a write have in common. {@code tokens} is indexed by shard. */
+  /** What the parts of a write have in common. */
   record Context(
       Scheduler scheduler,
       GroupCaller groupCaller,
-      ClockGains clockGains,
-      ReceivedToken[] tokens,
+      LatestTokens tokens,
       WriteCaller caller,
       boolean hasCallerIdentity,
       long deadlineNanos,
@@ -55,13 +48,10 @@ final class ShardWrite {
 
   private static final long[] NO_IDS = {};
 
-  /** Longer than any run of a node, and short enough not to overflow. */
-  private static final long UNKNOWN_LATE_NANOS = Long.MAX_VALUE / 64;
-
   private final Context context;
   private final int shardIndex;
   private final long startNanos;
-  private final Function<WriteFence, WriteRequest> createRequest;
+  private final Function<WritePrecondition, WriteRequest> createRequest;
 
   /** The ids that no reply has acknowledged. */
   private long[] pendingIds;
@@ -69,7 +59,6 @@ final class ShardWrite {
   /** The ids that a deferral has reported as unknown, which no later reply can refuse. */
   private long[] uncertainIds = NO_IDS;
 
-  private WriteToken timelyToken = WriteToken.NONE;
   private boolean hasUnansweredAttempt;
   private boolean hasShardReply;
 
@@ -77,7 +66,7 @@ final class ShardWrite {
       Context context,
       int shardIndex,
       long[] ids,
-      Function<WriteFence, WriteRequest> createRequest) {
+      Function<WritePrecondition, WriteRequest> createRequest) {
     this.context = context;
     this.shardIndex = shardIndex;
     this.createRequest = createRequest;
@@ -86,41 +75,32 @@ final class ShardWrite {
   }
 
   void start() {
-    sendRequest(context.tokens()[shardIndex], /* isRenewed= */ false);
+    sendRequest(WriteToken.NONE);
   }
 
-  private void sendRequest(ReceivedToken received, boolean isRenewed) {
-    // The clock is read first, so that a pause between the two calls gives an earlier time.
-    long waitingNanos = context.scheduler().nanoTime() - context.caller().getNanosSinceWaiting();
-    long lateNanos = Math.max(waitingNanos, received.receivedNanos()) - waitingNanos;
-    if (lateNanos == 0) {
-      timelyToken = received.token();
-    } else if (context.clockGains().getLastGainNanos() >= waitingNanos) {
-      // This process's clock may have missed a pause since the caller waited.
-      lateNanos = UNKNOWN_LATE_NANOS;
-    }
-    var fence =
-        new WriteFence(
-                timelyToken,
-                received.token(),
-                lateNanos,
-                isRenewed,
-                context.hasCallerIdentity(),
-                context.hasCallerIdentity() && context.caller().mayHaveBeenDelayed(),
-                context.caller().forbidsOverwrite())
-            .withPosition(context.caller().getPipelinePosition());
+  private void sendRequest(WriteToken previousToken) {
+    // Only this thread receives tokens, so all that it has precede a wait that it observes now.
+    WriteToken finalToken = context.caller().getFinalToken(shardIndex);
+    var precondition =
+        WritePrecondition.create(
+            finalToken == null ? context.tokens().getSnapshot().get(shardIndex) : finalToken,
+            previousToken,
+            /* isFinal= */ finalToken != null,
+            context.hasCallerIdentity(),
+            context.caller().forbidsOverwrite(),
+            context.caller().getTurnKey());
     context
         .groupCaller()
         .callLeader(
             Ids.getShardGroupId(shardIndex),
-            () -> createRequest.apply(fence),
+            () -> createRequest.apply(precondition),
             startNanos,
             context.deadlineNanos(),
             context.caller()::isAbandoned,
-            outcome -> handleOutcome(fence, outcome));
+            outcome -> handleOutcome(precondition, outcome));
   }
 
-  private void handleOutcome(WriteFence fence, GroupCaller.Outcome outcome) {
+  private void handleOutcome(WritePrecondition precondition, GroupCaller.Outcome outcome) {
     hasUnansweredAttempt |= outcome.hasUnansweredAttempt();
     if (!(outcome.reply() instanceof WriteReply reply)) {
       finishWrite(pendingIds, NO_IDS, Replies.toError(outcome.reply()), /* isStale= */ false);
@@ -131,14 +111,14 @@ final class ShardWrite {
     long[] unknownIds = retainPendingIds(reply.unknownIds());
     WriteToken token = reply.token();
     if (token != null) {
-      var received = new ReceivedToken(token, context.scheduler().nanoTime());
-      context.tokens()[shardIndex] = received;
-      boolean provesMore = !fence.isFinal() || token.clockId() != fence.latestToken().clockId();
-      if ((reply.isDeferred() || (reply.isStale() && provesMore && unknownIds.length == 0))
-          && received.receivedNanos() < context.deadlineNanos()) {
+      context.tokens().recordToken(shardIndex, token);
+      context.caller().recordToken(shardIndex, token);
+      if ((reply.isDeferred()
+              || (reply.isStale() && !precondition.isFinal() && unknownIds.length == 0))
+          && context.scheduler().nanoTime() < context.deadlineNanos()) {
         pendingIds = concatenateIds(refusedIds, unknownIds);
         uncertainIds = concatenateIds(uncertainIds, unknownIds);
-        sendRequest(received, /* isRenewed= */ true);
+        sendRequest(token);
         return;
       }
     }

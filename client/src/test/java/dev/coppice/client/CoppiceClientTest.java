@@ -76,9 +76,9 @@ final class CoppiceClientTest {
     var caller =
         new WriteCaller() {
           @Override
-          public long getNanosSinceWaiting() {
+          public @Nullable WriteToken getFinalToken(int shardIndex) {
             if (isThrownInLaterTask) {
-              return 0;
+              return null;
             }
             throw new OutOfMemoryError("scripted");
           }
@@ -103,15 +103,6 @@ final class CoppiceClientTest {
   void callerCanForbidDivision() {
     var caller =
         new WriteCaller() {
-          @Override
-          public long getNanosSinceWaiting() {
-            return 0;
-          }
-
-          @Override
-          public boolean isAbandoned() {
-            return false;
-          }
 
           @Override
           public boolean allowsDivision() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
@@ -12,6 +13,7 @@ import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.write.order.WriteOrder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -28,8 +30,16 @@ import org.jspecify.annotations.Nullable;
  * sessions.
  */
 public final class IdShard implements StateMachine {
-  /** The stored form of everything but the rows. */
-  record Metadata(long lastVersion, List<Intent> openIntents, SessionTable.Image sessions) {}
+  /**
+   * The stored form of everything but the rows.
+   *
+   * @param writeEndIndex see {@link WriteOrder#getWriteEndIndex}
+   */
+  record Metadata(
+      long lastVersion,
+      List<Intent> openIntents,
+      SessionTable.Image sessions,
+      @Added long writeEndIndex) {}
 
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final OkReply OK = new OkReply();
@@ -53,14 +63,13 @@ public final class IdShard implements StateMachine {
       NodeContext context, int shardIndex, byte[] encodedMetadata, List<PointStore> stores) {
     this.shardIndex = shardIndex;
     dimension = context.getSettings().dimension();
-    sessions = new SessionTable(context.getSettings().shardCount());
+    sessions = new SessionTable();
     rows = stores.isEmpty() ? context.createStore(false) : stores.getFirst();
-    order =
-        new WriteOrder(
-            context, context.caches().recentWrites(), /* isRestored= */ encodedMetadata.length > 0);
+    order = new WriteOrder(shardIndex, context.map(), context.caches().recentWrites());
     if (encodedMetadata.length > 0) {
       Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
       lastVersion = metadata.lastVersion();
+      order.recordSnapshot(metadata.writeEndIndex());
       order.recordRestoredRows(lastVersion);
       metadata.openIntents().forEach(this::openIntent);
       sessions.load(metadata.sessions());
@@ -120,10 +129,10 @@ public final class IdShard implements StateMachine {
     if (refill != null) {
       lastVersion = Math.max(lastVersion, refill.maxVersion());
       order.recordRestoredRows(lastVersion);
-      sessions.recordRebuild();
+
       return ShardRecovery.applyRefill(refill.changes(), rows);
     }
-    order.recordBatch(index, batch.admissions());
+    order.recordBatch(index, batch.admissions().stream().map(ShardBatch.Admission::ids).toList());
     sessions.advanceClock(batch.elapsedMillis());
     for (long version : batch.completedVersions()) {
       Intent intent = requireNonNull(openByVersion.remove(version));
@@ -158,7 +167,11 @@ public final class IdShard implements StateMachine {
   @Override
   public byte[] saveMetadata() {
     return METADATA_CODEC.encode(
-        new Metadata(lastVersion, List.copyOf(openByVersion.values()), sessions.save()));
+        new Metadata(
+            lastVersion,
+            List.copyOf(openByVersion.values()),
+            sessions.save(),
+            order.getWriteEndIndex()));
   }
 
   @Override
