@@ -7,7 +7,7 @@ import dev.coppice.cli.common.Arguments;
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Table;
-import dev.coppice.gateway.ClusterStatusJson;
+import dev.coppice.gateway.message.ClusterStatusJson;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterHealth.Problem;

@@ -3,6 +3,16 @@ package dev.coppice.gateway;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.gateway.cluster.NodeAccess;
+import dev.coppice.gateway.cluster.WriteTokens;
+import dev.coppice.gateway.message.ApiError;
+import dev.coppice.gateway.message.HttpLimits;
+import dev.coppice.gateway.message.MemoryReservation;
+import dev.coppice.gateway.message.Request;
+import dev.coppice.gateway.message.RequestTarget;
+import dev.coppice.gateway.message.Response;
+import dev.coppice.gateway.message.Route;
+import dev.coppice.gateway.message.WriteRedirect;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;

@@ -2,6 +2,18 @@ package dev.coppice.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.coppice.gateway.cluster.ClusterConnector;
+import dev.coppice.gateway.cluster.NodeAccess;
+import dev.coppice.gateway.cluster.Search;
+import dev.coppice.gateway.message.ApiError;
+import dev.coppice.gateway.message.BinaryFormat;
+import dev.coppice.gateway.message.ClusterStatusJson;
+import dev.coppice.gateway.message.HttpLimits;
+import dev.coppice.gateway.message.JsonReader;
+import dev.coppice.gateway.message.JsonRequests;
+import dev.coppice.gateway.message.JsonResponses;
+import dev.coppice.gateway.message.Request;
+import dev.coppice.gateway.message.Response;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterHealth;

@@ -1,6 +1,12 @@
 package dev.coppice.gateway;
 
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.gateway.cluster.ClientCluster;
+import dev.coppice.gateway.cluster.Cluster;
+import dev.coppice.gateway.cluster.ClusterConnector;
+import dev.coppice.gateway.cluster.NodeAccess;
+import dev.coppice.gateway.cluster.WriteTokens;
+import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.protocol.net.DescriptorBudget.Purpose;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.protocol.net.MemoryBudget;

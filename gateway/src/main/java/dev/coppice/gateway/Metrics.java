@@ -1,5 +1,8 @@
 package dev.coppice.gateway;
 
+import dev.coppice.gateway.cluster.NodeAccess;
+import dev.coppice.gateway.message.Response;
+import dev.coppice.gateway.message.Route;
 import dev.coppice.protocol.net.MemoryBudget;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeLoad;

@@ -1,5 +1,10 @@
 package dev.coppice.gateway;
 
+import dev.coppice.gateway.cluster.NodeAccess;
+import dev.coppice.gateway.message.ApiError;
+import dev.coppice.gateway.message.RequestTarget;
+import dev.coppice.gateway.message.Response;
+import dev.coppice.gateway.message.Route;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.TransportSecurity;

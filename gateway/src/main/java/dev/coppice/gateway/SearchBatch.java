@@ -1,6 +1,10 @@
 package dev.coppice.gateway;
 
 import dev.coppice.client.SearchResult;
+import dev.coppice.gateway.cluster.Cluster;
+import dev.coppice.gateway.cluster.Search;
+import dev.coppice.gateway.message.ApiError;
+import dev.coppice.gateway.message.SearchOutcome;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import java.util.ArrayList;

@@ -1,6 +1,15 @@
 package dev.coppice.gateway;
 
 import dev.coppice.client.WriteException;
+import dev.coppice.gateway.cluster.Cluster;
+import dev.coppice.gateway.cluster.ClusterConnector;
+import dev.coppice.gateway.cluster.Write;
+import dev.coppice.gateway.cluster.WriteTokens;
+import dev.coppice.gateway.message.ApiError;
+import dev.coppice.gateway.message.Request;
+import dev.coppice.gateway.message.Response;
+import dev.coppice.gateway.message.WriteFailure;
+import dev.coppice.gateway.message.WriteRedirect;
 import dev.coppice.protocol.message.CoppiceException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletableFuture;

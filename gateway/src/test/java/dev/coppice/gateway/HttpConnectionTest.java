@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.gateway.TestConnection.Reply;
+import dev.coppice.gateway.cluster.Cluster;
+import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.DescriptorBudget;

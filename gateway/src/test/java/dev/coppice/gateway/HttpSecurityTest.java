@@ -3,6 +3,7 @@ package dev.coppice.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.protocol.net.CredentialFiles;
 import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.protocol.runtime.Role;

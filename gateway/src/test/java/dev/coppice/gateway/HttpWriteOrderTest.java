@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.gateway.TestConnection.Reply;
+import dev.coppice.gateway.cluster.Write;
+import dev.coppice.gateway.cluster.WriteTokens;
+import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.net.TransportSecurity;

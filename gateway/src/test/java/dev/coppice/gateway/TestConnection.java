@@ -2,6 +2,8 @@ package dev.coppice.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.coppice.gateway.cluster.WriteTokens;
+import dev.coppice.gateway.message.BinaryFormat;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;

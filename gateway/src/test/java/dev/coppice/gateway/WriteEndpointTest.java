@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.gateway.TestConnection.Reply;
+import dev.coppice.gateway.cluster.WriteTokens;
+import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.TransportSecurity;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.coppice.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.gateway.TokenIssuer;
+import dev.coppice.gateway.cluster.TokenIssuer;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.write.order.HttpTokenIssuer;

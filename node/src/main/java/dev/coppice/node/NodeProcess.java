@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.ClientOptions;
 import dev.coppice.gateway.HttpServer;
-import dev.coppice.gateway.NodeAccess;
-import dev.coppice.gateway.TokenIssuer;
+import dev.coppice.gateway.cluster.NodeAccess;
+import dev.coppice.gateway.cluster.TokenIssuer;
 import dev.coppice.index.Searcher;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.planner.PlannerOptions;

@@ -9,7 +9,7 @@ import dev.coppice.client.SearchResult;
 import dev.coppice.formats.Table;
 import dev.coppice.formats.input.TextValues;
 import dev.coppice.formats.reader.PointReader;
-import dev.coppice.gateway.JsonResponses;
+import dev.coppice.gateway.message.JsonResponses;
 import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.IOException;

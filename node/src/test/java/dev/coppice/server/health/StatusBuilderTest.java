@@ -2,7 +2,7 @@ package dev.coppice.server.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.gateway.ClusterStatusJson;
+import dev.coppice.gateway.message.ClusterStatusJson;
 import dev.coppice.planner.GroupLoad;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;

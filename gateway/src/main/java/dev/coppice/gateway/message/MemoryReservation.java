@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -9,9 +9,9 @@ import dev.coppice.protocol.net.MemoryBudget;
  * decoded form and its response. Bodies and responses are in direct memory and the rest is on the
  * heap, so the budget bounds each of the two. Thread-safe.
  */
-final class MemoryReservation {
+public final class MemoryReservation {
   /** Other requests hold the memory, so a later attempt may succeed. */
-  static final class ExhaustedException extends RuntimeException {
+  public static final class ExhaustedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private ExhaustedException(long byteCount) {
@@ -28,7 +28,7 @@ final class MemoryReservation {
   private final HttpLimits limits;
   private long reservedBytes;
 
-  MemoryReservation(MemoryBudget budget, HttpLimits limits) {
+  public MemoryReservation(MemoryBudget budget, HttpLimits limits) {
     this.budget = budget;
     this.limits = limits;
   }

@@ -1,6 +1,7 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import dev.coppice.client.WriteException;
+import dev.coppice.gateway.cluster.Write;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.Arrays;
@@ -12,10 +13,10 @@ import java.util.stream.LongStream;
  *
  * @param listsIds false if the request itself is invalid, so that it has stored nothing
  */
-record WriteFailure(ApiError error, boolean listsIds, long[] refusedIds, long[] unknownIds) {
+public record WriteFailure(ApiError error, boolean listsIds, long[] refusedIds, long[] unknownIds) {
   private static final long[] NO_IDS = {};
 
-  static WriteFailure create(Write write, Throwable failure) {
+  public static WriteFailure create(Write write, Throwable failure) {
     ApiError error = ApiError.fromFailure(failure);
     if (CoppiceException.unwrapFailure(failure) instanceof WriteException exception) {
       var result =
@@ -33,15 +34,15 @@ record WriteFailure(ApiError error, boolean listsIds, long[] refusedIds, long[] 
         : new WriteFailure(error, false, NO_IDS, NO_IDS);
   }
 
-  boolean refusesAllIds(Write write) {
+  public boolean refusesAllIds(Write write) {
     return Arrays.stream(refusedIds).distinct().count() == findDistinctIds(write).length;
   }
 
-  WriteFailure withError(ApiError newError) {
+  public WriteFailure withError(ApiError newError) {
     return new WriteFailure(newError, listsIds, refusedIds, unknownIds);
   }
 
-  Response createResponse(Route route) {
+  public Response createResponse(Route route) {
     if (!listsIds) {
       return Response.createError(error);
     }

@@ -1,9 +1,9 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import dev.coppice.client.SearchResult;
 
 /** The outcome of one search of a batch. */
-sealed interface SearchOutcome {
+public sealed interface SearchOutcome {
   /** The search has a result, which is partial only if the search allowed that. */
   record Success(SearchResult result) implements SearchOutcome {}
 

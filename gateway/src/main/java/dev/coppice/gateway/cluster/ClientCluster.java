@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.SearchResult;
@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster that is reached through the routing client. */
-record ClientCluster(CoppiceClient client) implements Cluster {
+public record ClientCluster(CoppiceClient client) implements Cluster {
   @Override
   public int getDimension() {
     return client.getSettings().dimension();

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.cluster;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -10,23 +10,23 @@ import org.jspecify.annotations.Nullable;
  * Connects to the cluster on first use, so that a node that gets no HTTP requests holds no routing
  * client. After a failed attempt the next request tries again. Thread-safe.
  */
-final class ClusterConnector implements AutoCloseable {
+public final class ClusterConnector implements AutoCloseable {
   private final NodeAccess node;
   private final Supplier<Cluster> connectBlocking;
   private @Nullable CompletableFuture<Cluster> connection;
   private boolean isClosed;
 
-  ClusterConnector(NodeAccess node, Supplier<Cluster> connectBlocking) {
+  public ClusterConnector(NodeAccess node, Supplier<Cluster> connectBlocking) {
     this.node = node;
     this.connectBlocking = connectBlocking;
   }
 
-  static CoppiceException createNotReadyException() {
+  public static CoppiceException createNotReadyException() {
     return new CoppiceException(ErrorCode.UNAVAILABLE, "the node is not ready; try another node");
   }
 
   /** Returns the cluster, or fails with {@code UNAVAILABLE}. */
-  synchronized CompletableFuture<Cluster> getCluster() {
+  public synchronized CompletableFuture<Cluster> getCluster() {
     if (isClosed || !node.isReady()) {
       return CompletableFuture.failedFuture(createNotReadyException());
     }
@@ -45,7 +45,7 @@ final class ClusterConnector implements AutoCloseable {
   }
 
   /** Closes the client. The next request connects to the cluster that the node has by then. */
-  synchronized void disconnect() {
+  public synchronized void disconnect() {
     if (connection != null) {
       var _ = connection.thenAccept(Cluster::close);
       connection = null;

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.Query;
 import dev.coppice.protocol.message.Limits;
@@ -6,16 +6,16 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** One decoded search: around {@code vector}, or around the point {@code id} if that is null. */
-record Search(
+public record Search(
     float @Nullable [] vector,
     long id,
     int k,
     boolean allowPartial,
     @Nullable Duration timeout,
     double maxDistance) {
-  static final int DEFAULT_K = 20;
+  public static final int DEFAULT_K = 20;
 
-  int getComponentCount() {
+  public int getComponentCount() {
     return vector == null ? 0 : vector.length;
   }
 
@@ -24,7 +24,7 @@ record Search(
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless the search is valid for {@code dimension}. */
-  void checkArguments(int dimension) {
+  public void checkArguments(int dimension) {
     Limits.checkSearch(vector == null ? new float[dimension] : vector, k, dimension);
     Limits.checkMaxDistance(maxDistance);
     if (timeout != null) {

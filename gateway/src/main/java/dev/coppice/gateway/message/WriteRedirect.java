@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param attempt 1 after the request without a token, and 1 more after each stale token
  * @param path the path of the redirected request; see {@link #restorePath}
  */
-record WriteRedirect(String token, int attempt, String path) {
-  static final int STATUS = 307;
+public record WriteRedirect(String token, int attempt, String path) {
+  public static final int STATUS = 307;
 
   /** Three redirects are within the default limit of common HTTP clients. */
   private static final int MAX_ATTEMPT = 3;
@@ -25,7 +25,7 @@ record WriteRedirect(String token, int attempt, String path) {
   private static final String ATTEMPT_PARAMETER = "attempt";
   private static final String PATH_PARAMETER = "path";
 
-  static WriteRedirect create(String token, int attempt, Route route) {
+  public static WriteRedirect create(String token, int attempt, Route route) {
     return new WriteRedirect(token, attempt, route.getPathTemplate());
   }
 
@@ -52,16 +52,16 @@ record WriteRedirect(String token, int attempt, String path) {
    * notice that nothing was stored. After a truncated one it exits with 18. With {@code -L} it
    * ignores the body.
    */
-  static boolean needsTruncatedBody(HttpRequest head) {
+  public static boolean needsTruncatedBody(HttpRequest head) {
     return head.headers().get(HttpHeaderNames.USER_AGENT, "").startsWith("curl/");
   }
 
-  boolean isLastAttempt() {
+  public boolean isLastAttempt() {
     return attempt == MAX_ATTEMPT;
   }
 
   /** Returns only a query, which keeps the scheme, host and path that the caller has used. */
-  String formatLocation() {
+  public String formatLocation() {
     var encoder = new QueryStringEncoder("");
     encoder.addParam(TOKEN_PARAMETER, token);
     encoder.addParam(ATTEMPT_PARAMETER, String.valueOf(attempt));

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.WriteException;
 import dev.coppice.protocol.message.CoppiceException;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * {@link HttpToken} in hexadecimal. In a redirect a random turn key follows, by which an ID shard
  * recognizes the retries of a caller that has no client id.
  */
-final class WriteTokens {
-  static final String HEADER = "Coppice-Write-Token";
+public final class WriteTokens {
+  public static final String HEADER = "Coppice-Write-Token";
 
   private static final Pattern TOKEN =
       Pattern.compile("([0-9a-f]{16})([0-9a-f]{16})([0-7][0-9a-f]{15})([0-9a-f]{16}|)");
@@ -29,18 +29,18 @@ final class WriteTokens {
 
   private final NodeAccess node;
 
-  WriteTokens(NodeAccess node) {
+  public WriteTokens(NodeAccess node) {
     this.node = node;
   }
 
   /** Returns null if the node is not ready, or is isolated, so that no other node could ask it. */
-  @Nullable String getToken() {
+  public @Nullable String getToken() {
     TokenIssuer issuer = node.getTokenIssuer();
     return issuer == null || node.isIsolated() ? null : formatToken(issuer.issueToken());
   }
 
   /** Returns a token for a redirect, which covers all acknowledged writes of the write's ids. */
-  CompletableFuture<String> issueToken(Write write) {
+  public CompletableFuture<String> issueToken(Write write) {
     return requireIssuer()
         .refreshShardTokens(write.ids())
         .thenApply(
@@ -56,7 +56,7 @@ final class WriteTokens {
   }
 
   /** Returns {@code newToken} with the turn key of {@code staleToken}, if that has one. */
-  static String copyTurnKey(String staleToken, String newToken) {
+  public static String copyTurnKey(String staleToken, String newToken) {
     return newToken + matchToken(staleToken).group(TURN_KEY_GROUP);
   }
 
@@ -64,7 +64,7 @@ final class WriteTokens {
    * Runs {@code write}, without the rows whose ids may have been written since the token {@code
    * text}. After a stale failure, the node's next token covers the writes that caused it.
    */
-  CompletableFuture<@Nullable Void> write(
+  public CompletableFuture<@Nullable Void> write(
       Cluster cluster, Write write, String text, BooleanSupplier isAbandoned) {
     Matcher matcher = matchToken(text);
     var token =
@@ -81,7 +81,7 @@ final class WriteTokens {
                         write, new HttpWriteCaller(issuer, tokens.get(), turnKey, isAbandoned)));
   }
 
-  static String formatToken(HttpToken token) {
+  public static String formatToken(HttpToken token) {
     return HEX.toHexDigits(token.nodeId())
         + HEX.toHexDigits(token.runId())
         + HEX.toHexDigits(token.counter());

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param redirect null unless the request is a write that follows a redirect
  * @param hasUnknownQuery whether the URL has any other query
  */
-record RequestTarget(
+public record RequestTarget(
     String path, @Nullable Route route, @Nullable WriteRedirect redirect, boolean hasUnknownQuery) {
-  static RequestTarget parse(String uri) {
+  public static RequestTarget parse(String uri) {
     var decoder = new QueryStringDecoder(uri);
     String path = decoder.rawPath();
     boolean hasQuery = !decoder.rawQuery().isEmpty();

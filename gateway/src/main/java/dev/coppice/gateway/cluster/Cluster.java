@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.WriteCaller;
@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that the gateway forwards, with the contracts of the routing client. */
-interface Cluster extends AutoCloseable {
+public interface Cluster extends AutoCloseable {
   int getDimension();
 
   CompletableFuture<SearchResult> search(Search search);

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
@@ -26,7 +26,7 @@ public final class ClusterStatusJson {
     return new String(encode(status, false), StandardCharsets.UTF_8);
   }
 
-  static byte[] encode(ClusterStatus status, boolean isSummary) {
+  public static byte[] encode(ClusterStatus status, boolean isSummary) {
     return Json.encode(json -> writeStatus(json, status, isSummary));
   }
 

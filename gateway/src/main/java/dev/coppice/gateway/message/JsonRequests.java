@@ -1,8 +1,10 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.gateway.cluster.Search;
+import dev.coppice.gateway.cluster.Write;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
@@ -15,14 +17,14 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the JSON request bodies. An invalid body throws a {@link CoppiceException}. */
-final class JsonRequests {
+public final class JsonRequests {
   private static final List<String> POINT_FIELDS = List.of("id", "vector");
   private static final List<String> SEARCH_FIELDS =
       List.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance");
 
   private JsonRequests() {}
 
-  static Write.Upsert decodeUpsert(JsonReader reader) {
+  public static Write.Upsert decodeUpsert(JsonReader reader) {
     var points = new PointFields(reader);
     WriteIdentity identity = new WriteFields(reader).read("points", points::readPoint);
     return new Write.Upsert(
@@ -32,18 +34,18 @@ final class JsonRequests {
         identity);
   }
 
-  static Write.Delete decodeDelete(JsonReader reader) {
+  public static Write.Delete decodeDelete(JsonReader reader) {
     var ids = new LongArrayList();
     WriteIdentity identity =
         new WriteFields(reader).read("ids", index -> ids.add(reader.readId("ids[" + index + "]")));
     return new Write.Delete(ids.toLongArray(), identity);
   }
 
-  static Search decodeSearch(JsonReader reader) {
+  public static Search decodeSearch(JsonReader reader) {
     return new SearchFields(reader).read("the body");
   }
 
-  static List<Search> decodeSearchBatch(JsonReader reader) {
+  public static List<Search> decodeSearchBatch(JsonReader reader) {
     return new BatchFields(reader).read();
   }
 

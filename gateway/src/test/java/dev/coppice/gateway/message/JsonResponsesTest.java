@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

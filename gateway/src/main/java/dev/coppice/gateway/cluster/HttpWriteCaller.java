@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.WriteCaller;
 import dev.coppice.protocol.message.WriteToken;

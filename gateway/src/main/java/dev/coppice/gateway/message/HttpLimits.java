@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import dev.coppice.protocol.net.DescriptorBudget;
 import java.time.Duration;
@@ -13,20 +13,20 @@ import java.time.Duration;
  *     body
  * @param transferTimeout the time for a whole body, for a whole response, and between requests
  */
-record HttpLimits(
+public record HttpLimits(
     long memoryBudgetBytes,
     int maxBodyBytes,
     int maxConnectionCount,
     Duration progressTimeout,
     Duration transferTimeout,
     DescriptorBudget descriptors) {
-  static final int PROGRESS_BYTES = 64 << 10;
+  public static final int PROGRESS_BYTES = 64 << 10;
 
   /** A request up to this size is parsed on the I/O thread and may use the budget's reserve. */
-  static final int SMALL_REQUEST_BYTES = 64 << 10;
+  public static final int SMALL_REQUEST_BYTES = 64 << 10;
 
   static final int MAX_SEARCHES_PER_BATCH = 10_000;
-  static final int MAX_NEIGHBORS_PER_BATCH = 1_000_000;
+  public static final int MAX_NEIGHBORS_PER_BATCH = 1_000_000;
 
   private static final int RESERVE_DIVISOR = 8;
 
@@ -36,7 +36,7 @@ record HttpLimits(
   }
 
   /** Returns the defaults. 256 MiB holds 10,000 points of 1,024 dimensions with 17 digits each. */
-  static HttpLimits createDefault() {
+  public static HttpLimits createDefault() {
     long budgetBytes = Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 2);
     return new HttpLimits(
         budgetBytes,

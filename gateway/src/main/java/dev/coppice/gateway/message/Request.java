@@ -1,7 +1,8 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.gateway.cluster.WriteTokens;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import io.netty.buffer.ByteBuf;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * An admitted request and its body, which is buffered off-heap. The body is charged to the memory
  * budget as it arrives, so a client that announces a large body holds only about what it has sent.
  */
-final class Request {
+public final class Request {
   private static final int MIN_BLOCK_BYTES = 16 << 10;
   private static final int MAX_BLOCK_BYTES = 1 << 20;
 
@@ -35,7 +36,7 @@ final class Request {
   private volatile boolean isCancelled;
 
   /** {@code target} must have a route. */
-  Request(
+  public Request(
       RequestTarget target,
       HttpRequest head,
       ByteBufAllocator allocator,
@@ -52,28 +53,28 @@ final class Request {
     body = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
   }
 
-  Route getRoute() {
+  public Route getRoute() {
     return route;
   }
 
-  String getParameter() {
+  public String getParameter() {
     return parameter;
   }
 
-  boolean isBinary() {
+  public boolean isBinary() {
     return isBinary;
   }
 
-  String getAcceptHeader() {
+  public String getAcceptHeader() {
     return acceptHeader;
   }
 
-  ByteBuf getBody() {
+  public ByteBuf getBody() {
     return body;
   }
 
   /** See {@link MemoryReservation#growTo}. */
-  void reserveMemory(long byteCount) {
+  public void reserveMemory(long byteCount) {
     reservation.growTo(byteCount);
   }
 
@@ -82,7 +83,7 @@ final class Request {
    * list its refused ids, which an unread body does not reveal. So a write that lacks memory gets
    * the temporary form of 413, which has {@code Retry-After} (RFC 9110, 15.5.14).
    */
-  Response createRefusal(Throwable failure) {
+  public Response createRefusal(Throwable failure) {
     if (CoppiceException.unwrapFailure(failure)
         instanceof MemoryReservation.ExhaustedException exhausted) {
       ErrorCode code = route.isWrite() ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED;
@@ -93,26 +94,26 @@ final class Request {
   }
 
   /** Returns whether the client has disconnected. */
-  boolean isCancelled() {
+  public boolean isCancelled() {
     return isCancelled;
   }
 
-  void cancel() {
+  public void cancel() {
     isCancelled = true;
   }
 
   /** Returns the token of the header, or else that of the URL. */
-  @Nullable String getWriteToken() {
+  public @Nullable String getWriteToken() {
     return redirect == null ? headerToken : redirect.token();
   }
 
   /** Returns the redirect that has supplied the write token, if one has. */
-  @Nullable WriteRedirect getRedirect() {
+  public @Nullable WriteRedirect getRedirect() {
     return redirect;
   }
 
   /** Copies {@code content} to the body. Throws like {@link #reserveMemory}. */
-  void appendContent(ByteBuf content) {
+  public void appendContent(ByteBuf content) {
     int missingBytes = content.readableBytes() - body.writableBytes();
     if (missingBytes > 0) {
       long blockBytes = Math.clamp(body.capacity(), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
@@ -126,13 +127,13 @@ final class Request {
   }
 
   /** Frees the body. The reservation remains, and covers the decoded form. */
-  void releaseBody() {
+  public void releaseBody() {
     if (!isBodyReleased.getAndSet(true)) {
       body.release();
     }
   }
 
-  void release() {
+  public void release() {
     releaseBody();
     reservation.release();
   }

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import dev.coppice.client.SearchResult;
 import io.netty.buffer.ByteBuf;
@@ -28,7 +28,7 @@ public final class JsonResponses {
         json -> json.writeStartObject().writeStringProperty("status", status).writeEndObject());
   }
 
-  static byte[] encodePoint(long id, float[] vector) {
+  public static byte[] encodePoint(long id, float[] vector) {
     return Json.encode(
         json -> {
           json.writeStartObject();
@@ -53,12 +53,12 @@ public final class JsonResponses {
         : Double.toString(component);
   }
 
-  static byte[] encodeResult(SearchResult result) {
+  public static byte[] encodeResult(SearchResult result) {
     return Json.encode(json -> writeResult(json, result));
   }
 
   /** Empties {@code outcomes}, so that the heap holds each one as objects or as text, not both. */
-  static ByteBuf encodeBatch(List<SearchOutcome> outcomes) {
+  public static ByteBuf encodeBatch(List<SearchOutcome> outcomes) {
     var remainingOutcomes = new ArrayDeque<>(outcomes);
     outcomes.clear();
     return Json.encodeInChunks(

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.cluster;
 
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.message.Limits;
@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One decoded write. Decoding does not need the cluster's dimension, so that a node that is not
  * ready can still list the ids that it refuses.
  */
-sealed interface Write {
+public sealed interface Write {
   long[] ids();
 
   @Nullable WriteIdentity identity();
@@ -19,7 +19,7 @@ sealed interface Write {
   record Upsert(long[] ids, float[] vectors, int[] rowLengths, @Nullable WriteIdentity identity)
       implements Write {
     /** Throws {@code INVALID_ARGUMENT} for the first point that is invalid for the cluster. */
-    void checkPoints(int dimension) {
+    public void checkPoints(int dimension) {
       for (int row = 0; row < ids.length; row++) {
         if (rowLengths[row] != dimension) {
           throw Limits.createInvalidArgument(

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,30 +15,31 @@ import java.util.Map;
  * A complete response. {@code headers} holds only the headers that are specific to it. {@code body}
  * wraps arrays, so it needs no release.
  */
-record Response(int status, String contentType, ByteBuf body, Map<AsciiString, String> headers) {
-  static final String JSON_MEDIA_TYPE = "application/json";
+public record Response(
+    int status, String contentType, ByteBuf body, Map<AsciiString, String> headers) {
+  public static final String JSON_MEDIA_TYPE = "application/json";
 
   private static final AsciiString CONTENT_TYPE_OPTIONS = new AsciiString("x-content-type-options");
   private static final AsciiString RESOURCE_POLICY =
       new AsciiString("cross-origin-resource-policy");
 
-  static Response create(String contentType, byte[] body) {
+  public static Response create(String contentType, byte[] body) {
     return new Response(200, contentType, Unpooled.wrappedBuffer(body), Map.of());
   }
 
-  static Response createJson(byte[] body) {
+  public static Response createJson(byte[] body) {
     return create(JSON_MEDIA_TYPE, body);
   }
 
-  static Response createJson(ByteBuf body) {
+  public static Response createJson(ByteBuf body) {
     return new Response(200, JSON_MEDIA_TYPE, body, Map.of());
   }
 
-  static Response createOk() {
+  public static Response createOk() {
     return createJson(JsonResponses.encodeStatus("ok"));
   }
 
-  static Response createError(ApiError error) {
+  public static Response createError(ApiError error) {
     return createError(error, JsonResponses.encodeError(error));
   }
 
@@ -52,14 +53,14 @@ record Response(int status, String contentType, ByteBuf body, Map<AsciiString, S
     return new Response(error.status(), JSON_MEDIA_TYPE, Unpooled.wrappedBuffer(body), headers);
   }
 
-  Response withHeader(AsciiString name, String value) {
+  public Response withHeader(AsciiString name, String value) {
     var newHeaders = new HashMap<>(headers);
     newHeaders.put(name, value);
     return new Response(status, contentType, body, newHeaders);
   }
 
   /** Returns the message to send. {@code includeBody} is false for a {@code HEAD} request. */
-  FullHttpResponse toMessage(boolean includeBody) {
+  public FullHttpResponse toMessage(boolean includeBody) {
     var message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,

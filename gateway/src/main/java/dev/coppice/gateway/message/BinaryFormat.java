@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -7,6 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.gateway.cluster.Search;
+import dev.coppice.gateway.cluster.Write;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -34,8 +36,8 @@ import java.util.regex.Pattern;
  *          a JSON array that describes each failed or partial search
  * </pre>
  */
-final class BinaryFormat {
-  static final String MEDIA_TYPE = "application/vnd.coppice.binary";
+public final class BinaryFormat {
+  public static final String MEDIA_TYPE = "application/vnd.coppice.binary";
 
   private static final int VERSION = 1;
   private static final int QUERIES_VERSION = 2;
@@ -57,7 +59,7 @@ final class BinaryFormat {
 
   private BinaryFormat() {}
 
-  static Write.Upsert decodeUpsert(ByteBuf body) {
+  public static Write.Upsert decodeUpsert(ByteBuf body) {
     Shape shape = readShape(body, "CPUP", VERSION, Limits.MAX_POINTS_PER_REQUEST);
     long sequence = body.readLongLE();
     int clientIdBytes = readInteger(body, "client_id_bytes", 0, 4 * Limits.MAX_CLIENT_ID_LENGTH);
@@ -83,7 +85,7 @@ final class BinaryFormat {
         clientId.isEmpty() ? null : new WriteIdentity(clientId, sequence));
   }
 
-  static List<Search> decodeSearchBatch(ByteBuf body) {
+  public static List<Search> decodeSearchBatch(ByteBuf body) {
     Shape shape = readShape(body, "CPQU", QUERIES_VERSION, HttpLimits.MAX_SEARCHES_PER_BATCH);
     int k = readInteger(body, "k", 1, Limits.MAX_K);
     boolean allowPartial = readInteger(body, "allow_partial", 0, 1) == 1;
@@ -103,7 +105,7 @@ final class BinaryFormat {
   }
 
   /** Returns version 1 unless {@code acceptHeader} asks for version 2. */
-  static byte[] encodeBatch(List<SearchOutcome> outcomes, String acceptHeader) {
+  public static byte[] encodeBatch(List<SearchOutcome> outcomes, String acceptHeader) {
     boolean includesHasMore = RESULTS_MEDIA_TYPE.matcher(acceptHeader).find();
     List<SearchResult> results =
         outcomes.stream()

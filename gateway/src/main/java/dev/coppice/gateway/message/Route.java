@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints. Each path has one method; {@code HEAD} is accepted wherever {@code GET} is. */
-enum Route {
+public enum Route {
   SEARCH(POST, "/v1/search", Role.READ_ONLY),
   SEARCH_BATCH(POST, "/v1/search/batch", Role.READ_ONLY),
   UPSERT(POST, "/v1/points/upsert", Role.READ_WRITE),
@@ -57,24 +57,24 @@ enum Route {
     return null;
   }
 
-  String getMethodName() {
+  public String getMethodName() {
     return methodName;
   }
 
-  String getPathTemplate() {
+  public String getPathTemplate() {
     return pathTemplate;
   }
 
   /** Returns the weakest role that may call the route, or null if it needs no token. */
-  @Nullable Role getRequiredRole() {
+  public @Nullable Role getRequiredRole() {
     return requiredRole;
   }
 
-  boolean hasBody() {
+  public boolean hasBody() {
     return !methodName.equals(GET.name());
   }
 
-  boolean isDataRequest() {
+  public boolean isDataRequest() {
     return hasBody() || this == GET_POINT;
   }
 
@@ -82,7 +82,7 @@ enum Route {
     return requiredRole == Role.READ_WRITE;
   }
 
-  boolean acceptsMethod(HttpMethod method) {
+  public boolean acceptsMethod(HttpMethod method) {
     return methodName.equals((method.equals(HEAD) ? GET : method).name());
   }
 

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

@@ -1,6 +1,7 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import dev.coppice.client.ClientClosedException;
+import dev.coppice.gateway.cluster.ClusterConnector;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.concurrent.TimeoutException;
@@ -8,10 +9,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The {@code code} and {@code message} of an error response, and its HTTP status. */
-record ApiError(int status, String code, String message) {
+public record ApiError(int status, String code, String message) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiError.class);
 
-  static ApiError create(ErrorCode code, String message) {
+  public static ApiError create(ErrorCode code, String message) {
     int status =
         switch (code) {
           case INVALID_ARGUMENT -> 400;
@@ -27,7 +28,7 @@ record ApiError(int status, String code, String message) {
   }
 
   /** Converts the failure of a request. A failure of an unexpected type is a defect, and logged. */
-  static ApiError fromFailure(Throwable failure) {
+  public static ApiError fromFailure(Throwable failure) {
     Throwable cause = CoppiceException.unwrapFailure(failure);
     if (cause instanceof CoppiceException exception) {
       return create(exception.getCode(), String.valueOf(exception.getMessage()));

@@ -1,4 +1,4 @@
-package dev.coppice.gateway;
+package dev.coppice.gateway.message;
 
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 
@@ -21,7 +21,7 @@ import tools.jackson.core.JsonToken;
  * Reads typed values from a JSON body, strictly. Each method reads the value at the current token,
  * and throws {@code INVALID_ARGUMENT} with its {@code name} argument if the value has another type.
  */
-final class JsonReader {
+public final class JsonReader {
   private static final int MAX_QUOTED_LENGTH = 64;
 
   private final JsonParser parser;
@@ -39,7 +39,7 @@ final class JsonReader {
    * @param reserveComponents receives the number of components so far after each vector, and may
    *     throw
    */
-  static <T> T readDocument(
+  public static <T> T readDocument(
       ByteBuf body, IntConsumer reserveComponents, Function<JsonReader, T> readValue) {
     try (JsonParser parser = Json.createParser(new ByteBufInputStream(body))) {
       if (parser.nextToken() == null) {
@@ -64,7 +64,7 @@ final class JsonReader {
   }
 
   /** Parses an id in decimal digits. */
-  static long parseId(String name, String text) {
+  public static long parseId(String name, String text) {
     // Long.parseUnsignedLong alone also accepts a plus sign and the digits of other scripts.
     if (!text.chars().allMatch(character -> character >= '0' && character <= '9')) {
       throw createInvalidId(name, text);
@@ -77,7 +77,7 @@ final class JsonReader {
   }
 
   /** Returns {@code exception} with {@code context} before its message. */
-  static CoppiceException addContext(String context, CoppiceException exception) {
+  public static CoppiceException addContext(String context, CoppiceException exception) {
     return new CoppiceException(exception.getCode(), context + ": " + exception.getMessage());
   }
 
