@@ -50,6 +50,7 @@ public final class Rpc implements Transport.Listener {
 
   private final Scheduler scheduler;
   private final Transport transport;
+  private final ReleaseFilter releaseFilter;
   private final @Nullable String localAddress;
   private final Map<String, PeerState> peersByAddress = new LinkedHashMap<>();
   private final IdentityHashMap<Connection, PeerState> peersByConnection = new IdentityHashMap<>();
@@ -73,6 +74,7 @@ public final class Rpc implements Transport.Listener {
   public Rpc(Scheduler scheduler, Transport transport, @Nullable String localAddress) {
     this.scheduler = scheduler;
     this.transport = transport;
+    releaseFilter = new ReleaseFilter(scheduler);
     this.localAddress = localAddress;
     // A reply to an earlier run of this process must not match a new request.
     nextRequestId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE / 2);
@@ -248,6 +250,9 @@ public final class Rpc implements Transport.Listener {
 
   @Override
   public void onEnvelope(Connection connection, Envelope envelope) {
+    if (!envelope.isReply() && !releaseFilter.admitRequest(connection, envelope)) {
+      return;
+    }
     boolean isForeign =
         clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
     if (!envelope.isReply()) {
@@ -385,7 +390,7 @@ public final class Rpc implements Transport.Listener {
     }
     transport
         .getConnection(peer.address)
-        .send(new Envelope(requestId, false, clusterId, 0, message));
+        .send(new Envelope(requestId, false, clusterId, Envelope.REQUEST_LOAD, message));
   }
 
   private static void completeCall(PeerState peer, long requestId, Message reply) {
