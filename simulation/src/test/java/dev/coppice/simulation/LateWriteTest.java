@@ -10,6 +10,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.planner.message.Operation;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -18,6 +19,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -53,8 +55,12 @@ final class LateWriteTest {
         .hasMessageContaining("1 have an unknown outcome");
     cluster.await(() -> second.delete(IDS, null));
     if (restartsNodes) {
+      long leaderNodeId = ReplicaFinder.findLeader(servers, SHARD_ID).getNodeId();
       servers.forEach(Server::kill);
       servers.replaceAll(server -> cluster.start(server.address, ADDRESSES, server.disk));
+      cluster.waitUntilRecovered(servers);
+      // The attempts go to the former leader, which checks them only if it leads again.
+      transferShardLeadership(leaderNodeId);
     }
 
     cluster.runSeconds(120);
@@ -258,6 +264,13 @@ final class LateWriteTest {
     cluster.network.addRule(
         (source, _, type) -> source.equals("client0") && type.contains("Write") ? delayNanos : 0,
         durationNanos);
+  }
+
+  private void transferShardLeadership(long nodeId) {
+    long[] voterNodeIds = servers.stream().mapToLong(Server::getNodeId).toArray();
+    var order =
+        new OperationOrder(new Operation.Reconfigure(SHARD_ID, voterNodeIds, new long[0], nodeId));
+    var _ = cluster.call(ReplicaFinder.findLeader(servers, SHARD_ID).address, order);
   }
 
   private Server findFollower() {

@@ -27,10 +27,10 @@ final class MovingPointTest {
   private static final List<String> ADDRESSES =
       IntStream.range(0, 7).mapToObj(index -> "a" + index + ":1").toList();
   private static final int POINT_COUNT = 40;
-  private static final long MOVING_ID = POINT_COUNT - 1;
+  private static final int MOVING_ID = POINT_COUNT - 1;
   private static final long SCAN_DELAY_NANOS = MILLISECONDS.toNanos(80);
 
-  private enum ClockFault {
+  enum ClockFault {
     NONE,
     SCANNING_NODES_JUMP,
     SCANNING_NODES_RUN_FAST,
