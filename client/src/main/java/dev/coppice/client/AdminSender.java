@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;

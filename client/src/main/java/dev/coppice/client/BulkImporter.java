@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;

@@ -1,5 +1,9 @@
 package dev.coppice.client;
 
+import dev.coppice.client.rpc.Replies;
+import dev.coppice.client.rpc.SeedConnector;
+import dev.coppice.client.write.LatestTokens;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;

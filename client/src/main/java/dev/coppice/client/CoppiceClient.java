@@ -1,5 +1,8 @@
 package dev.coppice.client;
 
+import dev.coppice.client.write.BoundedCaller;
+import dev.coppice.client.write.WriteCaller;
+import dev.coppice.client.write.WriteFuture;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;

@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;

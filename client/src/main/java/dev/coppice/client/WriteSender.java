@@ -1,5 +1,11 @@
 package dev.coppice.client;
 
+import dev.coppice.client.rpc.Replies;
+import dev.coppice.client.write.LatestTokens;
+import dev.coppice.client.write.OrderedShardWrite;
+import dev.coppice.client.write.OverlappingWrites;
+import dev.coppice.client.write.ShardWrite;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;

@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;

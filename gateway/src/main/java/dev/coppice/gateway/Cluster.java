@@ -1,7 +1,7 @@
 package dev.coppice.gateway;
 
 import dev.coppice.client.SearchResult;
-import dev.coppice.client.WriteCaller;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

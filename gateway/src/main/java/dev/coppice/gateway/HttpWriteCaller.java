@@ -1,6 +1,6 @@
 package dev.coppice.gateway;
 
-import dev.coppice.client.WriteCaller;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.message.WriteToken;
 import java.util.Map;
 import java.util.function.BooleanSupplier;

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.SearchResult;
-import dev.coppice.client.WriteCaller;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.geometry.Distance;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;

@@ -3,8 +3,8 @@ package dev.coppice.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

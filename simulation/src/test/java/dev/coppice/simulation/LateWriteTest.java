@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;

@@ -1,9 +1,9 @@
 package dev.coppice.simulation;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;

@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.client.write.WriteCaller;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.coppice.client;
+package dev.coppice.client.rpc;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,10 +11,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Converts replies to the results of futures. */
-final class Replies {
+public final class Replies {
   private Replies() {}
 
-  static <R, T extends @Nullable Object> void complete(
+  public static <R, T extends @Nullable Object> void complete(
       CompletableFuture<T> future, Message reply, Class<R> expectedType, Function<R, T> convert) {
     if (expectedType.isInstance(reply)) {
       future.complete(convert.apply(expectedType.cast(reply)));
@@ -23,7 +23,7 @@ final class Replies {
     }
   }
 
-  static ErrorReply toError(Message reply) {
+  public static ErrorReply toError(Message reply) {
     return reply instanceof ErrorReply error
         ? error
         : new ErrorReply(
@@ -32,7 +32,7 @@ final class Replies {
   }
 
   /** Returns the whole milliseconds until {@code deadlineNanos}, at least 1. */
-  static int getRemainingMillis(Scheduler scheduler, long deadlineNanos) {
+  public static int getRemainingMillis(Scheduler scheduler, long deadlineNanos) {
     return (int) Math.max(1, NANOSECONDS.toMillis(deadlineNanos - scheduler.nanoTime()));
   }
 }

@@ -1,4 +1,4 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
 import dev.coppice.protocol.message.WriteToken;
 import java.util.ArrayList;
@@ -6,15 +6,15 @@ import java.util.Collections;
 import java.util.List;
 
 /** The last token that a client has received from each ID shard. One thread writes, any reads. */
-final class LatestTokens {
+public final class LatestTokens {
   private volatile List<WriteToken> tokens;
 
-  LatestTokens(int shardCount) {
+  public LatestTokens(int shardCount) {
     tokens = Collections.nCopies(shardCount, WriteToken.NONE);
   }
 
   /** Returns the tokens by shard index. Later replies do not change the list. */
-  List<WriteToken> getSnapshot() {
+  public List<WriteToken> getSnapshot() {
     return tokens;
   }
 

@@ -1,4 +1,4 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
 import dev.coppice.protocol.message.WriteToken;
 import java.util.concurrent.CompletableFuture;
@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A caller that stops waiting once {@code result} is done, even if the write's attempts are not.
  */
-record BoundedCaller(WriteCaller caller, CompletableFuture<?> result) implements WriteCaller {
+public record BoundedCaller(WriteCaller caller, CompletableFuture<?> result)
+    implements WriteCaller {
   @Override
   public @Nullable WriteToken getFinalToken(int shardIndex) {
     return caller.getFinalToken(shardIndex);

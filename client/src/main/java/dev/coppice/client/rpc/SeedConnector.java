@@ -1,4 +1,4 @@
-package dev.coppice.client;
+package dev.coppice.client.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tries the seeds in turn, from a random one, until one sends the first page of the cluster map.
  */
-final class SeedConnector {
+public final class SeedConnector {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final String ADVICE = "; correct the seeds, or give the cluster id";
 
@@ -36,7 +36,7 @@ final class SeedConnector {
   private @Nullable ErrorReply rejection;
 
   /** {@code clusterId} 0 selects the cluster of the seeds; see {@link SeedVote}. */
-  SeedConnector(Rpc rpc, List<String> seeds, long timeoutNanos, long clusterId) {
+  public SeedConnector(Rpc rpc, List<String> seeds, long timeoutNanos, long clusterId) {
     this.clusterId = clusterId;
     this.rpc = rpc;
     this.seeds = seeds;
@@ -45,7 +45,7 @@ final class SeedConnector {
     firstSeedIndex = scheduler.getRandom().nextInt(seeds.size());
   }
 
-  CompletableFuture<ClusterMap> fetchMap() {
+  public CompletableFuture<ClusterMap> fetchMap() {
     startRound();
     return future;
   }

@@ -1,9 +1,9 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
-import dev.coppice.client.OverlappingWrites.LaterWrite;
+import dev.coppice.client.write.OverlappingWrites.LaterWrite;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;

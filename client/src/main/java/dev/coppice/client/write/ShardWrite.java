@@ -1,5 +1,6 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
+import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -22,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  * is repeated with the token of that reply, for as long as the caller waits. It is also repeated if
  * the shard defers it.
  */
-final class ShardWrite {
+public final class ShardWrite {
   /**
    * The ids that are not acknowledged.
    *
    * @param error null if there are none
    * @param isStale some of them may have had a later write
    */
-  record Result(
+  public record Result(
       long[] refusedIds,
       long[] unknownIds,
       @Nullable ErrorReply error,
@@ -37,7 +38,7 @@ final class ShardWrite {
       boolean hasShardReply) {}
 
   /** What the parts of a write have in common. */
-  record Context(
+  public record Context(
       Scheduler scheduler,
       GroupCaller groupCaller,
       LatestTokens tokens,
@@ -62,7 +63,7 @@ final class ShardWrite {
   private boolean hasUnansweredAttempt;
   private boolean hasShardReply;
 
-  ShardWrite(
+  public ShardWrite(
       Context context,
       int shardIndex,
       long[] ids,
@@ -74,7 +75,7 @@ final class ShardWrite {
     startNanos = context.scheduler().nanoTime();
   }
 
-  void start() {
+  public void start() {
     sendRequest(WriteToken.NONE);
   }
 

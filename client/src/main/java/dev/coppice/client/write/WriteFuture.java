@@ -1,4 +1,4 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
 import dev.coppice.protocol.message.WriteToken;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * was interrupted, or the early completion of a dependent stage, the write continues, but it yields
  * to writes that start from then on.
  */
-final class WriteFuture extends ObservedFuture<@Nullable Void> implements WriteCaller {
-  WriteFuture(LatestTokens latestTokens) {
+public final class WriteFuture extends ObservedFuture<@Nullable Void> implements WriteCaller {
+  public WriteFuture(LatestTokens latestTokens) {
     super(new CallerWait(latestTokens));
     callerWait.addStage(this);
   }

@@ -1,4 +1,4 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
 import dev.coppice.protocol.message.WriteToken;
 import org.jspecify.annotations.Nullable;

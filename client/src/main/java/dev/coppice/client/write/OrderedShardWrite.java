@@ -1,6 +1,6 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
-import dev.coppice.client.OverlappingWrites.LaterWrite;
+import dev.coppice.client.write.OverlappingWrites.LaterWrite;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.WritePrecondition;
@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps a {@link ShardWrite} from replacing a later write of the same client. Once that has
  * started, each attempt tells the shard to skip their common rows; earlier attempts have too old a
  * token. A skipped row is sent again if all later writes of its id are refused. If one is
- * acknowledged, so is the row, as if it had been applied just before. With a {@link WriteIdentity}
+ * acknowledged, so is the row, as if it had been applied just before. With a {@code WriteIdentity}
  * it is refused instead, because the shard has no record of it, and would apply a retry.
  */
-final class OrderedShardWrite {
+public final class OrderedShardWrite {
   /** Starts a {@link ShardWrite} of the whole request, which reports on {@code pendingIds}. */
   interface Sender {
     void sendWrite(
@@ -59,7 +59,7 @@ final class OrderedShardWrite {
   private boolean isStale = true;
   private boolean hasShardReply;
 
-  OrderedShardWrite(
+  public OrderedShardWrite(
       ShardWrite.Context context,
       OverlappingWrites overlaps,
       long callNumber,
@@ -73,7 +73,7 @@ final class OrderedShardWrite {
     needsOrder = context.caller().mayStopWaitingUndetected();
   }
 
-  void start() {
+  public void start() {
     overlaps.openRows(allIds, callNumber, needsOrder);
     sendRows(allIds);
   }

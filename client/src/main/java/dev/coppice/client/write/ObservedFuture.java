@@ -1,4 +1,4 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -11,7 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A future that reports when a caller stops waiting for it or for one of its dependent stages. */
-class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+public class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
   final CallerWait callerWait;
 
   ObservedFuture(CallerWait callerWait) {

@@ -1,4 +1,4 @@
-package dev.coppice.client;
+package dev.coppice.client.write;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Tells a write what has become of the same client's later writes of its ids. Calls are numbered in
  * the order of their start.
  */
-final class OverlappingWrites {
+public final class OverlappingWrites {
   /** The first of these that applies to any later write of an id. */
   enum LaterWrite {
     ACKNOWLEDGED,
@@ -38,20 +38,20 @@ final class OverlappingWrites {
   private final Long2IntOpenHashMap dividedRowCountsById = new Long2IntOpenHashMap();
   private long lastCallNumber;
 
-  long assignCallNumber(WriteCaller caller) {
+  public long assignCallNumber(WriteCaller caller) {
     DividedCall call = dividedCalls.get(caller);
     return call == null ? ++lastCallNumber : call.callNumber();
   }
 
-  /** Gives all parts of a {@link DividedWrite} one number, and tracks the ids of unsent parts. */
-  void openDividedCall(WriteCaller caller, long[] ids) {
+  /** Gives all parts of a {@code DividedWrite} one number, and tracks the ids of unsent parts. */
+  public void openDividedCall(WriteCaller caller, long[] ids) {
     dividedCalls.put(caller, new DividedCall(++lastCallNumber, ids.clone()));
     for (long id : ids) {
       dividedRowCountsById.addTo(id, 1);
     }
   }
 
-  void closeDividedCall(WriteCaller caller) {
+  public void closeDividedCall(WriteCaller caller) {
     for (long id : requireNonNull(dividedCalls.remove(caller)).ids()) {
       if (dividedRowCountsById.addTo(id, -1) == 1) {
         dividedRowCountsById.remove(id);
