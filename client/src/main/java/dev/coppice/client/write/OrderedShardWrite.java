@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OrderedShardWrite {
   /** Starts a {@link ShardWrite} of the whole request, which reports on {@code pendingIds}. */
-  interface Sender {
+  public interface Sender {
     void sendWrite(
         long[] pendingIds,
         UnaryOperator<WritePrecondition> mapPrecondition,
