@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.write.WriteCaller;
-import dev.coppice.client.write.WriteCaller;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.NodeAccess;
 import dev.coppice.gateway.cluster.Search;
