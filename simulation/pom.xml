@@ -20,14 +20,4 @@
       </dependencies>
     </profile>
   </profiles>
-
-  <build>
-    <plugins>
-      <!-- The simulator is test code, so this module has no main classes. -->
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration><skipIfEmpty>true</skipIfEmpty></configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>
