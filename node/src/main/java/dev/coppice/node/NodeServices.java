@@ -33,6 +33,9 @@ import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.repair.RecoveryService;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
+import dev.coppice.server.confirmation.OwnerReadBarriers;
+import dev.coppice.server.confirmation.ProbeResponder;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.directory.Directory;
 import dev.coppice.server.directory.DirectoryLeader;
 import dev.coppice.server.handoff.HandoffLeader;
@@ -69,7 +72,6 @@ import dev.coppice.server.message.TokenMessage.TokenLookup;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.Admission;
 import dev.coppice.server.query.CellPublisher;
-import dev.coppice.server.query.OwnerReadBarriers;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.query.ScanScheduler;
 import dev.coppice.server.query.ScanService;
@@ -115,6 +117,7 @@ final class NodeServices implements GroupFactory {
   private final Admission admission;
   private final ScanService scanService;
   private final QueryCoordinator coordinator;
+  private final ProbeResponder probeResponder;
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
   private final MapServer mapServer;
@@ -150,10 +153,15 @@ final class NodeServices implements GroupFactory {
             context.caches().recentWrites());
     cellWriter = new CellWriter(context, replicas.getContacts());
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
-    var scanScheduler = new ScanScheduler(context, replicas.getScrubber()::removeUsers);
+    var scanScheduler =
+        new ScanScheduler(
+            context,
+            new ScanConfirmer(context, new OwnerReadBarriers(replicas)),
+            replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
     coordinator = new QueryCoordinator(context, scanService, admission);
+    probeResponder = new ProbeResponder(context, replicas.getProbeStates());
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     purger = new Purger(replicas);
@@ -256,7 +264,7 @@ final class NodeServices implements GroupFactory {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
       case ScanRequest scan -> scanService.handleScanRequest(scan, request);
-      case ReadProbe probe -> request.reply(replicas.getProbeStates().answerProbe(probe));
+      case ReadProbe probe -> request.reply(probeResponder.answerProbe(probe));
       case RaftBatch batch -> {
         replicas.getContacts().checkInstance(batch, store.getCommitPositions());
         replicas.getErasureRule().recordSender(batch);

@@ -1,6 +1,5 @@
 package dev.coppice.planner;
 
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -146,7 +145,7 @@ final class ReadReplicaPolicy {
       double maxNodeCount =
           Math.min(
               set.getDemandCores() / (MIN_SCAN_TO_WRITE_RATIO * set.getWriteCores()),
-              Math.min(set.getMaxMemberCount(), estimateMaxSize(first)));
+              set.getMaxMemberCount());
       Map<GroupModel, Membership> targets = new LinkedHashMap<>();
       for (NodeModel node : ReadReplicaDestinations.rankNodes(model, budget, set, utilization)) {
         if (set.fitsUtilization(utilization) || set.getNodeCount() >= maxNodeCount) {
@@ -160,22 +159,6 @@ final class ReadReplicaPolicy {
       targets.forEach((cell, target) -> addReplicas(set, cell, target));
     }
     set.assignDemand(utilization);
-  }
-
-  /**
-   * Returns how many members the leader of {@code cell} can keep current and confirm reads for. Its
-   * CPU time that no scan or write explains is taken to be their cost.
-   */
-  private static double estimateMaxSize(GroupModel cell) {
-    NodeModel leader = cell.leader;
-    if (leader == null
-        || leader.load == null
-        || cell.members.learners().size() < Placement.MIN_LEARNERS_FOR_IDLE_VOTERS
-        || 2 * cell.servingCount < cell.members.getSize()) {
-      return Double.POSITIVE_INFINITY;
-    }
-    double cores = leader.load.cpuUtilization() * leader.load.coreCount() - leader.offeredCores;
-    return cell.members.getSize() * SplitPolicy.MAX_WRITE_CORES / Math.max(0, cores);
   }
 
   private void addReplicas(HotSet set, GroupModel cell, Membership target) {

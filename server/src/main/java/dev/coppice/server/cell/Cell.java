@@ -85,6 +85,7 @@ public final class Cell implements StateMachine {
   private final WatermarkTable watermarks = new WatermarkTable();
 
   private final DepartureLog departures;
+  private final ChangeChain changeChain = new ChangeChain();
   private final CellLoad load;
   private final CellHandoffs handoffs;
   private final ActivationGate activationGate;
@@ -174,6 +175,10 @@ public final class Cell implements StateMachine {
     return departures;
   }
 
+  public ChangeChain getChangeChain() {
+    return changeChain;
+  }
+
   public CellLoad getLoad() {
     return load;
   }
@@ -217,9 +222,13 @@ public final class Cell implements StateMachine {
   }
 
   @Override
-  public Message apply(long index, byte[] command) {
-    return switch (CellCommand.CODEC.decode(command)) {
-      case Write write -> applyWrite(write);
+  public Message apply(long index, byte[] encodedCommand) {
+    CellCommand command = CellCommand.CODEC.decode(encodedCommand);
+    if (!(command instanceof Write)) {
+      changeChain.invalidateViews(index);
+    }
+    return switch (command) {
+      case Write write -> applyWrite(index, write);
       case Reshape reshape -> applyReshape(reshape);
       case Begin begin -> applyBegin(index, begin);
       case Freeze freeze -> applyFreeze(freeze.handoffId());
@@ -292,6 +301,7 @@ public final class Cell implements StateMachine {
 
   @Override
   public void close() {
+    changeChain.invalidateViews(0);
     handoffs.releaseMovingPoints();
     activationGate.open();
     regionPublisher.cancelRetry();
@@ -309,7 +319,7 @@ public final class Cell implements StateMachine {
    * Such an entry still applies the removal of that id, as it has on the replicas of those
    * releases.
    */
-  private Message applyWrite(Write write) {
+  private Message applyWrite(long index, Write write) {
     watermarks.merge(write.watermarks());
     var unownedLeafIds = new LongLinkedOpenHashSet();
     PointChanges accepted = PointChanges.createMutable();
@@ -333,6 +343,7 @@ public final class Cell implements StateMachine {
         departures.addDeparture(departure);
       }
     }
+    changeChain.addChanges(index, accepted, context.getSettings().dimension());
     accepted.applyTo(points);
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);

@@ -1,7 +1,7 @@
 package dev.coppice.server.loop;
 
 import dev.coppice.protocol.message.ClientMessage;
-import dev.coppice.server.query.ReadBarriers;
+import dev.coppice.server.confirmation.ReadBarriers;
 import dev.coppice.server.replica.ProbeStates;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package dev.coppice.server.loop;
 
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Role;
+import dev.coppice.server.confirmation.ReadBarriers;
 import dev.coppice.server.query.CellPublisher;
-import dev.coppice.server.query.ReadBarriers;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.List;
 import java.util.function.BiPredicate;

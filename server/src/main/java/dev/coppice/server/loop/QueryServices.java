@@ -17,6 +17,8 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.confirmation.ProbeResponder;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.Admission;
@@ -46,6 +48,7 @@ final class QueryServices {
   private final OwnerServices owner;
   private final PublishedScanner scanner;
   private final QueryCoordinator coordinator;
+  private final ProbeResponder probeResponder;
 
   /** Call it on the query loop. */
   QueryServices(
@@ -78,17 +81,15 @@ final class QueryServices {
             ownerContext.caches());
     var scheduler =
         new ScanScheduler(
-            context, fileId -> queryLoop.submitToOwner(() -> owner.onCorruptFile().accept(fileId)));
+            context,
+            new ScanConfirmer(context, new ForwardedReadBarriers(queryLoop, owner.barriers())),
+            fileId -> queryLoop.submitToOwner(() -> owner.onCorruptFile().accept(fileId)));
     var admission = new Admission(thread.loop(), scheduler);
     scanner =
-        new PublishedScanner(
-            context,
-            owner.publisher(),
-            scheduler,
-            admission,
-            new ForwardedReadBarriers(queryLoop, owner.barriers()),
-            this::callOwner);
+        new PublishedScanner(context, owner.publisher(), scheduler, admission, this::callOwner);
+
     coordinator = new QueryCoordinator(context, scanner, admission);
+    probeResponder = new ProbeResponder(context, owner.barriers().getProbeStates());
     sampler = new LoopSampler(context, admission);
     rpc.setLoadSupplier(admission::getLoad);
     rpc.setRequestHandler(this::dispatchRequest);
@@ -109,8 +110,8 @@ final class QueryServices {
   private void dispatchRequest(Request request) {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
-      case ScanRequest scan -> scanner.startScan(scan, request::reply);
-      case ReadProbe probe -> request.reply(owner.barriers().getProbeStates().answerProbe(probe));
+      case ScanRequest scan -> scanner.startScan(scan, null, request::reply);
+      case ReadProbe probe -> request.reply(probeResponder.answerProbe(probe));
       default -> callOwner(request.getMessage(), request::reply);
     }
   }

@@ -73,7 +73,11 @@ public sealed interface ScanMessage extends NodeMessage {
   @Added
   record ReadProbe(long[] labels) implements ScanMessage {}
 
-  /** One answer for each label of a {@link ReadProbe}, in the same order. */
+  /**
+   * One answer for each label of a {@link ReadProbe}, in the same order.
+   *
+   * @param intervalNanos the time that a read replica should leave between two probes of this node
+   */
   @Added
-  record ReadProbeReply(List<ProbeAnswer> answers) implements ScanMessage {}
+  record ReadProbeReply(List<ProbeAnswer> answers, long intervalNanos) implements ScanMessage {}
 }

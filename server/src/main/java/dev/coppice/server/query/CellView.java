@@ -3,6 +3,7 @@ package dev.coppice.server.query;
 import dev.coppice.index.Snapshot;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLoad;
+import dev.coppice.server.cell.ChangeChain;
 import dev.coppice.server.departure.DepartureLog;
 
 /**
@@ -17,6 +18,7 @@ record CellView(
     Snapshot snapshot,
     CellLoad load,
     DepartureLog departures,
+    ChangeChain.Link laterChanges,
     Runnable releaser) {
 
   /** Takes over {@code snapshot}, the current one of {@code cell}, on the owner thread. */
@@ -27,11 +29,12 @@ record CellView(
         snapshot,
         cell.getLoad(),
         cell.getDepartures(),
+        cell.getChangeChain().getPosition(),
         snapshot::release);
   }
 
   CellView withReleaser(Runnable newReleaser) {
-    return new CellView(label, leafIds, snapshot, load, departures, newReleaser);
+    return new CellView(label, leafIds, snapshot, load, departures, laterChanges, newReleaser);
   }
 
   void release() {

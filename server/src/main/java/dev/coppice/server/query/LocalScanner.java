@@ -3,6 +3,7 @@ package dev.coppice.server.query;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas on the coordinator's own node. */
 public interface LocalScanner {
@@ -21,6 +22,11 @@ public interface LocalScanner {
   /** Counts queries that were refused before their home scan, so that the planner sees them. */
   void recordDemand(long label, int demandCount);
 
-  /** Starts scans and returns what cancels them. {@code onReply} never runs within this method. */
-  Runnable startScan(ScanRequest message, Consumer<Message> onReply);
+  /**
+   * Starts scans and returns what cancels them. {@code onReply} never runs within this method.
+   *
+   * @param provisionalReply null if only a confirmed reply may reach {@code onReply}
+   */
+  Runnable startScan(
+      ScanRequest message, @Nullable ProvisionalReply provisionalReply, Consumer<Message> onReply);
 }

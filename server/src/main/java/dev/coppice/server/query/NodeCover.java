@@ -39,6 +39,9 @@ final class NodeCover {
     /** False if the node is the local one, and itself redirects each read that stalls. */
     boolean needsTimer;
 
+    /** Null if the reply must be confirmed. */
+    @Nullable ProvisionalReply provisionalReply;
+
     private double waitMicros;
     private double sustainedWaitMicros;
     private boolean isConnected = true;

@@ -1,15 +1,22 @@
 package dev.coppice.server.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.index.Neighbors;
 import dev.coppice.index.ScanQuery;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.server.cell.ChangeChain;
+import dev.coppice.server.confirmation.PendingRead;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.departure.ReplyDepartures;
 import dev.coppice.server.message.ScanMessage.CellOutcome;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,38 +26,136 @@ import org.jspecify.annotations.Nullable;
 /**
  * The scans of one request on this node. They share one ball, so each cell's result narrows or
  * saves the scans of the others. Workers use the synchronized methods, the event loop all others.
+ *
+ * <p>A cell is queued at once, and confirmed meanwhile. A scan that precedes its confirmation
+ * counts only if nothing that the cell has applied since could change the result. Otherwise all
+ * cells are scanned again, because that result may have narrowed their scans.
  */
 final class NodeScan {
   private static final ErrorReply EXPIRED_REPLY =
       new ErrorReply(ErrorCode.DEADLINE_EXCEEDED, "the query's timeout passed in a scan queue");
 
+  /** The scan of one cell. */
+  private final class CellScan implements PendingRead {
+    final ScanTarget target;
+    final int cellIndex;
+    boolean isConfirmed;
+    long targetIndex;
+    @Nullable ClientMessage failure;
+
+    /** The changes after the view of the latest scan, if that has preceded the confirmation. */
+    ChangeChain.@Nullable Link laterChanges;
+
+    CellScan(ScanTarget target, int cellIndex) {
+      this.target = target;
+      this.cellIndex = cellIndex;
+    }
+
+    @Override
+    public long getAppliedIndex() {
+      return target.getAppliedIndex();
+    }
+
+    /** A retry has no better replica, so it waits unless it holds back other cells' results. */
+    @Override
+    public boolean toleratesStall() {
+      return request.isRetry() && unconfirmedCount == request.labels().length;
+    }
+
+    @Override
+    public void onConfirmed(long newTargetIndex) {
+      targetIndex = newTargetIndex;
+      isConfirmed = true;
+      endConfirmation();
+    }
+
+    @Override
+    public void onFailure(ClientMessage newFailure) {
+      failure = newFailure;
+      endConfirmation();
+    }
+
+    private void endConfirmation() {
+      unconfirmedCount--;
+      if (laterChanges != null) {
+        provisionalCount--;
+        finishIfDone();
+      }
+    }
+  }
+
   final ScanRequest request;
 
-  /** The cells that wait in a {@link ScanConfirmer}. */
-  int unconfirmedCount;
-
+  private final NodeContext context;
   private final ScanScheduler scheduler;
   private final long arrivalNanos;
+  private final @Nullable ProvisionalReply provisionalReply;
   private final Consumer<Message> onReply;
-  private final NeighborMerger neighbors;
+
+  /** Null for a cell that has failed before its scan was started. */
+  private final @Nullable CellScan[] cells;
+
   private final List<CellOutcome> outcomes;
-  private final ReplyDepartures departures;
+  private NeighborMerger neighbors;
+  private ReplyDepartures departures;
+
+  /** The cells that are not started yet, are queued or are being scanned. */
   private int remainingCount;
+
+  /** The cells that have neither been confirmed nor failed, and those of them with a result. */
+  private int unconfirmedCount;
+
+  private int provisionalCount;
   private long vectorsScanned;
   private long scanNanos;
-
   private boolean isCancelled;
 
+  /**
+   * {@code provisionalReply} is null if only a confirmed reply may reach {@code onReply}. It needs
+   * a request of one cell.
+   */
   NodeScan(
-      ScanRequest request, ScanScheduler scheduler, long arrivalNanos, Consumer<Message> onReply) {
+      ScanRequest request,
+      ScanScheduler scheduler,
+      long arrivalNanos,
+      @Nullable ProvisionalReply provisionalReply,
+      Consumer<Message> onReply) {
     this.request = request;
     this.scheduler = scheduler;
     this.arrivalNanos = arrivalNanos;
+    this.provisionalReply = provisionalReply;
     this.onReply = onReply;
-    neighbors = new NeighborMerger(request.k(), request.squaredRadius());
+    context = scheduler.getContext();
     remainingCount = request.labels().length;
+    unconfirmedCount = remainingCount;
+    cells = new CellScan[remainingCount];
     outcomes = new ArrayList<>(remainingCount);
-    departures = ReplyDepartures.create(scheduler.getContext(), request, arrivalNanos);
+    neighbors = new NeighborMerger(request.k(), request.squaredRadius());
+    departures = ReplyDepartures.create(context, request, arrivalNanos);
+  }
+
+  /** Starts the scan of a cell and its confirmation. The reply never comes within this method. */
+  void startCell(int cellIndex, ScanTarget target) {
+    ScanConfirmer confirmer = scheduler.getConfirmer();
+    long label = request.labels()[cellIndex];
+    if (!request.isRetry() && confirmer.isStalled(label)) {
+      refuseCell(cellIndex, confirmer.createRedirect(label));
+      return;
+    }
+    var cell = new CellScan(target, cellIndex);
+    cells[cellIndex] = cell;
+    if (provisionalReply != null && provisionalReply.hasConfirmed(target)) {
+      cell.onConfirmed(Long.MAX_VALUE);
+    } else {
+      confirmer.addRead(label, cell);
+    }
+    target.enqueueScan(scheduler, new QueuedScan(this, cellIndex, arrivalNanos));
+  }
+
+  /** Ends a cell instead of starting it. The reply never comes within this method. */
+  void refuseCell(int cellIndex, ClientMessage failure) {
+    unconfirmedCount--;
+    context.scheduler().defer(() -> failCell(cellIndex, failure));
   }
 
   /** Drops the scans that have not started. There will be no reply. */
@@ -60,11 +165,17 @@ final class NodeScan {
 
   /** Ends {@code scan} and returns true if it is not worth starting. */
   boolean dropIfObsolete(QueuedScan scan, long nowNanos) {
-    boolean isObsolete = isCancelled || nowNanos - arrivalNanos > request.timeoutNanos();
-    if (isObsolete) {
-      failCell(scan.cellIndex(), EXPIRED_REPLY);
+    boolean isExpired = isCancelled || nowNanos - arrivalNanos > request.timeoutNanos();
+    ClientMessage failure = isExpired ? EXPIRED_REPLY : getCell(scan.cellIndex()).failure;
+    if (failure != null) {
+      failCell(scan.cellIndex(), failure);
     }
-    return isObsolete;
+    return failure != null;
+  }
+
+  /** Returns whether a view of the cell that is acquired now needs no further check. */
+  boolean isConfirmed(int cellIndex) {
+    return getCell(cellIndex).isConfirmed;
   }
 
   /** Returns the query for the present ball, or null if the cell lies outside it. */
@@ -84,7 +195,14 @@ final class NodeScan {
     return neighbors.getSquaredRadius();
   }
 
-  void completeCell(CellView view, long vectorCount, long elapsedNanos) {
+  /** {@code isViewConfirmed} is what {@link #isConfirmed} returned when the view was acquired. */
+  void completeCell(
+      int cellIndex, CellView view, boolean isViewConfirmed, long vectorCount, long elapsedNanos) {
+    CellScan cell = getCell(cellIndex);
+    if (!isViewConfirmed) {
+      cell.laterChanges = view.laterChanges();
+      provisionalCount += cell.isConfirmed || cell.failure != null ? 0 : 1;
+    }
     departures.addFromLog(view.departures(), request.query(), getSquaredRadius());
     vectorsScanned += vectorCount;
     scanNanos += elapsedNanos;
@@ -94,25 +212,86 @@ final class NodeScan {
 
   void failCell(int cellIndex, ClientMessage failure) {
     outcomes.add(new CellOutcome(request.labels()[cellIndex], LongArrays.EMPTY_ARRAY, failure));
+    cells[cellIndex] = null;
     skipCell();
   }
 
   /** Ends the scan of a cell without an outcome. */
   void skipCell() {
-    if (--remainingCount == 0 && !isCancelled) {
-      long nowNanos = scheduler.getNowNanos();
-      onReply.accept(
-          new ScanReply(
-              outcomes,
-              neighbors.getIds(),
-              neighbors.getSquaredDistances(),
-              departures.toList(),
-              departures.computeCoveredNanos(nowNanos),
-              vectorsScanned,
-              scanNanos,
-              scheduler.getDelayNanos(request.costClass(), nowNanos),
-              scheduler.getContext().caches().departureCounter().getCursor(),
-              departures.isComplete()));
+    remainingCount--;
+    finishIfDone();
+  }
+
+  private CellScan getCell(int cellIndex) {
+    return requireNonNull(cells[cellIndex]);
+  }
+
+  private void finishIfDone() {
+    if (remainingCount > 0 || isCancelled) {
+      return;
     }
+    if (provisionalReply != null && provisionalReply.isPending()) {
+      if (provisionalCount == 0) {
+        CellScan home = getCell(0);
+        provisionalReply.resolve(home.isConfirmed ? home.target : null, isResultOutdated());
+      }
+    } else if (provisionalCount > 0) {
+      if (provisionalReply != null) {
+        provisionalReply.markPending();
+        sendReply();
+      }
+    } else if (isResultOutdated()) {
+      scanAgain();
+    } else {
+      sendReply();
+    }
+  }
+
+  private boolean isResultOutdated() {
+    for (CellScan cell : cells) {
+      if (cell != null
+          && cell.laterChanges != null
+          && (cell.failure != null
+              || cell.laterChanges.isResultOutdated(
+                  cell.targetIndex,
+                  request.query(),
+                  neighbors.getSquaredRadius(),
+                  neighbors::contains))) {
+        context.counters().increment(Counter.SCANS_OUTDATED);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The cells that had a result are confirmed or have failed by now, so each causes this once. */
+  private void scanAgain() {
+    outcomes.removeIf(outcome -> outcome.failure() == null);
+    neighbors = new NeighborMerger(request.k(), request.squaredRadius());
+    departures = ReplyDepartures.create(context, request, arrivalNanos);
+    long nowNanos = context.nanoTime();
+    for (CellScan cell : cells) {
+      if (cell != null) {
+        remainingCount++;
+        cell.laterChanges = null;
+        cell.target.enqueueScan(scheduler, new QueuedScan(this, cell.cellIndex, nowNanos));
+      }
+    }
+  }
+
+  private void sendReply() {
+    long nowNanos = context.nanoTime();
+    onReply.accept(
+        new ScanReply(
+            outcomes,
+            neighbors.getIds(),
+            neighbors.getSquaredDistances(),
+            departures.toList(),
+            departures.computeCoveredNanos(nowNanos),
+            vectorsScanned,
+            scanNanos,
+            scheduler.getDelayNanos(request.costClass(), nowNanos),
+            context.caches().departureCounter().getCursor(),
+            departures.isComplete()));
   }
 }

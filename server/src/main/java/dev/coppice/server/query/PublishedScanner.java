@@ -17,7 +17,7 @@ public final class PublishedScanner implements LocalScanner {
   private final CellPublisher publisher;
   private final ScanScheduler scheduler;
   private final Admission admission;
-  private final ScanConfirmer confirmer;
+
   private final BiConsumer<ScanRequest, Consumer<Message>> ownerScanner;
 
   public PublishedScanner(
@@ -25,14 +25,12 @@ public final class PublishedScanner implements LocalScanner {
       CellPublisher publisher,
       ScanScheduler scheduler,
       Admission admission,
-      ReadBarriers barriers,
       BiConsumer<ScanRequest, Consumer<Message>> ownerScanner) {
     this.context = context;
     this.publisher = publisher;
     this.scheduler = scheduler;
     this.admission = admission;
     this.ownerScanner = ownerScanner;
-    confirmer = new ScanConfirmer(context, scheduler, barriers);
   }
 
   /** Returns whether this loop would now scan all of the cells itself. */
@@ -55,7 +53,7 @@ public final class PublishedScanner implements LocalScanner {
   @Override
   public Readiness getReadiness(long label) {
     if (publisher.findCell(label) != null) {
-      return confirmer.isStalled(label) ? Readiness.NOT_READY : Readiness.READY;
+      return scheduler.getConfirmer().isStalled(label) ? Readiness.NOT_READY : Readiness.READY;
     }
     return publisher.isServing(label) ? Readiness.UNPUBLISHED : Readiness.NOT_READY;
   }
@@ -69,7 +67,8 @@ public final class PublishedScanner implements LocalScanner {
   }
 
   @Override
-  public Runnable startScan(ScanRequest message, Consumer<Message> onReply) {
+  public Runnable startScan(
+      ScanRequest message, @Nullable ProvisionalReply provisionalReply, Consumer<Message> onReply) {
 
     long nowNanos = context.nanoTime();
     PublishedCell[] cells = findCheapCells(message.labels());
@@ -77,18 +76,18 @@ public final class PublishedScanner implements LocalScanner {
       ownerScanner.accept(message, onReply);
       return () -> {};
     }
-    var scan = new NodeScan(message, scheduler, nowNanos, onReply);
+    var scan = new NodeScan(message, scheduler, nowNanos, provisionalReply, onReply);
     for (PublishedCell cell : cells) {
       cell.getLoad().recordOfferedScans(message.demandCount());
     }
     if (admission.shouldRefuseScan(message, nowNanos)) {
       context.counters().increment(Counter.SCANS_SHED);
-      context.scheduler().defer(() -> refuseCells(scan));
+      refuseCells(scan);
     } else {
 
       context.counters().add(Counter.QUERY_LOOP_SCANS, cells.length);
       for (int cellIndex = 0; cellIndex < cells.length; cellIndex++) {
-        confirmer.addScan(cells[cellIndex], scan, cellIndex);
+        scan.startCell(cellIndex, cells[cellIndex]);
       }
     }
     return scan::cancel;
@@ -97,7 +96,7 @@ public final class PublishedScanner implements LocalScanner {
   private static void refuseCells(NodeScan scan) {
     long[] labels = scan.request.labels();
     for (int cellIndex = 0; cellIndex < labels.length; cellIndex++) {
-      scan.failCell(cellIndex, ScanService.createRefusal(labels[cellIndex]));
+      scan.refuseCell(cellIndex, ScanService.createRefusal(labels[cellIndex]));
     }
   }
 }

@@ -81,13 +81,15 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final Listener listener;
   private final long startNanos;
 
-  private final long startBallChangeCount;
+  private long startBallChangeCount;
   private final long deadlineNanos;
   private final QueryWindow window;
   private final NeighborMerger neighbors;
   private final LeafCoverage coverage;
   private final CellTimeouts timeouts;
   private final ScanDispatcher dispatcher;
+
+  private ProvisionalReply homeReply = new ProvisionalReply();
   private long homeLabel;
   private int demandCount;
   private int staleRoundCount;
@@ -155,6 +157,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             listener,
             nowNanos);
     execution.demandCount = message.demandCount();
+
     execution.scanHomeCell();
   }
 
@@ -180,7 +183,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       context.synchronizer().refresh(null);
       failQuery(Outages.createUnavailableError(context.map(), context.rpc(), homeLabel));
     } else if (coverage.getRead(homeLabel) == null) {
-      dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), startNanos);
+      dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), homeReply, startNanos);
     } else {
       advanceQuery();
     }
@@ -419,6 +422,14 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   private void finishQuery(Long2DoubleMap missingCells) {
     close();
+    if (homeReply.isPending()) {
+      homeReply.setListener(() -> finishQuery(missingCells));
+      return;
+    }
+    if (homeReply.isOutdated()) {
+      repeatScans();
+      return;
+    }
     // One scan is an atomic read; several need the departures since the query started.
     boolean hasOutdatedReads = (window.hasGap() && coverage.getScanCount() > 1) || hasDroppedBall();
     if (hasOutdatedReads && (missingCells.isEmpty() || isPartialPossible)) {
@@ -433,6 +444,24 @@ final class QueryExecution implements ScanDispatcher.Owner {
     } else {
       failQuery(findFailure(missingCells));
     }
+  }
+
+  /**
+   * Starts again with the confirmation of the home cell. That covers only the writes before this
+   * attempt, so the departures and dropped balls also still count from this attempt's start.
+   */
+  private void repeatScans() {
+    long nowNanos = context.nanoTime();
+    if (nowNanos >= deadlineNanos) {
+      failQuery(createDeadlineError());
+      return;
+    }
+    var next =
+        new QueryExecution(
+            context, localScanner, message, deadlineNanos, timeouts, window, listener, nowNanos);
+    next.startBallChangeCount = startBallChangeCount;
+    next.homeReply = homeReply.createSuccessor();
+    next.scanHomeCell();
   }
 
   /** A dropped ball enlarges other leaves, which a read from before that does not cover. */

@@ -122,7 +122,7 @@ final class ScanDispatcher {
   }
 
   /** Reads the home cell locally if possible, because the client has chosen this node by load. */
-  void startHomeRead(CellRead read, long nowNanos) {
+  void startHomeRead(CellRead read, @Nullable ProvisionalReply provisionalReply, long nowNanos) {
     read.localReadiness = localScanner.getReadiness(read.label);
     if (read.localReadiness == Readiness.NOT_READY) {
       startReads(List.of(read), Integer.MAX_VALUE, nowNanos);
@@ -133,6 +133,7 @@ final class ScanDispatcher {
         new Assignment(
             context.rpc().getPeer(requireNonNull(context.rpc().getLocalAddress())), true);
     local.addRead(read);
+    local.provisionalReply = local.needsTimer ? null : provisionalReply;
     sendRequest(local, nowNanos);
   }
 
@@ -249,7 +250,9 @@ final class ScanDispatcher {
               + (request.costClass() == 0 ? 0 : 4L * count * owner.getScanNanos()));
     }
     if (assignment.isLocal) {
-      attempt.canceller = localScanner.startScan(request, reply -> handleReply(attempt, reply));
+      attempt.canceller =
+          localScanner.startScan(
+              request, assignment.provisionalReply, reply -> handleReply(attempt, reply));
     } else {
       context
           .rpc()

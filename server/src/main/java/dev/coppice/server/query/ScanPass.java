@@ -26,6 +26,9 @@ final class ScanPass {
   /** Null for a scan whose ball had left the cell when the pass began. */
   private final @Nullable Neighbors[] neighborsByScan;
 
+  /** For each scan, whether its confirmation has preceded the acquisition of the view. */
+  private final boolean[] isViewConfirmedByScan;
+
   private int searchCount;
   private long vectorsScanned;
   private long elapsedNanos;
@@ -37,6 +40,11 @@ final class ScanPass {
     this.view = view;
     this.scans = scans;
     neighborsByScan = new Neighbors[scans.size()];
+    isViewConfirmedByScan = new boolean[scans.size()];
+    for (int index = 0; index < scans.size(); index++) {
+      QueuedScan scan = scans.get(index);
+      isViewConfirmedByScan[index] = scan.nodeScan().isConfirmed(scan.cellIndex());
+    }
   }
 
   int getScanCount() {
@@ -101,7 +109,12 @@ final class ScanPass {
               nodeScan.request.query(),
               isSampled ? neighbors.squaredRadius() : Double.POSITIVE_INFINITY,
               neighbors.ids().length > 0);
-      nodeScan.completeCell(view, vectorsScanned / searchCount, elapsedNanos / searchCount);
+      nodeScan.completeCell(
+          scans.get(index).cellIndex(),
+          view,
+          isViewConfirmedByScan[index],
+          vectorsScanned / searchCount,
+          elapsedNanos / searchCount);
     }
   }
 }

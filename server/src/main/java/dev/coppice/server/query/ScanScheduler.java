@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Searcher;
 import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class ScanScheduler implements Admission.Delays {
           .limit(CostClass.COUNT)
           .toList();
   private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+  private final ScanConfirmer confirmer;
   private long virtualTimeNanos;
   private boolean isDispatchScheduled;
 
@@ -51,7 +53,8 @@ public final class ScanScheduler implements Admission.Delays {
   }
 
   /** {@code onCorruptFile} receives the id of a segment file that a scan has found damaged. */
-  public ScanScheduler(NodeContext context, LongConsumer onCorruptFile) {
+  public ScanScheduler(NodeContext context, ScanConfirmer confirmer, LongConsumer onCorruptFile) {
+    this.confirmer = confirmer;
     this.context = context;
     this.onCorruptFile = onCorruptFile;
     parallelism = context.workers().getParallelism(Workers.Lane.SCAN);
@@ -74,7 +77,7 @@ public final class ScanScheduler implements Admission.Delays {
   @Override
   public long getWaitNanos(long nowNanos) {
     return Math.max(context.rpc().getInputDelayNanos(), context.rpc().getLastTurnNanos())
-        + queues.getFirst().getDelayNanos(parallelism, nowNanos);
+        + getExcessDelayNanos(queues.getFirst(), nowNanos);
   }
 
   @Override
@@ -83,16 +86,24 @@ public final class ScanScheduler implements Admission.Delays {
     // A query waits for the messages of three turns: in its socket, and before its scan and reply.
     long turnNanos = context.rpc().getLastTurnNanos();
     long delayNanos =
-        turnNanos
-            + 2 * Math.max(0, turnNanos - TASK_NANOS)
-            + queue.getDelayNanos(parallelism, nowNanos);
+        turnNanos + 2 * Math.max(0, turnNanos - TASK_NANOS) + getExcessDelayNanos(queue, nowNanos);
     return context.rpc().getInputDelayNanos() + limitToBacklog(delayNanos, queue);
   }
 
   @Override
   public long getQueueDelayNanos(int costClass, long nowNanos) {
     ScanQueue<ScanTarget> queue = queues.get(costClass);
-    return limitToBacklog(queue.getDelayNanos(parallelism, nowNanos), queue);
+    return limitToBacklog(getExcessDelayNanos(queue, nowNanos), queue);
+  }
+
+  /**
+   * Replies that wait for a slow tick leave together, so the next queries arrive together too.
+   * Their queue is no overload as long as it drains before the next tick.
+   */
+  private long getExcessDelayNanos(ScanQueue<ScanTarget> queue, long nowNanos) {
+    return Math.max(
+        0,
+        queue.getDelayNanos(parallelism, nowNanos) - confirmer.getImposedIntervalNanos(nowNanos));
   }
 
   /**
@@ -102,6 +113,10 @@ public final class ScanScheduler implements Admission.Delays {
   private static long limitToBacklog(long delayNanos, ScanQueue<ScanTarget> queue) {
     double backlogNanos = queue.getRecentBacklogNanos();
     return Math.min(delayNanos, (long) (backlogNanos * Admission.TARGET_DELAY_NANOS / TASK_NANOS));
+  }
+
+  ScanConfirmer getConfirmer() {
+    return confirmer;
   }
 
   void add(ScanTarget target, QueuedScan scan) {

@@ -16,13 +16,13 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes scan requests through admission to the {@link ScanConfirmer}, on the owner thread. */
+/** Takes scan requests through admission to a {@link NodeScan}, on the owner thread. */
 public final class ScanService implements LocalScanner {
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final ScanScheduler scheduler;
   private final Admission admission;
-  private final ScanConfirmer confirmer;
+
   private LongConsumer scanListener = _ -> {};
 
   private record OwnedReplica(Replica replica) implements ScanTarget {
@@ -59,7 +59,6 @@ public final class ScanService implements LocalScanner {
     this.replicas = replicas;
     this.scheduler = scheduler;
     this.admission = admission;
-    confirmer = new ScanConfirmer(context, scheduler, new OwnerReadBarriers(replicas));
   }
 
   /** Sets the listener that receives the label of each cell that this thread is asked to scan. */
@@ -69,12 +68,14 @@ public final class ScanService implements LocalScanner {
 
   /** Serves another node's request. */
   public void handleScanRequest(ScanRequest message, Request request) {
-    startScan(message, request::reply);
+    startScan(message, null, request::reply);
   }
 
   @Override
   public Readiness getReadiness(long label) {
-    return replicas.getServing(label) == null || isUnreconciled(label) || confirmer.isStalled(label)
+    return replicas.getServing(label) == null
+            || isUnreconciled(label)
+            || scheduler.getConfirmer().isStalled(label)
         ? Readiness.NOT_READY
         : Readiness.READY;
   }
@@ -88,9 +89,10 @@ public final class ScanService implements LocalScanner {
   }
 
   @Override
-  public Runnable startScan(ScanRequest message, Consumer<Message> onReply) {
+  public Runnable startScan(
+      ScanRequest message, @Nullable ProvisionalReply provisionalReply, Consumer<Message> onReply) {
     long nowNanos = context.nanoTime();
-    var scan = new NodeScan(message, scheduler, nowNanos, onReply);
+    var scan = new NodeScan(message, scheduler, nowNanos, provisionalReply, onReply);
     boolean isRefused = admission.shouldRefuseScan(message, nowNanos);
     if (isRefused) {
       context.counters().increment(Counter.SCANS_SHED);
@@ -100,22 +102,22 @@ public final class ScanService implements LocalScanner {
       long label = message.labels()[cellIndex];
       Replica replica = replicas.getServing(label);
       if (replica == null) {
-        deferFailure(scan, cellIndex, replicas.createRedirect(label));
+        scan.refuseCell(cellIndex, replicas.createRedirect(label));
         continue;
       }
       if (isUnreconciled(label)) {
         String reason =
             "cell %d is unavailable until 'coppice recover' has rebuilt the ID shards"
                 .formatted(label);
-        deferFailure(scan, cellIndex, new ErrorReply(ErrorCode.UNAVAILABLE, reason));
+        scan.refuseCell(cellIndex, new ErrorReply(ErrorCode.UNAVAILABLE, reason));
         continue;
       }
       getCell(replica).getLoad().recordOfferedScans(message.demandCount());
       if (isRefused) {
-        deferFailure(scan, cellIndex, createRefusal(label));
+        scan.refuseCell(cellIndex, createRefusal(label));
       } else {
         scanListener.accept(label);
-        confirmer.addScan(new OwnedReplica(replica), scan, cellIndex);
+        scan.startCell(cellIndex, new OwnedReplica(replica));
       }
     }
     return scan::cancel;
@@ -128,10 +130,6 @@ public final class ScanService implements LocalScanner {
   static ErrorReply createRefusal(long label) {
     return new ErrorReply(
         ErrorCode.OVERLOADED, "the scan queue of a node that holds cell " + label + " is full");
-  }
-
-  private void deferFailure(NodeScan scan, int cellIndex, Message failure) {
-    context.scheduler().defer(() -> scan.failCell(cellIndex, (ClientMessage) failure));
   }
 
   private static Cell getCell(Replica replica) {

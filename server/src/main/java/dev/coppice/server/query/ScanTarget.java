@@ -19,7 +19,7 @@ interface ScanTarget {
   /** Returns the outcome of a scan for which {@link #acquireView} has returned null. */
   ClientMessage createReadFailure();
 
-  /** Passes a confirmed scan to {@code scheduler}. */
+  /** Passes a scan to {@code scheduler}. */
   default void enqueueScan(ScanScheduler scheduler, QueuedScan scan) {
     scheduler.add(this, scan);
   }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a task no later than a deadline that changes often. The timer never moves to a later time,
  * so the task may run early and must then set the deadline again.
  */
-final class DeadlineTimer {
+public final class DeadlineTimer {
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final Scheduler scheduler;
@@ -15,13 +15,13 @@ final class DeadlineTimer {
   private Scheduler.@Nullable Timer timer;
   private long deadlineNanos = NO_DEADLINE;
 
-  DeadlineTimer(Scheduler scheduler, Runnable task) {
+  public DeadlineTimer(Scheduler scheduler, Runnable task) {
     this.scheduler = scheduler;
     this.task = task;
   }
 
   /** Sets the deadline; {@code Long.MAX_VALUE} cancels the timer. */
-  void setDeadline(long newDeadlineNanos) {
+  public void setDeadline(long newDeadlineNanos) {
     if (newDeadlineNanos == NO_DEADLINE) {
       cancel();
     } else if (newDeadlineNanos < deadlineNanos) {
@@ -32,7 +32,7 @@ final class DeadlineTimer {
     }
   }
 
-  void cancel() {
+  public void cancel() {
     if (timer != null) {
       timer.cancel();
       timer = null;

@@ -1,10 +1,6 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.raft.ProbeAnswer;
 import dev.coppice.raft.ProbeState;
-import dev.coppice.server.message.ScanMessage.ReadProbe;
-import dev.coppice.server.message.ScanMessage.ReadProbeReply;
-import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +16,6 @@ public final class ProbeStates {
 
   public @Nullable ProbeState findState(long label) {
     return statesByLabel.get(label);
-  }
-
-  public ReadProbeReply answerProbe(ReadProbe probe) {
-    var answers = new ArrayList<ProbeAnswer>(probe.labels().length);
-    for (long label : probe.labels()) {
-      ProbeState state = findState(label);
-      answers.add(state == null ? ProbeAnswer.NONE : state.answer());
-    }
-    return new ReadProbeReply(answers);
   }
 
   void storeState(long label, @Nullable ProbeState state) {

@@ -24,6 +24,7 @@ public final class Counters {
     SCAN_PASSES,
     SCAN_NANOS,
     SCANS_SHED,
+    SCANS_OUTDATED,
     QUERY_LOOP_SCANS,
     QUERY_LOOP_MESSAGE_NANOS,
     VECTORS_SCANNED,

@@ -425,7 +425,8 @@ class QueryExecutionTest {
     public void recordDemand(long label, int demandCount) {}
 
     @Override
-    public Runnable startScan(ScanRequest message, Consumer<Message> onReply) {
+    public Runnable startScan(
+        ScanRequest message, ProvisionalReply provisionalReply, Consumer<Message> onReply) {
       throw new AssertionError("the coordinator has no replica");
     }
   }

@@ -1,4 +1,4 @@
-package dev.coppice.server.query;
+package dev.coppice.server.confirmation;
 
 import static java.util.Objects.requireNonNull;
 
@@ -57,16 +57,47 @@ final class ReadProber {
     @Nullable PeerState state;
     long checkNanos = Long.MIN_VALUE;
     long unansweredSinceNanos = NOT_WAITING;
+    long lastSendNanos;
+    long intervalNanos;
   }
 
   private final NodeContext context;
   private final HedgePolicy hedgePolicy;
   private final Long2ObjectMap<Peer> peersByNodeId = new Long2ObjectOpenHashMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
+  private long imposedIntervalNanos;
+  private long imposedUntilNanos;
 
   ReadProber(NodeContext context, HedgePolicy hedgePolicy) {
     this.context = context;
     this.hedgePolicy = hedgePolicy;
+  }
+
+  long getImposedIntervalNanos(long nowNanos) {
+    return nowNanos < imposedUntilNanos ? imposedIntervalNanos : 0;
+  }
+
+  /** Returns the age at which a round is overdue. A voter that imposes an interval is slow. */
+  long getHedgeDelayNanos(long nowNanos) {
+    return hedgePolicy.getDelayNanos() + getImposedIntervalNanos(nowNanos);
+  }
+
+  /**
+   * Returns the earliest start of a round. Only read replicas obey the interval of their leader,
+   * because only their number has no bound.
+   */
+  long getNextProbeNanos(ProbeState reader, long nowNanos) {
+    Peer leader = peersByNodeId.get(Ids.getNodeId(reader.leaderId()));
+    if (leader == null
+        || leader.intervalNanos == 0
+        || reader.configuration().isVoter(reader.answer().memberId())) {
+      return 0;
+    }
+    if (leader.intervalNanos >= getImposedIntervalNanos(nowNanos)) {
+      imposedIntervalNanos = leader.intervalNanos;
+      imposedUntilNanos = nowNanos + 3 * imposedIntervalNanos;
+    }
+    return leader.lastSendNanos + leader.intervalNanos;
   }
 
   /** Queues probes for as few voters as complete a majority. */
@@ -98,6 +129,7 @@ final class ReadProber {
       List<CellProbe> probes = peer.unsentProbes;
       peer.unsentProbes = new ArrayList<>(probes.size());
       peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
+      peer.lastSendNanos = nowNanos;
       long[] labels = new long[probes.size()];
       for (int index = 0; index < labels.length; index++) {
         labels[index] = probes.get(index).label;
@@ -130,7 +162,7 @@ final class ReadProber {
       Peer peer = isOpen ? findResponsivePeer(Ids.getNodeId(voters[index]), nowNanos) : null;
       if (peer != null) {
         int rank =
-            (nowNanos - peer.unansweredSinceNanos < hedgePolicy.getDelayNanos() ? 4 : 0)
+            (nowNanos - peer.unansweredSinceNanos < getHedgeDelayNanos(nowNanos) ? 4 : 0)
                 + (voters[index] == probe.reader.leaderId() ? 2 : 0)
                 + (peer.unsentProbes.isEmpty() ? 0 : 1);
         if (best == null || rank > bestRank) {
@@ -163,12 +195,11 @@ final class ReadProber {
   private void handleReply(Peer peer, List<CellProbe> probes, Message reply) {
     long nowNanos = context.nanoTime();
     peer.unansweredSinceNanos = NOT_WAITING;
+    ReadProbeReply answers = reply instanceof ReadProbeReply probeReply ? probeReply : null;
+    peer.intervalNanos = answers == null ? 0 : answers.intervalNanos();
     for (int index = 0; index < probes.size(); index++) {
       CellProbe probe = probes.get(index);
-      ProbeAnswer answer =
-          reply instanceof ReadProbeReply(List<ProbeAnswer> answers)
-              ? answers.get(index)
-              : ProbeAnswer.NONE;
+      ProbeAnswer answer = answers == null ? ProbeAnswer.NONE : answers.answers().get(index);
       if (probe.isDone) {
         continue;
       }

@@ -1,4 +1,4 @@
-package dev.coppice.server.query;
+package dev.coppice.server.confirmation;
 
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.server.replica.ProbeStates;

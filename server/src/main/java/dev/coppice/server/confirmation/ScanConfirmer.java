@@ -1,0 +1,278 @@
+package dev.coppice.server.confirmation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.rpc.HedgePolicy;
+import dev.coppice.raft.ProbeRound;
+import dev.coppice.raft.ProbeState;
+import dev.coppice.server.confirmation.ReadProber.CellProbe;
+import dev.coppice.server.replica.DeadlineTimer;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out for the reads of one event loop when their replicas are current. See
+ * docs/protocols/query.md.
+ *
+ * <p>The reads of a cell share a <em>round</em>, which starts only after they have all arrived. A
+ * round therefore also confirms the reads of the cell's earlier rounds. It probes a majority of the
+ * voters, and falls back to ReadIndex. The clock only decides when to send, hedge and redirect.
+ */
+public final class ScanConfirmer {
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
+  // The ages, in hedge delays, at which a round falls back to ReadIndex, and counts as stalled.
+  private static final int FALLBACK_DELAY_FACTOR = 2;
+  private static final int STALL_DELAY_FACTOR = 4;
+
+  /** The unfinished rounds of one cell. */
+  private static final class CellRounds {
+    final long label;
+    final Deque<Round> startedRounds = new ArrayDeque<>(4);
+    @Nullable Round nextRound;
+    boolean isStalled;
+
+    CellRounds(long label) {
+      this.label = label;
+    }
+  }
+
+  private final NodeContext context;
+
+  private final ReadBarriers barriers;
+
+  /** Follows the durations of whole rounds. */
+  private final HedgePolicy hedgePolicy;
+
+  private final ReadProber prober;
+  private final Long2ObjectMap<CellRounds> cellsByLabel = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The rounds that start at the next tick. */
+  private final List<Round> dueRounds = new ArrayList<>();
+
+  private final ProbeTick tick;
+  private final DeadlineTimer tickTimer;
+  private boolean isTickDeferred;
+  private boolean isCheckScheduled;
+
+  public ScanConfirmer(NodeContext context, ReadBarriers barriers) {
+    this.context = context;
+
+    this.barriers = barriers;
+    hedgePolicy = new HedgePolicy(context.rpc());
+    prober = new ReadProber(context, hedgePolicy);
+    tick = new ProbeTick(context);
+    tickTimer = new DeadlineTimer(context.scheduler(), this::deferTick);
+  }
+
+  /** Returns whether the cell's oldest round is overdue, so that another replica may be faster. */
+  public boolean isStalled(long label) {
+    CellRounds cell = cellsByLabel.get(label);
+    return cell != null && cell.isStalled;
+  }
+
+  /** Returns the longest time that a cell's leader has lately asked to leave between two rounds. */
+  public long getImposedIntervalNanos(long nowNanos) {
+    return prober.getImposedIntervalNanos(nowNanos);
+  }
+
+  /** Confirms {@code read} by a round that starts after this call. */
+  public void addRead(long label, PendingRead read) {
+    CellRounds cell = cellsByLabel.computeIfAbsent(label, CellRounds::new);
+    if (cell.nextRound == null) {
+      cell.nextRound = new Round(cell);
+      dueRounds.add(cell.nextRound);
+      scheduleTick(0);
+    }
+    cell.nextRound.reads.add(read);
+  }
+
+  /** Returns the outcome of a read of a cell that has stalled. */
+  public RedirectReply createRedirect(long label) {
+    return new RedirectReply(0, context.map().getPlacement(label));
+  }
+
+  private void scheduleTick(long minNanos) {
+    if (isTickDeferred) {
+      return;
+    }
+    long tickNanos = Math.max(minNanos, tick.getNextTickNanos());
+    if (tickNanos <= context.nanoTime()) {
+      deferTick();
+    } else {
+      tickTimer.setDeadline(tickNanos);
+    }
+  }
+
+  /** The tick follows the input of this turn, so that its rounds include those reads. */
+  private void deferTick() {
+    if (!isTickDeferred) {
+      isTickDeferred = true;
+      tickTimer.cancel();
+      context.scheduler().defer(this::startRounds);
+    }
+  }
+
+  private void startRounds() {
+    isTickDeferred = false;
+    long nowNanos = context.nanoTime();
+    boolean mayProbe = context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
+    long nextStartNanos = Long.MAX_VALUE;
+    for (Round round : dueRounds) {
+      ProbeState state = mayProbe ? barriers.getProbeStates().findState(round.cell.label) : null;
+
+      long startNanos = state == null ? 0 : prober.getNextProbeNanos(state, nowNanos);
+      if (startNanos <= nowNanos) {
+        round.start(state, nowNanos);
+      } else {
+        nextStartNanos = Math.min(nextStartNanos, startNanos);
+      }
+    }
+    dueRounds.removeIf(round -> !round.equals(round.cell.nextRound));
+    tick.recordTick(prober.sendProbes(nowNanos), nowNanos);
+    if (!dueRounds.isEmpty()) {
+      scheduleTick(nextStartNanos);
+    }
+    scheduleCheck();
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled && !cellsByLabel.isEmpty()) {
+      isCheckScheduled = true;
+      context.scheduler().schedule(CHECK_INTERVAL_NANOS, this::checkRounds);
+    }
+  }
+
+  private void checkRounds() {
+    isCheckScheduled = false;
+    long nowNanos = context.nanoTime();
+    cellsByLabel.values().removeIf(cell -> cell.startedRounds.isEmpty() && cell.nextRound == null);
+    for (CellRounds cell : cellsByLabel.values()) {
+      for (Round round : cell.startedRounds) {
+        round.checkAge(nowNanos);
+      }
+    }
+    prober.sendProbes(nowNanos);
+    scheduleCheck();
+  }
+
+  private final class Round implements ReadProber.Listener {
+    final CellRounds cell;
+    final List<PendingRead> reads = new ArrayList<>();
+
+    private long startNanos;
+    private @Nullable CellProbe probe;
+    private boolean hasReadIndex;
+    private boolean isDone;
+
+    Round(CellRounds cell) {
+      this.cell = cell;
+    }
+
+    void start(@Nullable ProbeState state, long nowNanos) {
+      startNanos = nowNanos;
+      cell.nextRound = null;
+      cell.startedRounds.add(this);
+      ProbeRound answers = state == null ? null : state.startRound();
+      if (state == null || answers == null) {
+        startReadIndex();
+      } else {
+        probe = new CellProbe(cell.label, state, answers, this);
+        prober.askMajority(probe, nowNanos);
+      }
+    }
+
+    @Override
+    public void onMajority(ProbeRound answers) {
+      if (isDone) {
+        return;
+      }
+      context.counters().increment(Counter.PROBED_READS);
+      // If the reads have different replicas, all but the last are closed and fail in any case.
+      if (!reads.isEmpty() && reads.getLast().getAppliedIndex() >= answers.getTargetIndex()) {
+        confirmReads(answers.getTargetIndex());
+      } else if (answers.getCommitTerm() != 0) {
+        barriers.awaitCommittedIndex(
+            cell.label,
+            answers.getCommitTerm(),
+            answers.getTargetIndex(),
+            () -> confirmReads(answers.getTargetIndex()));
+      } else {
+        startReadIndex();
+      }
+    }
+
+    @Override
+    public void onFailure() {
+      startReadIndex();
+    }
+
+    void checkAge(long nowNanos) {
+      long delayCount = (nowNanos - startNanos) / prober.getHedgeDelayNanos(nowNanos);
+      if (delayCount >= 1 && probe != null) {
+        prober.askRemainingVoters(probe, nowNanos);
+      }
+      if (delayCount >= FALLBACK_DELAY_FACTOR) {
+        startReadIndex();
+      }
+      if (delayCount >= STALL_DELAY_FACTOR) {
+        cell.isStalled = true;
+        reads.removeIf(this::tryRedirect);
+      }
+    }
+
+    private void startReadIndex() {
+      if (!hasReadIndex && !isDone) {
+        hasReadIndex = true;
+        // It may fail at once, which must not change the rounds during a check.
+        context.scheduler().defer(() -> barriers.awaitReadIndex(cell.label, this::onReadIndex));
+      }
+    }
+
+    private boolean tryRedirect(PendingRead read) {
+      if (read.toleratesStall()) {
+        return false;
+      }
+      // The reader may add a read, which must not change the rounds during a check.
+      context.scheduler().defer(() -> read.onFailure(createRedirect(cell.label)));
+      return true;
+    }
+
+    private void onReadIndex(@Nullable ClientMessage failure) {
+      if (failure == null) {
+        confirmReads(Long.MAX_VALUE);
+      } else {
+        endRounds(read -> read.onFailure(failure));
+      }
+    }
+
+    private void confirmReads(long targetIndex) {
+      if (!isDone) {
+        hedgePolicy.recordAnswer(context.nanoTime() - startNanos);
+        endRounds(read -> read.onConfirmed(targetIndex));
+      }
+    }
+
+    /** Ends this round and the earlier ones. */
+    private void endRounds(Consumer<PendingRead> callback) {
+      while (!isDone) {
+        Round oldest = cell.startedRounds.remove();
+        oldest.isDone = true;
+        cell.isStalled = false;
+        // A reader may add a read, which must not change the rounds that are being started.
+        context.scheduler().defer(() -> oldest.reads.forEach(callback));
+      }
+    }
+  }
+}
