@@ -2,6 +2,7 @@ package dev.coppice.simulation;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +65,41 @@ final class HttpTokenTest {
     }
   }
 
+  /** The nodes have too little memory to remember all writes and tokens. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void lateWriteNeverWinsUnderRandomFaults(long seed) {
+    random.setSeed(seed);
+    cluster.limitWriteMemory(128 << 10);
+    List.copyOf(servers)
+        .forEach(
+            server -> {
+              restartServer(server);
+              cluster.waitUntilRecovered(servers);
+            });
+    for (int step = 0; step < 25; step++) {
+      long[] ids = {random.nextInt(5)};
+      SimulatedGateway issuer = chooseGateway();
+      HttpToken token =
+          random.nextBoolean()
+              ? issuer.getToken()
+              : cluster.await(() -> issuer.issueFreshToken(ids));
+      injectRandomEvent();
+      // The later write deletes the point, changes it, or repeats its vector.
+      float[] vector = random.nextInt(3) == 0 ? new float[0] : new float[] {random.nextInt(2)};
+      cluster.await(() -> chooseGateway().writeWithRedirects(ids, vector));
+      injectRandomEvent();
+      injectRandomEvent();
+
+      cluster.await(
+          () -> chooseGateway().write(ids, new float[] {-1}, token).handle((_, _) -> true));
+
+      assertThat(cluster.await(() -> client.get(ids[0])).orElse(new float[0]))
+          .as("step=%d", step)
+          .isEqualTo(vector);
+    }
+  }
+
   @Test
   void earlierSequenceIsStaleAfterItsSessionHasExpired() {
     SimulatedGateway gateway = gateways.getFirst();
@@ -88,7 +124,7 @@ final class HttpTokenTest {
   void tokenOfTheLastResponseIsNeverStaleOnAnyNode() {
     HttpToken token = gateways.getFirst().getToken();
     for (int step = 0; step < 600; step++) {
-      SimulatedGateway gateway = gateways.get(random.nextInt(gateways.size()));
+      SimulatedGateway gateway = chooseGateway();
       long[] ids = {random.nextInt(40)};
       float[] vector = {step};
       HttpToken sentToken = token;
@@ -123,7 +159,7 @@ final class HttpTokenTest {
       if (step % 8 == 4) {
         restartServer(ReplicaFinder.findLeader(servers, SHARD_ID));
       }
-      SimulatedGateway gateway = gateways.get(random.nextInt(gateways.size()));
+      SimulatedGateway gateway = chooseGateway();
       float[] vector = {step};
 
       assertThat(cluster.await(() -> gateway.writeWithRedirects(IDS, vector))).isEqualTo(1);
@@ -200,6 +236,33 @@ final class HttpTokenTest {
     return writeCount == 1
         ? write
         : write.thenCompose(_ -> writeRepeatedly(gateway, writeCount - 1));
+  }
+
+  private SimulatedGateway chooseGateway() {
+    return gateways.get(random.nextInt(gateways.size()));
+  }
+
+  private void injectRandomEvent() {
+    Server server = servers.get(random.nextInt(servers.size()));
+    long[] otherIds = random.longs(1500, 100, 5000).toArray();
+    switch (random.nextInt(7)) {
+      case 0 -> {
+        restartServer(server);
+        cluster.waitUntilRecovered(servers);
+      }
+      case 1 -> server.process.getClock().advanceMonotonicClock(HOURS.toNanos(1));
+      case 2 -> cluster.await(() -> client.upsert(otherIds, new float[otherIds.length], null));
+      case 3 -> cluster.await(() -> client.delete(otherIds, null));
+      case 4 -> {
+        // Two nodes exchange their shard tokens.
+        HttpToken token = chooseGateway().getToken();
+        long[] ids = {otherIds[0]};
+        cluster.await(() -> chooseGateway().write(ids, new float[1], token).handle((_, _) -> true));
+      }
+      case 5 ->
+          server.process.getClock().setRate(random.nextBoolean() ? 0 : 10, SECONDS.toNanos(1));
+      default -> cluster.runSeconds(1);
+    }
   }
 
   private void restartServer(Server server) {

@@ -41,7 +41,6 @@ final class SimulatedNetwork {
   private final EventQueue events;
   private final Map<String, Endpoint> endpoints = new LinkedHashMap<>();
   private final List<Rule> rules = new ArrayList<>();
-  private final Set<String> certifiedAddresses = new LinkedHashSet<>();
   private final Set<String> messageTypes = new LinkedHashSet<>();
 
   SimulatedNetwork(EventQueue events) {
@@ -51,10 +50,6 @@ final class SimulatedNetwork {
   void addRule(Rule rule, long durationNanos) {
     rules.add(rule);
     events.schedule(durationNanos, () -> rules.remove(rule));
-  }
-
-  void addNodeCertificate(String address) {
-    certifiedAddresses.add(address);
   }
 
   List<String> getAddresses() {
@@ -219,23 +214,6 @@ final class SimulatedNetwork {
     @Override
     public Role getRole() {
       return remoteEnd.owner.role;
-    }
-
-    @Override
-    public boolean hasNodeCertificate() {
-      return certifiedAddresses.contains(remoteEnd.owner.address);
-    }
-
-    @Override
-    public boolean mayComeFrom(String address) {
-      // Like a real node, this one knows only whether a process listens on the address.
-      Endpoint listener = endpoints.get(address);
-      return listener != null && listener.process.isAlive();
-    }
-
-    @Override
-    public Object getIdentity() {
-      return remoteEnd;
     }
   }
 }

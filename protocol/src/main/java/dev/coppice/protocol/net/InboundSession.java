@@ -73,17 +73,6 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
   }
 
   @Override
-  public boolean hasNodeCertificate() {
-    return role == Role.NODE && !transport.getSecurity().isPlaintext();
-  }
-
-  @Override
-  public boolean mayComeFrom(String address) {
-    // Without credentials a node listens only on loopback, so the peer runs on this machine.
-    return !transport.getSecurity().isPlaintext() || Sockets.mayHaveListener(address);
-  }
-
-  @Override
   Connection getConnection() {
     return this;
   }

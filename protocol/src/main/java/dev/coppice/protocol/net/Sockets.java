@@ -14,8 +14,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import java.io.IOException;
-import java.net.Socket;
 
 /** The choice between epoll and NIO, and the socket options. */
 final class Sockets {
@@ -34,21 +32,6 @@ final class Sockets {
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private Sockets() {}
-
-  /**
-   * Returns false if {@code address} belongs to this machine and no process listens on it. Unlike a
-   * connection attempt, a bind is independent of packet filters.
-   */
-  static boolean mayHaveListener(String address) {
-    try (var socket = new Socket()) {
-      // This ignores closed connections, and lets a node start listening meanwhile.
-      socket.setReuseAddress(true);
-      socket.bind(HostAndPort.parse(address).resolve());
-      return false;
-    } catch (IOException _) {
-      return true;
-    }
-  }
 
   static IoHandlerFactory createHandlerFactory() {
     return USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();

@@ -3,7 +3,6 @@ package dev.coppice.protocol.rpc;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Role;
 
 /** A received request or one-way message, and the means to answer it. */
@@ -11,21 +10,6 @@ public interface Request {
   Message getMessage();
 
   Role getRole();
-
-  /** Returns the same object for all requests of one connection. */
-  default Object getConnectionIdentity() {
-    return this;
-  }
-
-  /** See {@link Connection#hasNodeCertificate}. */
-  default boolean hasNodeCertificate() {
-    return false;
-  }
-
-  /** See {@link Connection#mayComeFrom}. */
-  default boolean mayComeFrom(String address) {
-    return true;
-  }
 
   /** Returns whether the request came from this process. */
   boolean isLocal();

@@ -452,21 +452,6 @@ public final class Rpc implements Transport.Listener {
     }
 
     @Override
-    public boolean hasNodeCertificate() {
-      return connection.hasNodeCertificate();
-    }
-
-    @Override
-    public boolean mayComeFrom(String address) {
-      return connection.mayComeFrom(address);
-    }
-
-    @Override
-    public Object getConnectionIdentity() {
-      return connection.getIdentity();
-    }
-
-    @Override
     public boolean isLocal() {
       return false;
     }

@@ -12,19 +12,4 @@ public interface Connection {
 
   /** Returns the role that the peer authenticated as; {@code NODE} on an outbound connection. */
   Role getRole();
-
-  /** Returns whether the peer has a node's certificate. Without credentials none has. */
-  default boolean hasNodeCertificate() {
-    return false;
-  }
-
-  /** Returns false only if the peer is not a process that listens on {@code address}. */
-  default boolean mayComeFrom(String address) {
-    return true;
-  }
-
-  /** Returns the same object for all requests of one connection. */
-  default Object getIdentity() {
-    return this;
-  }
 }

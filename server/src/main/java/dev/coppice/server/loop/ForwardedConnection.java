@@ -16,19 +16,4 @@ record ForwardedConnection(Connection socket, Consumer<Envelope> sender) impleme
   public Role getRole() {
     return socket.getRole();
   }
-
-  @Override
-  public boolean hasNodeCertificate() {
-    return socket.hasNodeCertificate();
-  }
-
-  @Override
-  public boolean mayComeFrom(String address) {
-    return socket.mayComeFrom(address);
-  }
-
-  @Override
-  public Object getIdentity() {
-    return socket.getIdentity();
-  }
 }

@@ -17,7 +17,7 @@ import java.util.Set;
  *
  * <p>The intents of a lost cell can neither end nor be aborted, and may fill the write memory.
  * Beyond it is a reserve, of which a node has little in flight, and only for leaves without an
- * overdue intent. See journal/lost-cell-intents-block-writes.md.
+ * overdue intent.
  */
 public final class ShardMemory {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  *
  * <p>Nearly all the cost of a small write is in its messages and syncs, which any number of writes
  * to any groups can share. A node with many scans therefore starts small writes, and syncs its WAL,
- * only at a {@link ClockTick}. Any other node starts both at once. See journal/write-ticks.md.
+ * only at a {@link ClockTick}. Any other node starts both at once.
  */
 public final class WritePacer {
   /** Leaves half of a write latency of 50 ms to the three commits. */

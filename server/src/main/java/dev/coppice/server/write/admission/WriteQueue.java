@@ -25,7 +25,7 @@ import java.util.function.IntPredicate;
  * The client writes of a node, from their arrival until their reply. Clients take turns, and each
  * has a window of bytes in progress, so a flood waits here and does not delay other clients. A
  * write that cannot wait is refused with {@code OVERLOADED}. Blocked writes have a second window,
- * so that they do not delay their client's other writes. See journal/write-backpressure.md.
+ * so that they do not delay their client's other writes.
  */
 public final class WriteQueue {
   /** What a request takes on the heap apart from its ids and vectors. */

@@ -9,8 +9,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * A token bucket for written rows, whose rate follows a congestion signal: it falls while the
- * signal is on, and grows while it is off and the writes use half of it. See
- * journal/write-backpressure.md.
+ * signal is on, and grows while it is off and the writes use half of it.
  */
 public final class WriteThrottle {
   /** Covers the writes of a tick, and bounds the work of one turn. */
