@@ -45,7 +45,8 @@ final class RecoverCommand implements Callable<Integer> {
   @Option(
       names = "--trust-disks",
       description =
-          "Release waiting groups that cannot be rebuilt. No present disk may be a restored copy.")
+          "Release waiting cells that cannot be rebuilt. They lose the writes that a restored disk"
+              + " lacks.")
   private boolean trustsDisks;
 
   @Option(
@@ -118,15 +119,16 @@ final class RecoverCommand implements Callable<Integer> {
       table.addRow(Ids.formatGroup(group.groupId()), group.reason(), describeAction(group));
     }
     out.print(table);
-    if (hasAction(report, Action.REBUILD) && !report.absentNodes().isEmpty()) {
+    if ((hasAction(report, Action.REBUILD) || hasAction(report, Action.TRUST_DISKS))
+        && !report.absentNodes().isEmpty()) {
       out.printf(
-          "A rebuild evicts the absent nodes: %s.%nThey must be stopped, not only cut off. One that"
+          "This plan evicts the absent nodes: %s.%nThey must be stopped, not only cut off. One that"
               + " returns sets its data aside and rejoins empty.%n",
           String.join(", ", report.absentNodes()));
     }
     if (hasAction(report, Action.TRUST_DISKS)) {
       out.println(
-          "Releasing a group can lose writes if a present voter's disk was restored from a copy.");
+          "Releasing a cell can lose writes if a present voter's disk was restored from a copy.");
     }
     if (report.mayBeEvicted()) {
       out.println(

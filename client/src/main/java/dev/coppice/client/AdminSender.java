@@ -22,7 +22,6 @@ import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
-import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage.CursorAction;
 import dev.coppice.protocol.message.LookupMessage.ExportReply;
@@ -145,7 +144,7 @@ final class AdminSender {
     var readyAddress = new CompletableFuture<String>();
     findReadySeed(0, readyAddress);
     return readyAddress
-        .thenCompose(address -> chooseCoordinator(address, options))
+        .thenCompose(address -> chooseCoordinator(address))
         .thenCompose(
             address -> new RecoveryPoller(rpc, address, timeoutNanos, onProgress).start(options));
   }
@@ -334,22 +333,10 @@ final class AdminSender {
   /**
    * Yields {@code readyAddress}, unless it runs an earlier release and an upgraded node answers.
    */
-  private CompletableFuture<String> chooseCoordinator(
-      String readyAddress, RecoveryOptions options) {
+  private CompletableFuture<String> chooseCoordinator(String readyAddress) {
     var upgradedAddress = new CompletableFuture<Optional<String>>();
     synchronizer.sync(readyAddress, () -> findUpgradedNode(readyAddress, upgradedAddress));
-    return upgradedAddress.thenApply(
-        address -> {
-          if (address.isEmpty() && options.acceptsDataLoss() && !options.isDryRun()) {
-            throw new CoppiceException(
-                ErrorCode.UNAVAILABLE,
-                ("--accept-data-loss needs a release after 0.6.0, which %s does not run; upgrade"
-                     + " the present nodes first, or make an upgraded one the first seed. Nothing"
-                     + " was changed")
-                    .formatted(readyAddress));
-          }
-          return address.orElse(readyAddress);
-        });
+    return upgradedAddress.thenApply(address -> address.orElse(readyAddress));
   }
 
   private void findUpgradedNode(String readyAddress, CompletableFuture<Optional<String>> future) {

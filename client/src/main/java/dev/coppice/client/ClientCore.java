@@ -46,6 +46,7 @@ public final class ClientCore {
     this.map = map;
     this.timeout = timeout;
     synchronizer = new MapSynchronizer(rpc, map, seeds);
+    synchronizer.followDescendantHistories();
     caller = new GroupCaller(rpc, map, synchronizer);
     searchSender = new SearchSender(scheduler, map, synchronizer, caller);
     writeSender = new WriteSender(scheduler, map.getSettings(), caller);

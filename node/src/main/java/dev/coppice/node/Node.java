@@ -37,6 +37,7 @@ import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.membership.RejoinCondition;
 import dev.coppice.server.membership.UpgradeCheck;
 import dev.coppice.server.message.MembershipMessage.Announcement;
 import dev.coppice.server.message.MembershipMessage.JoinReply;
@@ -130,7 +131,9 @@ public final class Node {
     disk.markQuarantineObsolete(); // The caller has moved a diverged store elsewhere.
     NodeServices current = services;
     ClusterJoiner.createRejoinMarkers(
-        disk, clusterId, current == null ? 0 : current.recovery.getMinRecoveryVersion());
+        disk,
+        clusterId,
+        current == null ? RejoinCondition.NONE : current.recovery.getRejoinCondition());
   }
 
   /**
@@ -141,7 +144,7 @@ public final class Node {
     NodeServices current = services;
     return current == null
         || current.replicas.getSoleVoterCheck().isOutdated()
-        || current.recovery.hasEvictedShardMajority();
+        || current.recovery.mayHaveDivergedWrites();
   }
 
   public boolean isReady() {

@@ -162,6 +162,7 @@ final class NodeServices implements GroupFactory {
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
     recovery =
         new RecoveryService(context, store, self, replicas, this::dispatchRequest, onEvicted);
+    health.setSiblingAddressSupplier(recovery::getSiblingAddresses);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(this::getLoad);
     replicas.getWriteAdmission().setQueryDelaySupplier(this::getLoad);

@@ -27,7 +27,6 @@ final class Election {
   /** After a leader's failure is known, voters start this fraction of a timeout apart. */
   private static final int STAGGER_DIVISOR = 8;
 
-  private static final long MAX_RANDOM_TERM_INCREMENT = 1 << 20;
   private static final int MAX_BACKOFF_FACTOR = 15;
 
   final Ballot ballot;
@@ -87,11 +86,6 @@ final class Election {
   /** Returns twice the time that the last grant has taken, or 0 if none is recent. */
   long getTimeoutExtensionNanos(long nowNanos) {
     return voteLatency.getExtensionNanos(nowNanos);
-  }
-
-  /** Exceeds the number of elections that a lost history without random terms can have had. */
-  long drawTermIncrement() {
-    return random.nextLong(MAX_RANDOM_TERM_INCREMENT, 2 * MAX_RANDOM_TERM_INCREMENT);
   }
 
   void probeLeader() {

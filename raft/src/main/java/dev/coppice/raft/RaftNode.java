@@ -194,18 +194,6 @@ public final class RaftNode {
   }
 
   /**
-   * Like {@link #trustDisk}, for a disk that may be a restored copy. The member also skips a large
-   * random number of terms, so that it votes in no term of the history that the disk has lost.
-   */
-  public void trustRestoredDisk() {
-    boolean wasRecovering = getRecoveryState() == RecoveryState.RECOVERING;
-    trustDisk();
-    if (wasRecovering) {
-      roles.observeTerm(getTerm() + roles.election.drawTermIncrement());
-    }
-  }
-
-  /**
    * Passes the last {@link #getCommitPosition} of an earlier run, which the host has kept outside
    * the disk. Call it before any input. Until {@link #trustDisk}, this member then supports no
    * leader that lacks that entry. Only a loss of committed entries could elect such a leader.

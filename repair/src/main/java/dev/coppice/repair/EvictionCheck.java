@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.MapMessage.MapCursor;
 import dev.coppice.protocol.message.MapMessage.SyncReply;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
@@ -96,8 +97,7 @@ final class EvictionCheck {
   }
 
   private void handleReply(Message reply, int startGeneration) {
-    if (reply instanceof SyncReply sync
-        && sync.delta().clusterId() == context.map().getClusterId()) {
+    if (reply instanceof SyncReply sync && context.map().canMerge(sync.delta())) {
       context.map().merge(sync.delta());
     }
     // The calls of a check that a pause has interrupted time out without proving anything.
@@ -106,6 +106,12 @@ final class EvictionCheck {
       pendingCallCount--;
       releaseIfEnded();
     }
+  }
+
+  /** Call it after a change of the history, whose nodes may not have sent the held requests. */
+  void refuseHeldRequests() {
+    heldRequests.forEach(request -> request.reply(new RedirectReply(0, null)));
+    heldRequests.clear();
   }
 
   private void releaseIfEnded() {

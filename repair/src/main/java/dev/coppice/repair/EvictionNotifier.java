@@ -1,5 +1,6 @@
 package dev.coppice.repair;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -81,13 +82,15 @@ final class EvictionNotifier {
             context.nodeId(),
             findNodeIds(NodeRecord::isEvicted),
             findNodeIds(node -> !node.isEvicted()),
-            map.getRecovery());
+            map.getRecovery(),
+            requireNonNull(context.rpc().getLocalAddress()));
     context.rpc().send(address, notice);
   }
 
   /**
-   * Merges the evictions, unless this node's cluster has evicted the sender's. After recoveries on
-   * both sides of a partition, all nodes would otherwise set their data aside.
+   * Handles a notice of the same history, so of evictions by 0.6.0, which started no history.
+   * Merges them, unless this node's cluster has evicted the sender's. After recoveries on both
+   * sides of a partition, all nodes would otherwise set their data aside.
    */
   void handleNotice(EvictionNotice notice) {
     List<NodeRecord> members = findNodes(notice.memberNodeIds());

@@ -10,6 +10,7 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.message.RecoveryCall.InspectCell;
 import dev.coppice.server.message.RecoveryResult.CellInspection;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -34,6 +35,12 @@ final class Ownership {
   /** The cells of the previous round, if all were idle in it. */
   private Set<Long> idleLabels = Set.of();
 
+  /**
+   * The leaves of the cells that contradicted the tree after the previous round, if it was idle.
+   */
+  private Map<Long, long[]> contradictingLeafIdsByLabel = Map.of();
+
+  private Set<Long> restoredLabels = Set.of();
   private RoutingTree tree;
 
   private Ownership(RecoveryCaller caller) {
@@ -50,6 +57,15 @@ final class Ownership {
   static CompletableFuture<Ownership> waitUntilStable(RecoveryCaller caller) {
     var ownership = new Ownership(caller);
     return Futures.repeat(caller.scheduler, ownership::runRound).thenApply(_ -> ownership);
+  }
+
+  /**
+   * Returns the cells whose leaves contradict facts that the map had before their reply. Their logs
+   * have lost the entries that published those facts. Unless this is empty, the other results are
+   * void.
+   */
+  Set<Long> getRestoredLabels() {
+    return restoredLabels;
   }
 
   /** Returns a copy of the tree that agrees with the leaves of every live cell. */
@@ -109,25 +125,35 @@ final class Ownership {
   private boolean endRound() {
     Set<Long> labels = findLiveLabels();
     boolean isIdle = busyLabels.isEmpty() && labels.equals(leafIdsByLabel.keySet());
-    boolean isStable = isIdle && labels.equals(idleLabels) && isTreeCurrent();
+    boolean wasIdle = isIdle && labels.equals(idleLabels);
     idleLabels = isIdle ? labels : Set.of();
+
+    Map<Long, long[]> previousLeafIdsByLabel = contradictingLeafIdsByLabel;
+    contradictingLeafIdsByLabel = isIdle ? findContradictions() : Map.of();
+    busyLabels.addAll(contradictingLeafIdsByLabel.keySet());
+    restoredLabels = new TreeSet<>(contradictingLeafIdsByLabel.keySet());
+    restoredLabels.removeIf(
+        label -> !Arrays.equals(previousLeafIdsByLabel.get(label), leafIdsByLabel.get(label)));
+
+    boolean isStable = wasIdle && busyLabels.isEmpty();
     if (isStable) {
       tree = RoutingTree.create(tree.getDimension(), map.getTree().getNodes());
     }
-    return isStable;
+    return isStable || !restoredLabels.isEmpty();
   }
 
   /** A cell may have collapsed or refined its own leaves since its reply. */
-  private boolean isTreeCurrent() {
-    leafIdsByLabel.forEach(
-        (label, leafIds) -> {
-          for (long leafId : leafIds) {
-            TreeNode node = map.getTree().getNode(leafId);
-            if (node == null || !node.isLeaf() || node.owner() != label) {
-              busyLabels.add(label);
-            }
-          }
-        });
-    return busyLabels.isEmpty();
+  private Map<Long, long[]> findContradictions() {
+    var contradictions = new TreeMap<>(leafIdsByLabel);
+    contradictions
+        .entrySet()
+        .removeIf(
+            entry -> Arrays.stream(entry.getValue()).allMatch(id -> isLeafOf(id, entry.getKey())));
+    return contradictions;
+  }
+
+  private boolean isLeafOf(long leafId, long label) {
+    TreeNode node = map.getTree().getNode(leafId);
+    return node != null && node.isLeaf() && node.owner() == label;
   }
 }

@@ -9,13 +9,13 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Fact.Region;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.server.directory.Directory;
 import dev.coppice.server.message.RecoveryCall.ReplaceGroup;
+import dev.coppice.server.message.RecoveryCall.TrustDisks;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.replica.GroupReplacer;
 import dev.coppice.server.replica.restart.GroupFounder;
@@ -34,10 +34,11 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
- * Replaces the lost groups of a {@link Survey}.
+ * Replaces the lost groups of a {@link Survey}, once the present nodes are in a new history.
  *
  * <ol>
  *   <li>Every present node halts its replicas of them, and learns that the other nodes are evicted.
+ *   <li>The waiting cells whose disks the operator trusts are released.
  *   <li>Every present node learns that the lost cells are retired. Handoffs to them end, handoffs
  *       from them are discarded, and cells refuse the writes that were sent before this step.
  *   <li>Once no handoff is open, new cells get the leaves without an owner, and their rows.
@@ -56,12 +57,10 @@ final class Rebuild {
   /** Exceeds the map versions that a lost directory has published to clients alone. */
   private static final long MAP_VERSION_GAP = 1L << 32;
 
-  /** An earlier release cannot store {@link Recovery#memberNodeIds}, or list survivors. */
-  private static final int MEMBER_LIST_FEATURE_LEVEL = 3;
-
   private final RecoveryCaller caller;
   private final ClusterMap map;
   private final Survey survey;
+  private final EvictionNotifier notifier;
   private final Consumer<String> onStep;
   private final VoterSelector voterSelector;
   private final List<NodeRecord> nodes;
@@ -78,7 +77,9 @@ final class Rebuild {
   /** The cells that this run and the interrupted ones before it have filled from survivors. */
   private final NavigableSet<Long> unreconciledLabels = new TreeSet<>();
 
-  Rebuild(RecoveryCaller caller, Survey survey, Consumer<String> onStep) {
+  Rebuild(
+      RecoveryCaller caller, Survey survey, EvictionNotifier notifier, Consumer<String> onStep) {
+    this.notifier = notifier;
     this.caller = caller;
     this.survey = survey;
     this.onStep = onStep;
@@ -96,16 +97,23 @@ final class Rebuild {
   }
 
   CompletableFuture<Void> run() {
-    survey.checkVotersAreKnown();
     caller.recoveryVersion =
         RecoveryVersions.createFirst(survey.getRecovery().version(), caller.scheduler.getRandom());
     return haltLostGroups()
-        .thenCompose(_ -> retireLostCells())
+        .thenCompose(_ -> releaseCells())
+        .thenCompose(_ -> lostIds.length == 0 ? Futures.createCompleted() : replaceLostGroups());
+  }
+
+  private CompletableFuture<Void> replaceLostGroups() {
+    return retireLostCells()
         .thenCompose(_ -> Futures.repeat(caller.scheduler, this::mergeMaps))
         .thenRun(this::listMembers)
         .thenCompose(_ -> Ownership.waitUntilStable(caller))
         .thenCompose(
-            ownership -> replayIntents(ownership).thenCompose(_ -> rebuildCells(ownership)))
+            ownership ->
+                haltRestoredCells(ownership)
+                    .thenCompose(_ -> replayIntents(ownership))
+                    .thenCompose(_ -> rebuildCells(ownership)))
         .thenCompose(_ -> rebuildShards())
         .thenCompose(_ -> rebuildDirectory())
         .thenCompose(_ -> rebuildRemainingGroups(new long[0], List.of()));
@@ -118,22 +126,47 @@ final class Rebuild {
     facts.addAll(nodes);
     facts.add(createRecoveryFact(lostIds));
     return updateNodes(lostIds, facts)
-        .thenCompose(_ -> caller.forEach(survey.getAbsentNodes(), this::notifyAbsentNode))
+        .thenRun(this::notifyAbsentNodes)
         .thenRun(() -> onStep.accept("Halted the lost groups and evicted the absent nodes"));
   }
 
-  /** Stops a node that has returned since the survey, and has passed its eviction check. */
-  private CompletableFuture<?> notifyAbsentNode(NodeRecord node) {
-    // The other evictions and the members tell the node whether it has to keep its data.
-    var facts = new ArrayList<Fact>();
-    survey.getAbsentNodes().forEach(absent -> facts.add(absent.createEvicted()));
-    facts.add(
-        new Recovery(
-            caller.recoveryVersion, lostIds, readOnlyIds, findMemberNodeIds(), new long[0]));
-    var call = new UpdateNode(new long[0], facts);
-    return node.state() == NodeState.REPLACED
-        ? Futures.createCompleted()
-        : caller.callAddress(node.address(), 0, call, caller.context.nanoTime());
+  /** Stops the nodes that have returned since the survey, and have passed their eviction check. */
+  private void notifyAbsentNodes() {
+    survey.getAbsentNodes().stream()
+        .filter(node -> node.state() != NodeState.REPLACED)
+        .map(NodeRecord::address)
+        .forEach(notifier::sendNotice);
+  }
+
+  private CompletableFuture<Void> releaseCells() {
+    long[] waitingLabels = survey.getGroupIds(Action.TRUST_DISKS);
+    if (waitingLabels.length == 0) {
+      return Futures.createCompleted();
+    }
+    return caller
+        .applyOnNodes(nodes, new TrustDisks(waitingLabels))
+        .thenCompose(_ -> caller.forEach(LongArrayList.wrap(waitingLabels), caller::waitForQuorum))
+        .thenRun(() -> onStep.accept("Waiting cells released: " + waitingLabels.length));
+  }
+
+  /** Ends the run if there are any, because their rebuild needs a new plan and new consent. */
+  private CompletableFuture<Void> haltRestoredCells(Ownership ownership) {
+    Set<Long> restoredLabels = ownership.getRestoredLabels();
+    if (restoredLabels.isEmpty()) {
+      return Futures.createCompleted();
+    }
+    long[] haltedIds = restoredLabels.stream().mapToLong(Long::longValue).toArray();
+    long[] remainingIds =
+        LongStream.concat(Arrays.stream(lostIds), Arrays.stream(haltedIds)).toArray();
+    caller.recoveryVersion++;
+    return updateNodes(haltedIds, List.of(createRecoveryFact(remainingIds)))
+        .thenRun(
+            () -> {
+              throw RecoveryCaller.createFailure(
+                  ("the disks of the cells %s were restored from before a change of their leaves,"
+                          + " so these cells are halted and must be rebuilt")
+                      .formatted(restoredLabels));
+            });
   }
 
   /** A separate step, because a node removes a retired cell's replica unless it is halted. */
@@ -173,19 +206,12 @@ final class Rebuild {
   }
 
   private void listMembers() {
-    memberNodeIds = findMemberNodeIds();
-  }
-
-  private long[] findMemberNodeIds() {
-    return FeatureLevel.getClusterLevel(map.getNodes()) >= MEMBER_LIST_FEATURE_LEVEL
-        ? nodes.stream().mapToLong(NodeRecord::nodeId).toArray()
-        : new long[0];
+    memberNodeIds = nodes.stream().mapToLong(NodeRecord::nodeId).toArray();
   }
 
   /** The merge that has filled an unreconciled cell has already decided on the intents for it. */
   private CompletableFuture<Void> replayIntents(Ownership ownership) {
-    if (lostShardIds.length == 0
-        || FeatureLevel.getClusterLevel(map.getNodes()) < MEMBER_LIST_FEATURE_LEVEL) {
+    if (lostShardIds.length == 0) {
       return Futures.createCompleted();
     }
     var leafIds = new LongOpenHashSet();

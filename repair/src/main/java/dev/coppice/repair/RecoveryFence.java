@@ -114,7 +114,7 @@ final class RecoveryFence {
   }
 
   /** A node that has joined since {@code recovery} has known it from the start. */
-  private static boolean isOmitted(Recovery recovery, long nodeId, long knownVersion) {
+  static boolean isOmitted(Recovery recovery, long nodeId, long knownVersion) {
     return RecoveryVersions.getRunCount(recovery.version())
             > RecoveryVersions.getRunCount(knownVersion)
         && recovery.memberNodeIds().length > 0

@@ -3,6 +3,7 @@ package dev.coppice.repair;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -19,10 +20,12 @@ import dev.coppice.server.message.RecoveryCall.InspectNode;
 import dev.coppice.server.message.RecoveryCall.InspectSurvivor;
 import dev.coppice.server.message.RecoveryCall.ListSurvivors;
 import dev.coppice.server.message.RecoveryCall.OpenRows;
+import dev.coppice.server.message.RecoveryCall.PrepareHistory;
 import dev.coppice.server.message.RecoveryCall.ReadRows;
 import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.RecoveryCall.ReplaceGroup;
 import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
+import dev.coppice.server.message.RecoveryCall.SwitchHistory;
 import dev.coppice.server.message.RecoveryCall.TrustDisks;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.message.RecoveryResult.Applied;
@@ -60,12 +63,19 @@ final class RecoveryParticipant {
   private final GroupReplacer replacer;
   private final RowServer rowServer;
   private final SurvivorReader survivors;
+  private final HistoryTracker historyTracker;
 
-  RecoveryParticipant(NodeContext context, NodeStore store, NodeRecord self, ReplicaSet replicas) {
+  RecoveryParticipant(
+      NodeContext context,
+      NodeStore store,
+      NodeRecord self,
+      ReplicaSet replicas,
+      HistoryTracker historyTracker) {
     this.context = context;
     this.store = store;
     this.self = self;
     this.replicas = replicas;
+    this.historyTracker = historyTracker;
     replacer = new GroupReplacer(replicas);
     rowServer = new RowServer(context);
     survivors = new SurvivorReader(context, replicas);
@@ -74,9 +84,20 @@ final class RecoveryParticipant {
   void handleRequest(RecoveryRequest message, Request request) {
     long groupId = message.groupId();
     switch (message.call()) {
-      // An error ends that coordinator's run before any change. Without a reply it would evict.
-      case InspectNode inspect when inspect.coordinatorLevel() == 0 -> refuseCoordinator(request);
+      // A coordinator of 0.6.0 would evict without a new history. The error ends its run before any
+      // change.
+      case InspectNode inspect
+          when inspect.coordinatorLevel() < FeatureLevel.CLOCK_FREE
+              && inspect.groupIds().length > 0 ->
+          request.replyError(
+              ErrorCode.INVALID_ARGUMENT,
+              "the coordinating node runs an earlier release; upgrade every present node, and use"
+                  + " the new release's coppice recover");
       case InspectNode inspect -> request.reply(new RecoveryReply(inspectNode(inspect)));
+      case PrepareHistory prepare ->
+          replyToHistoryCall(historyTracker.prepareHistory(prepare.history()), request);
+      case SwitchHistory change ->
+          replyToHistoryCall(historyTracker.switchHistory(change.historyId()), request);
       case TrustDisks trust -> {
         replicas.trustDisks(trust.groupIds());
         replyWhenDurable(request);
@@ -177,17 +198,20 @@ final class RecoveryParticipant {
     HaltedReplica survivor = survivors.findSurvivor(groupId, memberId);
     if (survivor != null) {
       action.accept(survivor);
-    } else if (memberId == 0) {
-      refuseCoordinator(request);
+
     } else {
       request.replyError(ErrorCode.NOT_FOUND, "the halted replica is gone");
     }
   }
 
-  private static void refuseCoordinator(Request request) {
-    request.replyError(
-        ErrorCode.INVALID_ARGUMENT,
-        "the coordinating node runs an earlier release; use the new release's coppice recover");
+  private void replyToHistoryCall(boolean isApplied, Request request) {
+    if (isApplied) {
+      replyWhenDurable(request);
+    } else {
+      request.replyError(
+          ErrorCode.INVALID_ARGUMENT,
+          "another recovery has started, or the node's disk was replaced");
+    }
   }
 
   /** Any replica can serve the read, so that one with a damaged row does not stop the recovery. */
@@ -223,13 +247,16 @@ final class RecoveryParticipant {
                         replica.isRecovering() || replica.isHalted()
                             ? null
                             : GroupReplacer.getCommittedPlacement(replica),
-                        replica.awaitsDemotedVoters()))
+                        replica.awaitsDemotedVoters(),
+                        replica.getTerm(),
+                        GroupReplacer.getLastIndex(replica)))
             .toList();
     return new NodeInspection(
         self,
         context.map().createDelta(inspect.mapVersion()),
         states,
-        replicas.getMembershipLease().isHeld());
+        replicas.getMembershipLease().isHeld(),
+        store.getPendingHistories());
   }
 
   private void updateNode(UpdateNode update) {

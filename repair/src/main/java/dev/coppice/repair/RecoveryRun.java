@@ -1,7 +1,9 @@
 package dev.coppice.repair;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -10,13 +12,16 @@ import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
+import dev.coppice.server.message.RecoveryCall.PrepareHistory;
 import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
-import dev.coppice.server.message.RecoveryCall.TrustDisks;
+import dev.coppice.server.message.RecoveryCall.SwitchHistory;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +35,7 @@ final class RecoveryRun {
 
   private final RecoveryCaller caller;
   private final AbsenceMonitor absences;
+  private final EvictionNotifier notifier;
   private final RecoverRequest request;
   private final List<String> steps = new ArrayList<>();
   private RecoveryReport.State state = RecoveryReport.State.PLANNING;
@@ -38,7 +44,8 @@ final class RecoveryRun {
   private int leaseWaitCount;
   private CompletableFuture<Void> nextPoll = Futures.createCompleted();
 
-  RecoveryRun(NodeContext context, RecoverRequest request) {
+  RecoveryRun(NodeContext context, EvictionNotifier notifier, RecoverRequest request) {
+    this.notifier = notifier;
     caller = new RecoveryCaller(context);
     absences = new AbsenceMonitor(caller);
     this.request = request;
@@ -85,9 +92,9 @@ final class RecoveryRun {
 
   /** Describes an eviction, action or risk of {@code next} that {@code previous} lacks, if any. */
   private static @Nullable String findPlanExtension(Survey previous, Survey next) {
-    long[] rebuiltIds = next.getGroupIds(Action.REBUILD);
+
     for (NodeRecord node : next.getAbsentNodes()) {
-      if (rebuiltIds.length > 0
+      if (next.evictsNodes()
           && previous.getAbsentNodes().stream().noneMatch(old -> old.nodeId() == node.nodeId())) {
         return "evicts " + node.address();
       }
@@ -104,7 +111,7 @@ final class RecoveryRun {
     if (!next.isDataAtRisk()) {
       return null;
     }
-    for (long groupId : rebuiltIds) {
+    for (long groupId : next.getGroupIds(Action.REBUILD)) {
       if (previous.getCompleteGroupIds().contains(groupId)
           && !next.getCompleteGroupIds().contains(groupId)) {
         return "risks the data of " + Ids.formatGroup(groupId);
@@ -158,11 +165,12 @@ final class RecoveryRun {
                   + " copy every data directory first. Nothing was changed")
               .formatted(String.join(", ", survey.getConflictingAddresses())));
     }
-    if (survey.getResumableGroupIds().length > 0 && !request.resumesGroups()) {
+    if (survey.evictsNodes() && !survey.findOutdatedAddresses().isEmpty()) {
       throw RecoveryCaller.createFailure(
-          "the plan resumes groups that a recovery on an absent node may have evicted, which this"
-              + " command does not show; start the absent nodes, or upgrade the command. Nothing"
-              + " was changed");
+          ("the plan evicts nodes, which needs the new release on every present node; restart %s"
+                  + " with it, without waiting for /readyz, and run the command again. Nothing was"
+                  + " changed")
+              .formatted(String.join(", ", survey.findOutdatedAddresses())));
     }
     long[] waitingIds = survey.getGroupIds(Action.TRUST_DISKS);
     if (waitingIds.length > 0 && !request.trustsDisks()) {
@@ -183,14 +191,8 @@ final class RecoveryRun {
               + " or, if no recovery has run on them, pass --accept-data-loss. Nothing was"
               + " changed");
     }
-    if (survey.areBothKindsLost() && !survey.findOutdatedAddresses().isEmpty()) {
-      throw RecoveryCaller.createFailure(
-          ("a cell and an ID shard are both lost, and the release of %s cannot merge their"
-                  + " replicas; upgrade those nodes first. Nothing was changed")
-              .formatted(String.join(", ", survey.findOutdatedAddresses())));
-    }
-    if (survey.getGroupIds(Action.REBUILD).length > 0
-        && !absences.areLeasesExpired(survey.getAbsentNodes())) {
+
+    if (survey.evictsNodes() && !absences.areLeasesExpired(survey.getAbsentNodes())) {
       if (++leaseWaitCount > MAX_LEASE_WAIT_COUNT) {
         throw RecoveryCaller.createFailure(
             "nodes keep starting and stopping; keep each one running or stopped. Nothing was"
@@ -201,24 +203,44 @@ final class RecoveryRun {
     }
     state = RecoveryReport.State.RUNNING;
     return resumeGroups(survey)
-        .thenCompose(_ -> releaseGroups(survey, waitingIds))
         .thenCompose(
             _ ->
                 caller.forEach(
                     LongArrayList.wrap(survey.getGroupIds(Action.WAIT)), caller::waitForQuorum))
-        .thenCompose(_ -> rebuildGroups(survey));
+        .thenCompose(
+            _ -> survey.evictsNodes() ? evictAndRebuild(survey) : Futures.createCompleted());
   }
 
-  private CompletableFuture<Void> rebuildGroups(Survey survey) {
-    if (survey.getGroupIds(Action.REBUILD).length == 0) {
-      return Futures.createCompleted();
-    }
-    // The earlier steps wait for quorums, during which an absent node can return.
+  private CompletableFuture<Void> evictAndRebuild(Survey survey) {
+    boolean trustsDisks = survey.getGroupIds(Action.TRUST_DISKS).length > 0;
+    ClusterHistory history =
+        ClusterHistory.createDescendant(
+            survey.getHistories(), trustsDisks, caller.scheduler.getRandom());
+    checkAbsentNodes(survey);
+    return caller
+        .applyOnNodes(survey.getPresentNodes(), new PrepareHistory(history))
+        .thenRun(() -> checkAbsentNodes(survey))
+        .thenCompose(_ -> switchHistory(survey, new SwitchHistory(history.getId())))
+        .thenCompose(_ -> new Rebuild(caller, survey, notifier, this::recordStep).run());
+  }
+
+  /** The earlier steps wait for quorums and nodes, during which an absent node can return. */
+  private void checkAbsentNodes(Survey survey) {
+    survey.checkVotersAreKnown();
     if (!absences.areLeasesExpired(survey.getAbsentNodes())) {
       throw RecoveryCaller.createFailure(
           "an absent node may have returned, so no node was evicted and no group was rebuilt");
     }
-    return new Rebuild(caller, survey, this::recordStep).run();
+  }
+
+  /** The coordinator goes last, so that its crash leaves no switch unknown to the running nodes. */
+  private CompletableFuture<Void> switchHistory(Survey survey, SwitchHistory call) {
+    Map<Boolean, List<NodeRecord>> nodesByIsLocal =
+        survey.getPresentNodes().stream()
+            .collect(Collectors.partitioningBy(node -> node.nodeId() == caller.context.nodeId()));
+    return caller
+        .applyOnNodes(requireNonNull(nodesByIsLocal.get(false)), call)
+        .thenCompose(_ -> caller.applyOnNodes(requireNonNull(nodesByIsLocal.get(true)), call));
   }
 
   private CompletableFuture<Void> resumeGroups(Survey survey) {
@@ -227,19 +249,9 @@ final class RecoveryRun {
       return Futures.createCompleted();
     }
     return caller
-        .applyOnNodes(survey.getUpgradedNodes(), new SkipDemotedVoterCheck(groupIds))
+        .applyOnNodes(survey.getPresentNodes(), new SkipDemotedVoterCheck(groupIds))
         .thenCompose(_ -> caller.forEach(LongArrayList.wrap(groupIds), caller::waitForQuorum))
         .thenRun(() -> recordStep("Waiting groups resumed: " + groupIds.length));
-  }
-
-  private CompletableFuture<Void> releaseGroups(Survey survey, long[] groupIds) {
-    if (groupIds.length == 0) {
-      return Futures.createCompleted();
-    }
-    return RecoveryMarker.storeMarker(caller, survey.getPresentNodes())
-        .thenCompose(_ -> caller.applyOnNodes(survey.getPresentNodes(), new TrustDisks(groupIds)))
-        .thenCompose(_ -> caller.forEach(LongArrayList.wrap(groupIds), caller::waitForQuorum))
-        .thenRun(() -> recordStep("Waiting groups released: " + groupIds.length));
   }
 
   private void recordStep(String step) {

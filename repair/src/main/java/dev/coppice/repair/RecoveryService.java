@@ -1,13 +1,17 @@
 package dev.coppice.repair;
 
+import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.membership.RejoinCondition;
 import dev.coppice.server.message.MembershipMessage.EvictionNotice;
 import dev.coppice.server.message.MembershipMessage.NodeReport;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
@@ -17,7 +21,9 @@ import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,12 +38,14 @@ public final class RecoveryService {
   private final EvictionCheck evictionCheck;
   private final EvictionNotifier evictionNotifier;
   private final AnnouncerCheck announcerCheck;
+  private final HistoryTracker historyTracker;
   private final RecoveryParticipant participant;
   private final Runnable onEvicted;
 
   /** The runs that this node has coordinated, oldest first. */
   private final LinkedHashMap<Long, RecoveryRun> runsById = new LinkedHashMap<>();
 
+  private boolean isStarted;
   private boolean isEvicted;
 
   /**
@@ -58,7 +66,9 @@ public final class RecoveryService {
     evictionCheck = new EvictionCheck(context, dispatcher);
     evictionNotifier = new EvictionNotifier(context, fence);
     announcerCheck = new AnnouncerCheck(context, evictionNotifier);
-    participant = new RecoveryParticipant(context, store, self, replicas);
+    historyTracker = new HistoryTracker(context, store, evictionNotifier, this::onHistoryChange);
+    participant = new RecoveryParticipant(context, store, self, replicas, historyTracker);
+    context.rpc().setHistoryListener(historyTracker);
   }
 
   /** Returns true if {@code request} belongs to a recovery, or must not be dispatched now. */
@@ -101,29 +111,63 @@ public final class RecoveryService {
     return isEvicted;
   }
 
-  /**
-   * Returns whether the evicted nodes are a majority of an ID shard of this node. Only then can
-   * they have acknowledged writes without the others.
-   */
-  public boolean hasEvictedShardMajority() {
+  /** Returns whether this evicted node may have acknowledged writes that the cluster lacks. */
+  public boolean mayHaveDivergedWrites() {
+    MapDelta delta = historyTracker.getEvictingDelta();
+    if (delta == null) {
+      return hasEvictedShardMajority(
+          nodeId ->
+              fence.isEvicted(nodeId)
+                  || fence.isOmitted(context.map().getRecovery(), nodeId)
+                  || evictionNotifier.isUnlisted(nodeId));
+    }
+    // A node that is not evicted by name is unknown to the repair, or a copy has taken its place.
+    if (delta.getHistory().trustsDisksSince(context.map().getHistory())
+        || delta.facts().stream().noneMatch(fact -> evictsByName(fact, context.nodeId()))) {
+      return !replicas.getAll().isEmpty();
+    }
+    return hasEvictedShardMajority(
+        nodeId ->
+            delta.facts().stream()
+                .anyMatch(fact -> evictsByName(fact, nodeId) || omitsNode(fact, nodeId)));
+  }
+
+  /** Returns what the successor of this evicted node requires of the map that it joins with. */
+  public RejoinCondition getRejoinCondition() {
+    ClusterMap map = context.map();
+    MapDelta delta = historyTracker.getEvictingDelta();
+    return delta == null
+        ? new RejoinCondition(
+            map.getHistory().getId(),
+            RecoveryVersions.getLowestOfRunCount(map.getRecovery().version()))
+        : new RejoinCondition(delta.getHistory().getId(), 0);
+  }
+
+  /** Returns the nodes of sibling histories that have recently contacted this node. */
+  public List<String> getSiblingAddresses() {
+    return historyTracker.getSiblingAddresses();
+  }
+
+  /** Only with such a majority can the evicted nodes have acknowledged writes by themselves. */
+  private boolean hasEvictedShardMajority(LongPredicate isNodeEvicted) {
     return replicas.getAll().stream()
         .filter(replica -> Ids.isShard(replica.getGroupId()))
         .map(Replica::getVoterNodeIds)
         .anyMatch(
-            nodeIds ->
-                2 * Arrays.stream(nodeIds).filter(this::isExcluded).count() > nodeIds.length);
+            nodeIds -> 2 * Arrays.stream(nodeIds).filter(isNodeEvicted).count() > nodeIds.length);
   }
 
-  /** Returns the version below which a map lacks the latest recovery that this node knows. */
-  public long getMinRecoveryVersion() {
-    return RecoveryVersions.getLowestOfRunCount(context.map().getRecovery().version());
+  private static boolean evictsByName(Fact fact, long nodeId) {
+    return fact instanceof NodeRecord node && node.nodeId() == nodeId && node.isEvicted();
   }
 
-  /** The recovery cannot evict a node by name that has joined without its knowledge. */
-  private boolean isExcluded(long nodeId) {
-    return fence.isEvicted(nodeId)
-        || fence.isOmitted(context.map().getRecovery(), nodeId)
-        || evictionNotifier.isUnlisted(nodeId);
+  private static boolean omitsNode(Fact fact, long nodeId) {
+    return fact instanceof Fact.Recovery recovery && RecoveryFence.isOmitted(recovery, nodeId, 0);
+  }
+
+  private void onHistoryChange() {
+    evictionCheck.refuseHeldRequests();
+    checkEviction();
   }
 
   /** Call it for each announcement. The map may lack {@code node}, or its address. */
@@ -137,7 +181,10 @@ public final class RecoveryService {
 
   /** Call it at the start, and after each change of the map. */
   public void checkEviction() {
-    if (!isEvicted && fence.isEvicted(context.nodeId())) {
+    // Whether the data must be kept depends on the replicas, which are open once the node has
+    // started.
+    boolean hasMetDescendant = isStarted && historyTracker.getEvictingDelta() != null;
+    if (!isEvicted && (hasMetDescendant || fence.isEvicted(context.nodeId()))) {
       isEvicted = true;
       LOGGER.error(
           "A recovery has evicted this node. It sets its data aside and rejoins as a new node.");
@@ -147,6 +194,7 @@ public final class RecoveryService {
 
   /** Call it at the start, and about twice a second. */
   public void tick() {
+    isStarted = true;
     checkEviction();
     evictionCheck.tick();
     evictionNotifier.tick();
@@ -159,7 +207,7 @@ public final class RecoveryService {
       if (runsById.size() == MAX_RUN_COUNT) {
         runsById.pollFirstEntry();
       }
-      var run = new RecoveryRun(context, request);
+      var run = new RecoveryRun(context, evictionNotifier, request);
       runsById.put(request.runId(), run);
       run.start();
     }

@@ -18,9 +18,6 @@ final class RecoveryVersions {
   private static final int STEP_MASK = (1 << STEP_BITS) - 1;
   private static final int FIRST_INTERVAL_STEP = 128;
 
-  /** A marker uses at most this fraction of the remaining values of the random bits. */
-  private static final int MARKER_RANGE_DIVISOR = 4096;
-
   private RecoveryVersions() {}
 
   static long getRunCount(long version) {
@@ -45,19 +42,6 @@ final class RecoveryVersions {
   static long createFirst(long knownVersion, RandomGenerator random) {
     return (((knownVersion >>> COUNT_SHIFT) + 1) << COUNT_SHIFT)
         | (Integer.toUnsignedLong(random.nextInt()) << STEP_BITS);
-  }
-
-  /**
-   * Returns a higher version with the same run count and step, or {@code knownVersion} if its
-   * random bits are all set. The increment is random, because a restored disk may lack an earlier
-   * marker.
-   */
-  static long createMarker(long knownVersion, RandomGenerator random) {
-    long remainingCount = Integer.toUnsignedLong(~(int) (knownVersion >>> STEP_BITS));
-    long maxIncrement = Math.ceilDiv(remainingCount, MARKER_RANGE_DIVISOR);
-    return maxIncrement == 0
-        ? knownVersion
-        : knownVersion + ((1 + random.nextLong(maxIncrement)) << STEP_BITS);
   }
 
   /** Returns whether {@code knownVersion} is of a run that the plan of another did not know. */

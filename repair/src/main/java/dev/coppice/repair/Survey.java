@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -25,6 +27,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -43,9 +46,6 @@ final class Survey {
   private static final long ABSENCE_NANOS = EvictionCheck.MAX_PAUSE_NANOS + SECONDS.toNanos(1);
 
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(3);
-
-  /** Earlier releases cannot describe their halted replicas. */
-  private static final int SURVIVOR_FEATURE_LEVEL = 3;
 
   private static final int MAX_ATTEMPT_COUNT = 3;
 
@@ -67,6 +67,7 @@ final class Survey {
   private final Set<Long> answeredGroupIds = new HashSet<>();
   private final Map<Long, List<Holder>> holdersByGroupId = new HashMap<>();
   private final Set<String> conflictingAddresses = new TreeSet<>();
+  private final Set<ClusterHistory> histories = new LinkedHashSet<>();
   private Set<Long> completeGroupIds = Set.of();
   private Recovery recovery = Recovery.NONE;
   private List<NodeRecord> absentNodes = List.of();
@@ -114,12 +115,17 @@ final class Survey {
     return presentNodesById.values();
   }
 
-  List<NodeRecord> getUpgradedNodes() {
-    return getPresentNodes().stream().filter(node -> !isOutdated(node)).toList();
+  /**
+   * Returns the history of the present nodes, and their pending ones. An absent node may have
+   * switched to one of those, and must find the new history to be a descendant.
+   */
+  Set<ClusterHistory> getHistories() {
+    return histories;
   }
 
-  private static boolean isOutdated(NodeRecord node) {
-    return node.featureLevel() < SURVIVOR_FEATURE_LEVEL;
+  /** Returns whether the plan evicts the absent nodes, as each rebuild and each release does. */
+  boolean evictsNodes() {
+    return groups.stream().anyMatch(group -> group.action() != Action.WAIT);
   }
 
   /** Returns the nodes that are neither present nor evicted. */
@@ -171,23 +177,19 @@ final class Survey {
   boolean mayBeEvicted() {
     return getResumableGroupIds().length > 0
         || (!hasLeaseHolder
-            && groups.stream().anyMatch(group -> group.action() != Action.WAIT)
+            && evictsNodes()
             && absentNodes.stream().anyMatch(node -> node.state() != NodeState.REPLACED));
   }
 
-  /** A release that cannot merge halted replicas needs every group of the kind to be available. */
   private boolean hasAllWrites(LongPredicate isOfKind) {
-    boolean canMerge = findOutdatedAddresses().isEmpty();
     return unavailableGroupIds.stream()
         .filter(isOfKind::test)
-        .allMatch(
-            groupId -> canMerge && (completeGroupIds.contains(groupId) || isResumable(groupId)));
+        .allMatch(groupId -> completeGroupIds.contains(groupId) || isResumable(groupId));
   }
 
   /**
    * Returns whether the present voters are a quorum without trust in their disks, and wait only
-   * because a recovery on an absent node may have evicted them. An earlier release cannot skip that
-   * check.
+   * because a recovery on an absent node may have evicted them.
    */
   private boolean isResumable(long groupId) {
     List<ReplicaState> waiting =
@@ -196,8 +198,7 @@ final class Survey {
         && waiting.stream().allMatch(ReplicaState::awaitsDemotedVoters)
         && !recovery.isRebuilding(groupId)
         && !isHalted(groupId)
-        && countVoters(getPlacement(groupId)).hasMajority()
-        && getHolders(groupId).stream().map(Holder::node).noneMatch(Survey::isOutdated);
+        && countVoters(getPlacement(groupId)).hasMajority();
   }
 
   private boolean mayLackWrites(LongPredicate isOfKind) {
@@ -239,9 +240,12 @@ final class Survey {
         && Arrays.stream(lostIds).anyMatch(Ids::isShard);
   }
 
-  /** Returns the addresses of the present nodes whose halted replicas cannot be merged. */
+  /** Returns the addresses of the present nodes whose release has no history ids. */
   List<String> findOutdatedAddresses() {
-    return getPresentNodes().stream().filter(Survey::isOutdated).map(NodeRecord::address).toList();
+    return getPresentNodes().stream()
+        .filter(node -> node.featureLevel() < FeatureLevel.CLOCK_FREE)
+        .map(NodeRecord::address)
+        .toList();
   }
 
   /**
@@ -250,7 +254,9 @@ final class Survey {
    */
   void checkVotersAreKnown() {
     List<String> addresses =
-        Arrays.stream(getGroupIds(Action.REBUILD))
+        groups.stream()
+            .filter(group -> group.action() != Action.WAIT)
+            .mapToLong(UnavailableGroup::groupId)
             .flatMap(groupId -> Arrays.stream(getPlacement(groupId).voterNodeIds()))
             .filter(
                 nodeId ->
@@ -299,7 +305,7 @@ final class Survey {
    * probe has no majority. Their eviction could discard the only copy of that group.
    */
   private CompletableFuture<Set<String>> findRunningAddresses() {
-    if (getGroupIds(Action.REBUILD).length == 0) {
+    if (!evictsNodes()) {
       return completedFuture(Set.of());
     }
     Map<Long, NodeRecord> absentNodesById =
@@ -356,6 +362,7 @@ final class Survey {
   private CompletableFuture<Void> findReplicas() {
     unavailableGroupIds.removeIf(groupId -> getPlacement(groupId).isRetired());
     recovery = map.getRecovery();
+
     Arrays.stream(recovery.groupIds()).forEach(unavailableGroupIds::add);
     long[] groupIds = unavailableGroupIds.stream().mapToLong(Long::longValue).toArray();
     return caller.forEach(
@@ -366,6 +373,8 @@ final class Survey {
 
   private void recordInspection(NodeRecord node, NodeInspection inspection) {
     hasLeaseHolder |= inspection.hasMembershipLease();
+    histories.add(inspection.map().getHistory());
+    histories.addAll(inspection.pendingHistories());
     for (ReplicaState state : inspection.replicas()) {
       holdersByGroupId
           .computeIfAbsent(state.groupId(), _ -> new ArrayList<>())
@@ -373,13 +382,18 @@ final class Survey {
     }
   }
 
-  /** A waiting group that can be rebuilt without loss needs no trust in its disks. */
+  /**
+   * A waiting cell that can be rebuilt without loss needs no trust in its disks. No other group is
+   * ever released: an ID shard on restored disks would assign its lost versions again.
+   */
   private void classifyGroups() {
     completeGroupIds =
         unavailableGroupIds.stream().filter(this::areAllCommitsPresent).collect(Collectors.toSet());
     boolean isLossless = hasAllWrites(Ids::isCell) || hasAllWrites(Ids::isShard);
-    Action waitingAction = isLossless ? Action.REBUILD : Action.TRUST_DISKS;
-    groups = unavailableGroupIds.stream().map(id -> classifyGroup(id, waitingAction)).toList();
+    groups =
+        unavailableGroupIds.stream()
+            .map(id -> classifyGroup(id, /* mayRelease= */ !isLossless && Ids.isCell(id)))
+            .toList();
     // Every acknowledged write is in both kinds of group, so either suffices.
     mayBothKindsLackWrites = mayLackWrites(Ids::isCell) && mayLackWrites(Ids::isShard);
   }
@@ -393,11 +407,9 @@ final class Survey {
     if (haltedIds.isEmpty()) {
       return Futures.createCompleted();
     }
-    if (unavailableGroupIds.stream().anyMatch(Ids::isCell) || !findOutdatedAddresses().isEmpty()) {
+    if (unavailableGroupIds.stream().anyMatch(Ids::isCell)) {
       haltedIds.forEach(id -> recordDifference(id, "cannot be compared with the cells"));
-      return areBothKindsLost() && findOutdatedAddresses().isEmpty()
-          ? findHistoryConflicts(haltedIds)
-          : Futures.createCompleted();
+      return areBothKindsLost() ? findHistoryConflicts(haltedIds) : Futures.createCompleted();
     }
     return listSurvivors(haltedIds)
         .thenCompose(survivors -> ShardComparison.findDifferingIds(caller, survivors))
@@ -456,7 +468,7 @@ final class Survey {
     return getHolders(groupId).stream().anyMatch(holder -> holder.replica().isHalted());
   }
 
-  private UnavailableGroup classifyGroup(long groupId, Action waitingAction) {
+  private UnavailableGroup classifyGroup(long groupId, boolean mayRelease) {
     List<Holder> holders = getHolders(groupId);
     if (recovery.isRebuilding(groupId)) {
       return new UnavailableGroup(groupId, Action.REBUILD, "an earlier recovery has not finished");
@@ -489,10 +501,31 @@ final class Survey {
     if (!voters.hasMajority()) {
       return new UnavailableGroup(groupId, Action.REBUILD, reason);
     }
-    return isWaiting
-        ? new UnavailableGroup(
-            groupId, waitingAction, reason + ", too few after a restart", isWaiting)
-        : new UnavailableGroup(groupId, Action.WAIT, reason + ", but do not commit");
+    if (!isWaiting) {
+      return new UnavailableGroup(groupId, Action.WAIT, reason + ", but do not commit");
+    }
+    Action action = mayRelease && !hasNewerNonVoter(groupId) ? Action.TRUST_DISKS : Action.REBUILD;
+    return new UnavailableGroup(groupId, action, reason + ", too few after a restart", isWaiting);
+  }
+
+  /**
+   * Returns whether a replica has a term or a commit that all present voters lack, which shows that
+   * their disks were restored. Released, they would give its terms to other entries.
+   */
+  private boolean hasNewerNonVoter(long groupId) {
+    var voterIds = LongArrayList.wrap(getPlacement(groupId).getActiveVoterNodeIds());
+    List<ReplicaState> voters =
+        getHolders(groupId).stream()
+            .filter(holder -> voterIds.contains(holder.node().nodeId()))
+            .map(Holder::replica)
+            .toList();
+    return getHolders(groupId).stream()
+        .map(Holder::replica)
+        .anyMatch(
+            replica ->
+                voters.stream().allMatch(voter -> voter.term() < replica.term())
+                    || voters.stream()
+                        .allMatch(voter -> voter.lastIndex() < replica.appliedIndex()));
   }
 
   private VoterCount countVoters(Placement placement) {

@@ -22,20 +22,6 @@ class RecoveryVersionsTest {
   }
 
   @Test
-  void markerChangesOnlyTheRandomBits() {
-    long maxRandomBits = 0xFFFF_FFFF_00L;
-    for (long known : new long[] {0, createFirst(0, random) + 130, maxRandomBits - 256}) {
-      long marker = RecoveryVersions.createMarker(known, random);
-
-      assertThat(marker).isGreaterThan(known).isLessThan(createFirst(known, random));
-      assertThat(marker & ~maxRandomBits).isEqualTo(known & ~maxRandomBits);
-    }
-    assertThat(RecoveryVersions.createMarker(0, random))
-        .isNotEqualTo(RecoveryVersions.createMarker(0, random));
-    assertThat(RecoveryVersions.createMarker(maxRandomBits, random)).isEqualTo(maxRandomBits);
-  }
-
-  @Test
   void concurrentRunsRefuseEachOther() {
     long first = createFirst(0, random);
     long second = createFirst(0, random);

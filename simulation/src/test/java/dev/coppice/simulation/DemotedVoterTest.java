@@ -3,18 +3,10 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
-import dev.coppice.protocol.rpc.Rpc;
-import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
-import dev.coppice.server.message.RecoveryCall.InspectNode;
-import dev.coppice.server.message.RecoveryResult.NodeInspection;
-import dev.coppice.server.message.RepairMessage.RecoveryReply;
-import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.restart.MembershipLease;
 import dev.coppice.server.storage.InMemoryDisk;
@@ -119,29 +111,6 @@ final class DemotedVoterTest {
         () -> assertThat(restarted).allMatch(server -> server.node.isRecovered()));
 
     runLosslessRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, true));
-    cluster.waitUntilRecovered(restarted);
-  }
-
-  @Test
-  void recoveryResumesVotersBesideAnEmptyNodeOfAnEarlierRelease() {
-    List<Server> restarted = restartActiveVoters();
-    var oldNode =
-        new NodeRecord(1, 1, demoted.address, "", "", NodeState.UP, "", /* featureLevel= */ 2);
-    var inspection =
-        new NodeInspection(
-            oldNode, demoted.node.getContext().map().createDelta(0), List.of(), false);
-    var transport =
-        cluster.network.createTransport(demoted.address, cluster.clientProcess, Role.NODE);
-    new Rpc(cluster.clientProcess, transport, demoted.address)
-        .setRequestHandler(
-            request -> {
-              if (request.getMessage() instanceof RecoveryRequest(_, _, InspectNode _)) {
-                request.reply(new RecoveryReply(inspection));
-              }
-            });
-
-    runLosslessRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, true));
-
     cluster.waitUntilRecovered(restarted);
   }
 

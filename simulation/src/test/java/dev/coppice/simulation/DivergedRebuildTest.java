@@ -1,129 +1,184 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.RecoveryOptions;
+import dev.coppice.client.Query;
+import dev.coppice.client.SearchResult;
+import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two restored disks are trusted, the third node returns, and the halted groups are rebuilt. */
+/** Two of three nodes run on restored disks, and the third returns with the lost history. */
 final class DivergedRebuildTest {
   private static final List<String> ADDRESSES = List.of("server0:1", "server1:1", "server2:1");
+  private static final List<String> RESTORED_ADDRESSES = ADDRESSES.subList(0, 2);
+  private static final int OLD_COUNT = 10;
   private static final int FIRST_LOST_ID = 100;
   private static final int FIRST_NEW_ID = 1000;
 
   private final ManualCluster cluster = new ManualCluster(0);
 
+  /** With 300 points, the lost history has split its cell. */
+  @ParameterizedTest
+  @CsvSource({"20, 0", "20, 1", "20, 20", "20, 40", "300, 20"})
+  void nodeOfTheLostHistoryIsEvictedAndKeepsItsData(int lostCount, int newCount) {
+    List<Server> founders = foundCluster();
+    List<Server> lostServers = runLostHistory(founders, lostCount);
+    List<Server> restored = restoreAndTrust(founders);
+    upsertPoints(connectClient(), FIRST_NEW_ID, newCount);
+
+    Server returned = cluster.startCopies(List.of(lostServers.getLast()), ADDRESSES).getFirst();
+
+    assertThat(returned.isEvicted).isTrue();
+    assertThat(returned.node.mayHaveDivergedWrites()).isTrue();
+    assertThat(restored).flatMap(server -> server.node.getReplicas()).noneMatch(Replica::isHalted);
+    cluster.waitUntilRecovered(List.of(returned.rejoin(ADDRESSES)));
+    checkPoints(connectClient(), newCount);
+  }
+
+  /** The node is stopped again, and the operator runs the command once more. */
+  @Test
+  void newWritesSurviveASplitOfTheLostHistory() {
+    List<Server> founders = foundCluster();
+    List<Server> lostServers = runLostHistory(founders, /* lostCount= */ 300);
+    restoreAndTrust(founders);
+    upsertPoints(connectClient(), FIRST_NEW_ID, 20);
+    cluster.startCopies(List.of(lostServers.getLast()), ADDRESSES).getFirst().kill();
+
+    assertThat(cluster.runRepair(RESTORED_ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
+
+    checkPoints(connectClient(), 20);
+  }
+
+  /** Its tree has cells that no longer exist, at higher versions than any fact of the new one. */
+  @Test
+  void clientOfTheLostHistoryReplacesItsMap() {
+    List<Server> founders = foundCluster();
+    List<Server> lostServers = cluster.startCopies(founders, ADDRESSES);
+    upsertPoints(connectClient(), FIRST_LOST_ID, 300);
+    cluster.runSeconds(20);
+    ClientCore client = connectClient();
+    upsertPoints(client, FIRST_LOST_ID, 1);
+    assertThat(client.getStats().treeNodeCount()).isGreaterThan(1);
+    lostServers.forEach(Server::kill);
+
+    restoreAndTrust(founders);
+
+    upsertPoints(client, FIRST_NEW_ID, 20);
+    assertThat(client.getStats().treeNodeCount()).isEqualTo(1);
+    checkPoints(client, 20);
+  }
+
+  /**
+   * The copies are from when the third node was demoted, so the two are all active voters. They
+   * serve without an eviction, and both histories have id 0.
+   */
   @ParameterizedTest
   @ValueSource(ints = {1, 20, 40})
-  void conflictingHistoriesAreRefusedUntilOneIsStopped(int newCount) {
-    Server returned = joinHistories(/* lostCount= */ 20, newCount);
+  void conflictingHistoriesWithoutAnEvictionAreRefusedUntilOneIsStopped(int newCount) {
+    List<Server> founders = foundCluster();
+    founders.getLast().kill();
+    cluster.runSeconds(30);
+    // Only entries of different terms show a conflict, so the lost history has more elections.
+    List<Server> restarted = founders;
+    for (int restartCount = 0; restartCount < 10; restartCount++) {
+      restarted = cluster.startCopies(restarted, ADDRESSES);
+    }
+    List<Server> lostServers = runLostHistory(restarted, /* lostCount= */ 20);
+    cluster.startCopies(founders.subList(0, 2), ADDRESSES);
+    assertThat(cluster.runRepair(RESTORED_ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
+    upsertPoints(connectClient(), FIRST_NEW_ID, newCount);
+    // Whether Raft halts a group depends on the terms of the first entries, so the test does it.
+    cluster.network.addRule(
+        (source, destination, type) ->
+            type.equals("RaftBatch") && List.of(source, destination).contains(ADDRESSES.getLast())
+                ? Rule.DROP
+                : 0,
+        HOURS.toNanos(1));
+    Server returned = cluster.startCopies(List.of(lostServers.getLast()), ADDRESSES).getFirst();
+    cluster.haltGroups(ADDRESSES, Ids.getShardGroupId(0), Ids.FIRST_LABEL);
 
-    RecoveryReport report = runRecovery();
-    assertThat(report.state()).isEqualTo(State.FAILED);
+    RecoveryReport report = cluster.runRepair(RESTORED_ADDRESSES);
+
+    assertThat(report.state()).as("%s", report).isEqualTo(State.FAILED);
     assertThat(report.error())
-        .contains(
-            "on " + returned.address + " conflict",
-            "absent during the restore",
-            "Nothing was changed");
+        .contains("conflict", "absent during the restore", "Nothing was changed");
     assertThat(returned.node.getContext().map().getRecovery().isRunning()).isFalse();
 
     returned.kill();
-    assertThat(runRecovery().state()).isEqualTo(State.SUCCEEDED);
-    assertThat(findMissingIds(0, 10)).isEmpty();
-    assertThat(findMissingIds(FIRST_NEW_ID, newCount)).isEmpty();
+    assertThat(cluster.runRepair(RESTORED_ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
+    checkPoints(connectClient(), newCount);
   }
 
-  @Test
-  void historyWithoutWritesIsMerged() {
-    joinHistories(/* lostCount= */ 20, /* newCount= */ 0);
-
-    assertThat(runRecovery().state()).isEqualTo(State.SUCCEEDED);
-    assertThat(findMissingIds(0, 10)).isEmpty();
-    assertThat(findMissingIds(FIRST_LOST_ID, 20)).isEmpty();
-  }
-
-  /** A cell that only the lost history has created never halts, and keeps its leaves. */
-  @Test
-  void newWritesSurviveASplitOfTheLostHistory() {
-    joinHistories(/* lostCount= */ 300, /* newCount= */ 20).kill();
-
-    assertThat(runRecovery().state()).isEqualTo(State.SUCCEEDED);
-    List<Long> missingIds = findMissingIds(FIRST_NEW_ID, 20);
-    KnownIssue.expectFailure(() -> assertThat(missingIds).isEmpty());
-  }
-
-  /** Returns the node of the lost history, after it has halted the ID shard. */
-  private Server joinHistories(int lostCount, int newCount) {
+  private List<Server> foundCluster() {
     cluster.settings = new ClusterSettings(1, 1, 200, true, true);
     List<Server> founders = cluster.foundCluster(ADDRESSES, 3);
-    upsertPoints(0, 10);
-    founders.forEach(Server::kill);
+    upsertPoints(connectClient(), 0, OLD_COUNT);
+    return founders;
+  }
 
-    List<Server> servers = startCopies(founders);
-    upsertPoints(FIRST_LOST_ID, lostCount);
+  /** Returns the stopped nodes, which have run on copies of the disks of {@code founders}. */
+  private List<Server> runLostHistory(List<Server> founders, int lostCount) {
+    List<Server> servers = cluster.startCopies(founders, ADDRESSES);
+    upsertPoints(connectClient(), FIRST_LOST_ID, lostCount);
     cluster.runSeconds(20);
     servers.forEach(Server::kill);
     cluster.runSeconds(60);
+    return servers;
+  }
 
-    startCopies(founders.subList(0, 2));
-    assertThat(runRecovery().state()).isEqualTo(State.SUCCEEDED);
-    if (newCount > 0) {
-      upsertPoints(FIRST_NEW_ID, newCount);
-    }
-    Server returned = startCopies(List.of(servers.getLast())).getFirst();
-    cluster.waitUntil(
-        () -> ReplicaFinder.findReplica(returned, Ids.getShardGroupId(0)).orElseThrow().isHalted());
-    return returned;
+  private List<Server> restoreAndTrust(List<Server> founders) {
+    List<Server> restored = cluster.startCopies(founders.subList(0, 2), ADDRESSES);
+    assertThat(cluster.runRepair(RESTORED_ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
+    cluster.waitForReadOnlyPeriod();
+    return restored;
   }
 
   /** Spreads the points evenly over [0, 1). */
-  private void upsertPoints(long firstId, int count) {
+  private void upsertPoints(ClientCore client, long firstId, int count) {
+    if (count == 0) {
+      return;
+    }
     long[] ids = LongStream.range(firstId, firstId + count).toArray();
     var vectors = new float[count];
     for (int index = 0; index < count; index++) {
       vectors[index] = (float) index / count;
     }
-    ClientCore client = connectClient();
     cluster.await(() -> client.upsert(ids, vectors, null));
     cluster.runSeconds(2);
   }
 
-  private List<Long> findMissingIds(long firstId, int count) {
-    ClientCore client = connectClient();
-    return LongStream.range(firstId, firstId + count)
-        .filter(id -> cluster.await(() -> client.get(id)).isEmpty())
-        .boxed()
-        .toList();
-  }
-
-  private RecoveryReport runRecovery() {
-    ClientCore client = connectClient();
-    var options = new RecoveryOptions(false, /* trustsDisks= */ true, true);
-    return cluster.await(() -> client.recoverGroups(options, _ -> {}));
+  /** Checks that the cells and the ID shard have the old and the new points, and no lost one. */
+  private void checkPoints(ClientCore client, int newCount) {
+    List<Long> expectedIds =
+        LongStream.concat(
+                LongStream.range(0, OLD_COUNT),
+                LongStream.range(FIRST_NEW_ID, FIRST_NEW_ID + newCount))
+            .boxed()
+            .toList();
+    var result =
+        (SearchResult.Exact) cluster.await(() -> client.search(Query.create(new float[1], 1000)));
+    assertThat(result.neighbors())
+        .map(Neighbor::id)
+        .containsExactlyInAnyOrderElementsOf(expectedIds);
+    assertThat(expectedIds).allMatch(id -> cluster.await(() -> client.get(id)).isPresent());
+    assertThat(cluster.await(() -> client.get(FIRST_LOST_ID))).isEmpty();
   }
 
   private ClientCore connectClient() {
-    return cluster.connect(ADDRESSES.subList(0, 2));
-  }
-
-  /** Starts each server after a reboot, with a copy of its disk. */
-  private List<Server> startCopies(List<Server> originals) {
-    originals.forEach(server -> server.disk.eraseCommitPositions());
-    List<Server> copies =
-        originals.stream()
-            .map(server -> cluster.start(server.address, ADDRESSES, server.disk.copy()))
-            .toList();
-    cluster.runSeconds(10);
-    return copies;
+    return cluster.connect(RESTORED_ADDRESSES);
   }
 }

@@ -356,26 +356,7 @@ final class LiveMajorityTest {
     checkService(original);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commandOfAnEarlierReleaseResumesNoGroup(boolean hasFlags) {
-    List<Server> evicted = restartEvictedMajority();
-    String address = evicted.getFirst().address;
-
-    cluster.startRecovery(
-        address, new RecoverRequest(1, false, hasFlags, hasFlags, /* resumesGroups= */ false));
-    cluster.runSeconds(40);
-
-    RecoveryReport report = pollRecovery(cluster, address);
-    assertThat(report.state()).isEqualTo(State.FAILED);
-    assertThat(report.error()).contains("upgrade the command", "Nothing was changed");
-    assertThat(evicted)
-        .flatMap(server -> server.node.getReplicas())
-        .isNotEmpty()
-        .allMatch(Replica::isRecovering);
-  }
-
-  /** The plan resumes the groups, or releases them if {@code isReboot}. */
+  /** The plan resumes the groups, or releases the cell if {@code isReboot}. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recoveryRefusesAnEvictedMajorityUnlessDataLossIsAccepted(boolean isReboot) {
@@ -392,8 +373,13 @@ final class LiveMajorityTest {
 
     RecoveryReport report = pollRecovery(cluster, address);
     assertThat(report.groups())
-        .extracting(UnavailableGroup::action)
-        .containsOnly(isReboot ? Action.TRUST_DISKS : Action.WAIT);
+        .allSatisfy(
+            group -> {
+              Action actionAfterReboot =
+                  Ids.isCell(group.groupId()) ? Action.TRUST_DISKS : Action.REBUILD;
+              assertThat(group.action()).isEqualTo(isReboot ? actionAfterReboot : Action.WAIT);
+            })
+        .isNotEmpty();
     assertThat(report.state()).isEqualTo(State.FAILED);
     assertThat(report.error()).contains("evicted", "--accept-data-loss", "Nothing was changed");
     assertThat(evicted)

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.client.RecoveryOptions;
 import dev.coppice.node.Node;
 import dev.coppice.node.NodeConfig;
 import dev.coppice.planner.PlannerOptions;
@@ -19,6 +20,9 @@ import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.runtime.Workers.Lane;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.loop.QueryLoops;
+import dev.coppice.server.message.RecoveryCall.UpdateNode;
+import dev.coppice.server.message.RepairMessage.RecoveryReply;
+import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.time.Duration;
@@ -200,6 +204,37 @@ final class ManualCluster {
     var reply = new CompletableFuture<Message>();
     clientProcess.execute(() -> rpc.call(address, request, SECONDS.toNanos(8), 8, reply::complete));
     return reply;
+  }
+
+  /** Stops {@code originals}, and starts a copy of each disk as after a reboot. */
+  List<Server> startCopies(List<Server> originals, List<String> seeds) {
+    originals.forEach(Server::kill);
+    List<Server> copies =
+        originals.stream().map(server -> start(server.address, seeds, server.disk.copy())).toList();
+    runSeconds(10);
+    return copies;
+  }
+
+  /**
+   * Runs {@code recover} with all flags, coordinated by the first of {@code seeds} that answers.
+   */
+  RecoveryReport runRepair(List<String> seeds) {
+    ClientCore client = connect(seeds);
+    var options = new RecoveryOptions(false, /* trustsDisks= */ true, /* acceptsDataLoss= */ true);
+    return await(() -> client.recoverGroups(options, _ -> {}));
+  }
+
+  /** Halts the replicas of {@code groupIds} on the given nodes, as diverged logs would. */
+  void haltGroups(List<String> addresses, long... groupIds) {
+    var halt = new RecoveryRequest(0, 0, new UpdateNode(groupIds, List.of()));
+    for (String address : addresses) {
+      assertThat(await(() -> call(address, halt))).isInstanceOf(RecoveryReply.class);
+    }
+  }
+
+  /** Waits until the ID shards that a repair has rebuilt take writes. */
+  void waitForReadOnlyPeriod() {
+    runSeconds(125);
   }
 
   /** Starts a request on the clients' thread, and returns its result. */

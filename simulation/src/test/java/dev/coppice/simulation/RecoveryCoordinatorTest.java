@@ -3,10 +3,10 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.RecoveryOptions;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.AdminMessage.StatsRequest;
@@ -18,6 +18,8 @@ import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.message.RecoveryCall.InspectNode;
+import dev.coppice.server.message.RecoveryResult.NodeInspection;
+import dev.coppice.server.message.RepairMessage.RecoveryReply;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -25,7 +27,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A coordinator of 0.5.0 can discard writes that a present replica has. */
+/** A coordinator of 0.6.0 evicts nodes without starting a new history. */
 final class RecoveryCoordinatorTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
 
@@ -89,23 +91,45 @@ final class RecoveryCoordinatorTest {
   }
 
   @Test
-  void oldNodeCoordinatesAloneButGetsNoConsentToDataLoss() {
+  void oldNodeCoordinatesIfNoUpgradedNodeIsPresent() {
     servers.forEach(Server::kill);
 
-    assertThatThrownBy(() -> runRecovery(new RecoveryOptions(false, false, true)))
-        .hasMessageContaining("upgrade");
-    assertThat(oldNodeRunCount).isZero();
     assertThat(runRecovery(new RecoveryOptions(false, false, false)).state())
         .isEqualTo(State.SUCCEEDED);
   }
 
   @Test
   void upgradedNodeRefusesTheSurveyOfAnOldCoordinator() {
-    var survey = new RecoveryRequest(0, 0, new InspectNode(0, new long[0], 0));
+    // A restarted voter of 0.6.0 sends the same call, without groups, to rule out its eviction.
+    var check = new RecoveryRequest(0, 0, new InspectNode(0, new long[0], 3));
+    assertThat(cluster.await(() -> cluster.call(ADDRESSES.getFirst(), check)))
+        .isInstanceOf(RecoveryReply.class);
+    var survey = new RecoveryRequest(0, 0, new InspectNode(0, new long[] {Ids.FIRST_LABEL}, 3));
 
     assertThat(cluster.await(() -> cluster.call(ADDRESSES.getFirst(), survey)))
         .isInstanceOfSatisfying(
             ErrorReply.class, error -> assertThat(error.message()).contains("earlier release"));
+  }
+
+  @Test
+  void evictionNeedsTheNewReleaseOnEveryPresentNode() {
+    ClusterMap map = servers.getFirst().node.getContext().map();
+    var inspection =
+        new NodeInspection(OldNodeStub.RECORD, map.createDelta(0), List.of(), true, List.of());
+    oldNode.rpc.setRequestHandler(
+        request -> {
+          if (request.getMessage() instanceof RecoveryRequest) {
+            request.reply(new RecoveryReply(inspection));
+          }
+        });
+    client = cluster.connect(ADDRESSES.subList(0, 1));
+    servers.subList(1, 3).forEach(Server::kill);
+
+    RecoveryReport report = runRecovery(new RecoveryOptions(false, true, true));
+
+    assertThat(report.error()).contains("restart " + OldNodeStub.ADDRESS, "Nothing was changed");
+    assertThat(map.getHistory().getId()).isZero();
+    assertThat(map.getRecovery().version()).isZero();
   }
 
   private RecoveryReport runRecovery(RecoveryOptions options) {

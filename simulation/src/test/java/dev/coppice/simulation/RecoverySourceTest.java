@@ -490,7 +490,12 @@ final class RecoverySourceTest {
   private void checkIds(int firstId, int endId, LongPredicate isChecked) {
     cluster.runSeconds(2);
     List<Long> expectedIds = LongStream.range(firstId, endId).boxed().toList();
-    Server anyServer = findLeader(SHARD);
+    // The idle ID shard has no leader if the scrubber has emptied a damaged one.
+    Server anyServer =
+        servers.stream()
+            .filter(server -> server.process.isAlive() && findReplica(server, SHARD) != null)
+            .findFirst()
+            .orElseThrow();
     anyServer.node.getContext().map().getActivePlacements().stream()
         .map(placement -> placement.groupId())
         .filter(isChecked::test)

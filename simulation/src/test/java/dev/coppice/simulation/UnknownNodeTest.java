@@ -202,7 +202,12 @@ final class UnknownNodeTest {
     cluster.runSeconds(40);
   }
 
+  /** The client is on the side of the first seed, because it would follow the new history. */
   private void upsertPoints(int count) {
+    cluster.network.addRule(
+        (source, destination, _) ->
+            source.startsWith("client") && destination.equals(ABSENT_ADDRESS) ? Rule.DROP : 0,
+        SECONDS.toNanos(30));
     ClientCore client = cluster.connect(SEEDS.subList(0, 1));
     long[] ids = LongStream.range(0, count).toArray();
     float[] vectors = new float[count];

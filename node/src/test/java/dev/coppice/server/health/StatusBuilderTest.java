@@ -178,7 +178,7 @@ class StatusBuilderTest {
   void reportsDivergedDataOutsideTheEncodedStatus() {
     byte[] plainStatus = StatusReplies.encode(buildStatus(true)).encodedStatus();
     createObservation(
-        2, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, true));
+        2, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, true, List.of()));
 
     StatusReply reply = StatusReplies.encode(buildStatus(true));
 

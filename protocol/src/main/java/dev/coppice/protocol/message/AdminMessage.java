@@ -53,8 +53,7 @@ public sealed interface AdminMessage extends ClientMessage {
    * Makes the receiver coordinate a recovery. A repeated {@code runId} only asks for its report.
    *
    * @param isDryRun whether to stop after the plan
-   * @param resumesGroups the client knows that a plan can resume waiting groups; that of 0.5.0
-   *     prints such a plan as a mere wait
+   * @param resumesGroups ignored; true in every supported client
    */
   record RecoverRequest(
       long runId,

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.message;
 
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.codec.Added;
@@ -42,6 +43,7 @@ public sealed interface MapMessage extends ClientMessage {
    * @param publishedVersions for each fact, the map version that published it, or 0
    * @param committedFeatureLevel the highest cluster level that the directory has committed, or 0
    * @param enabledFeatureLevel the highest committed level that every node has stored, or 0
+   * @param evictions those of the sender's {@link ClusterHistory}
    */
   record MapDelta(
       long clusterId,
@@ -50,7 +52,8 @@ public sealed interface MapMessage extends ClientMessage {
       List<Fact> facts,
       long[] publishedVersions,
       @Added int committedFeatureLevel,
-      @Added int enabledFeatureLevel)
+      @Added int enabledFeatureLevel,
+      @Added List<ClusterHistory.Eviction> evictions)
       implements MapMessage {
     /** The version of a delta that omits the routing tree, which its receiver fetches in pages. */
     public static final long SUMMARY_VERSION = -1;
@@ -61,7 +64,11 @@ public sealed interface MapMessage extends ClientMessage {
         long version,
         List<Fact> facts,
         long[] publishedVersions) {
-      this(clusterId, settings, version, facts, publishedVersions, 0, 0);
+      this(clusterId, settings, version, facts, publishedVersions, 0, 0, List.of());
+    }
+
+    public ClusterHistory getHistory() {
+      return new ClusterHistory(evictions);
     }
   }
 }

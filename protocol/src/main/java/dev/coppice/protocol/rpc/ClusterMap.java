@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -62,7 +63,7 @@ public final class ClusterMap {
 
   private final long clusterId;
   private final ClusterSettings settings;
-  private final RoutingTree tree;
+
   private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Placement> placements = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RetiredCells> retiredCellsByBlockIndex =
@@ -77,6 +78,8 @@ public final class ClusterMap {
   private Runnable mergeListener = () -> {};
   private @Nullable NodeRecord localNode;
   private @Nullable MapPageRequest nextPageRequest;
+  private RoutingTree tree;
+  private ClusterHistory history = ClusterHistory.INITIAL;
   private Recovery recovery = Recovery.NONE;
   private long version;
   private long treeChangeCount;
@@ -87,13 +90,19 @@ public final class ClusterMap {
   public ClusterMap(long clusterId, ClusterSettings settings) {
     this.clusterId = clusterId;
     this.settings = settings;
-    tree = new RoutingTree(settings.dimension());
-    tree.setRemovalListener(nodeId -> removeKey(new Key(Kind.REGION, nodeId)));
+    tree = createEmptyTree(settings.dimension());
+  }
+
+  private RoutingTree createEmptyTree(int dimension) {
+    var emptyTree = new RoutingTree(dimension);
+    emptyTree.setRemovalListener(nodeId -> removeKey(new Key(Kind.REGION, nodeId)));
+    return emptyTree;
   }
 
   /** Returns the map that a complete delta describes, or an incomplete one for a summary. */
   public static ClusterMap create(MapDelta delta) {
     var map = new ClusterMap(delta.clusterId(), delta.settings());
+    map.history = delta.getHistory();
     map.merge(delta);
     if (delta.version() == MapDelta.SUMMARY_VERSION) {
       map.nextPageRequest = MapPageRequest.FIRST;
@@ -116,6 +125,41 @@ public final class ClusterMap {
   void mergePage(MapPage page) {
     merge(page.delta());
     nextPageRequest = page.nextRequest();
+  }
+
+  /**
+   * Replaces all facts by those of {@code firstPage}, and takes its history. Facts of an ancestor
+   * can have higher versions, if the repair has lost them, so a merge would keep them forever.
+   */
+  void replaceFacts(MapPage firstPage) {
+    nodes.clear();
+    nodeIds.clear();
+    placements.clear();
+    retiredCellsByBlockIndex.clear();
+    publishedVersions.clear();
+    keysByPublishedVersion.clear();
+    tree = createEmptyTree(settings.dimension());
+    recovery = Recovery.NONE;
+    version = 0;
+    history = firstPage.delta().getHistory();
+    mergePage(firstPage);
+  }
+
+  public ClusterHistory getHistory() {
+    return history;
+  }
+
+  /**
+   * Keeps the facts, as a node does that takes part in an eviction. No merge changes the history.
+   */
+  public void setHistory(ClusterHistory newHistory) {
+    history = newHistory;
+    mergeListener.run();
+  }
+
+  /** Returns whether {@code delta} is of the cluster and the history of this map. */
+  public boolean canMerge(MapDelta delta) {
+    return delta.clusterId() == clusterId && delta.getHistory().getId() == history.getId();
   }
 
   public long getClusterId() {
@@ -350,7 +394,8 @@ public final class ClusterMap {
         facts,
         versions,
         committedFeatureLevel,
-        enabledFeatureLevel);
+        enabledFeatureLevel,
+        history.evictions());
   }
 
   /** The same for facts that this map once held. An outdated one counts as unpublished. */
@@ -370,7 +415,8 @@ public final class ClusterMap {
         facts,
         versions,
         committedFeatureLevel,
-        enabledFeatureLevel);
+        enabledFeatureLevel,
+        history.evictions());
   }
 
   private Fact uniteWithCurrent(Fact fact) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.MapMessage.MapPage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import java.util.List;
@@ -50,21 +51,30 @@ public final class MapDownload {
         TIMEOUT_NANOS,
         ASSUMED_FAILURE_COUNT,
         reply -> {
-          if (reply instanceof MapPage page && page.delta().clusterId() == map.getClusterId()) {
-            mergePage(page);
+          if (reply instanceof MapPage page && map.canMerge(page.delta())) {
+            map.mergePage(page);
+            requestNextPage();
+          } else if (reply instanceof MapPage firstPage && isOfDescendant(firstPage.delta())) {
+            map.replaceFacts(firstPage);
+            requestNextPage();
           } else {
             retryRequest(request);
           }
         });
   }
 
-  private void mergePage(MapPage page) {
+  private boolean isOfDescendant(MapDelta delta) {
+    return delta.clusterId() == map.getClusterId()
+        && delta.getHistory().includes(map.getHistory().getId());
+  }
+
+  private void requestNextPage() {
     failureCount = 0;
-    map.mergePage(page);
-    if (page.nextRequest() == null) {
+    MapPageRequest nextRequest = map.getNextPageRequest();
+    if (nextRequest == null) {
       onComplete.run();
     } else {
-      requestPage(page.nextRequest());
+      requestPage(nextRequest);
     }
   }
 

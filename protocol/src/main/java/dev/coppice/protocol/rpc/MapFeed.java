@@ -11,6 +11,7 @@ public final class MapFeed {
   private final Consumer<MapDelta> onDelta;
   private long version;
   private long mergeCount;
+  private long historyId;
   private boolean isReportScheduled;
 
   public MapFeed(ClusterMap map, Scheduler scheduler, Consumer<MapDelta> onDelta) {
@@ -35,8 +36,9 @@ public final class MapFeed {
   private void reportChanges() {
     isReportScheduled = false;
     long previousVersion = version;
+    long previousHistoryId = historyId;
     MapDelta delta = takeDelta();
-    if (version != previousVersion || !delta.facts().isEmpty()) {
+    if (version != previousVersion || historyId != previousHistoryId || !delta.facts().isEmpty()) {
       onDelta.accept(delta);
     }
   }
@@ -44,6 +46,7 @@ public final class MapFeed {
   private MapDelta takeDelta() {
     MapDelta delta = map.createDelta(version, mergeCount);
     version = delta.version();
+    historyId = map.getHistory().getId();
     mergeCount = map.getMergeCount();
     return delta;
   }

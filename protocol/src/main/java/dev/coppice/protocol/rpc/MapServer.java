@@ -41,7 +41,7 @@ public final class MapServer {
   /** Deltas above {@link #PAGE_BYTES} leave a node at 20 MB/s at most (journal/scale.md). */
   private static final long NANOS_PER_DELTA_BYTE = 50;
 
-  private record Snapshot(long id, long createdNanos, List<MapDelta> pages) {}
+  private record Snapshot(long id, long historyId, long createdNanos, List<MapDelta> pages) {}
 
   private final ClusterMap map;
   private final Scheduler scheduler;
@@ -111,6 +111,7 @@ public final class MapServer {
    * Returns the requested page, or the first page of a recent snapshot if there is no such page.
    */
   public MapPage getPage(MapPageRequest request) {
+    snapshots.removeIf(snapshot -> snapshot.historyId() != map.getHistory().getId());
     for (Snapshot snapshot : snapshots) {
       if (snapshot.id() == request.snapshotId()
           && request.pageIndex() >= 0
@@ -128,7 +129,11 @@ public final class MapServer {
       return newest;
     }
     var snapshot =
-        new Snapshot(scheduler.getRandom().nextLong(1, Long.MAX_VALUE), nowNanos, splitMap(map));
+        new Snapshot(
+            scheduler.getRandom().nextLong(1, Long.MAX_VALUE),
+            map.getHistory().getId(),
+            nowNanos,
+            splitMap(map));
     if (snapshot.pages().size() > 1) {
       snapshots.add(snapshot);
       if (snapshots.size() > MAX_SNAPSHOT_COUNT) {

@@ -13,6 +13,7 @@ import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncReply;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.HistoryResolver.Relation;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,6 +58,23 @@ public final class MapSynchronizer {
     }
   }
 
+  /** Makes a client follow the cluster through evictions, by replacing its map after each. */
+  public void followDescendantHistories() {
+    var resolver = new HistoryResolver(rpc, map);
+    rpc.setHistoryListener(
+        (historyId, message, address) -> {
+          Relation relation = resolver.resolveRelation(historyId, message);
+          if (relation == Relation.DESCENDANT && message instanceof MapPage firstPage) {
+            map.replaceFacts(firstPage);
+            cursorsByAddress.clear();
+            rpc.getScheduler().defer(() -> refresh(address));
+          } else if (address != null
+              && (relation == Relation.DESCENDANT || relation == Relation.UNKNOWN)) {
+            resolver.requestFirstPage(address);
+          }
+        });
+  }
+
   /** Fetches what the node at {@code address} knows, then runs {@code onDone}, even on failure. */
   public void sync(String address, Runnable onDone) {
     List<Runnable> waiters =
@@ -72,6 +90,7 @@ public final class MapSynchronizer {
   private void sendRequest(String address) {
     MapPageRequest nextPageRequest = map.getNextPageRequest();
     pageSourceAddress = nextPageRequest == null ? null : address;
+    long historyId = map.getHistory().getId();
     rpc.call(
         address,
         nextPageRequest == null
@@ -79,18 +98,24 @@ public final class MapSynchronizer {
                 map.getVersion(), cursorsByAddress.getOrDefault(address, MapCursor.NONE))
             : nextPageRequest,
         SYNC_TIMEOUT_NANOS,
-        reply -> handleReply(address, reply));
+        reply -> {
+          if (historyId == map.getHistory().getId()) {
+            handleReply(address, reply);
+          } else {
+            // The request has named a version of facts that the map may have dropped since.
+            sendRequest(address);
+          }
+        });
   }
 
   private void handleReply(String address, Message reply) {
-    if (reply instanceof MapPage page && page.delta().clusterId() == map.getClusterId()) {
+    if (reply instanceof MapPage page && map.canMerge(page.delta())) {
       map.mergePage(page);
       // After the last page, this fetches the changes since the snapshot.
       sendRequest(address);
       return;
     }
-    if (reply instanceof SyncReply(MapDelta delta, MapCursor cursor)
-        && delta.clusterId() == map.getClusterId()) {
+    if (reply instanceof SyncReply(MapDelta delta, MapCursor cursor) && map.canMerge(delta)) {
       cursorsByAddress.put(address, cursor);
       syncCount++;
       // A refusal claims no version.

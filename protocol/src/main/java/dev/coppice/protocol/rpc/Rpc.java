@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage;
@@ -8,6 +9,7 @@ import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.MapMessage;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
@@ -39,6 +41,17 @@ public final class Rpc implements Transport.Listener {
   /** The request id of pings, whose replies only refresh the peer's state. */
   private static final long PING_REQUEST_ID = -1;
 
+  /** Learns of the peers of this cluster that are in another {@link ClusterHistory}. */
+  public interface HistoryListener {
+    /**
+     * Runs before {@code message} is dropped. If it changes the history of the map to {@code
+     * historyId}, the message is processed instead.
+     *
+     * @param address the sender of a reply; null for a request
+     */
+    void onOtherHistory(long historyId, Message message, @Nullable String address);
+  }
+
   record Call(
       long startNanos,
       long deadlineNanos,
@@ -60,6 +73,7 @@ public final class Rpc implements Transport.Listener {
   private final ClockGains clockGains;
   private Consumer<Request> requestHandler = _ -> {};
   private Consumer<String> peerLossListener = _ -> {};
+  private HistoryListener historyListener = (_, _, _) -> {};
   private IntSupplier loadSupplier = () -> 0;
   private @Nullable ErrorReply lastRejection;
   private @Nullable ClusterMap map;
@@ -102,7 +116,10 @@ public final class Rpc implements Transport.Listener {
     this.clusterId = clusterId;
   }
 
-  /** The same, and also ignores the nodes that {@code newMap} shows to be outdated sole voters. */
+  /**
+   * The same, and also ignores the nodes of another history, and those that {@code newMap} shows to
+   * be outdated sole voters.
+   */
   void setMap(ClusterMap newMap) {
     map = newMap;
     clusterId = newMap.getClusterId();
@@ -115,6 +132,10 @@ public final class Rpc implements Transport.Listener {
   /** Sets the listener that receives the address of a peer that has disconnected or timed out. */
   public void setPeerLossListener(Consumer<String> peerLossListener) {
     this.peerLossListener = peerLossListener;
+  }
+
+  public void setHistoryListener(HistoryListener historyListener) {
+    this.historyListener = historyListener;
   }
 
   public void setLoadSupplier(IntSupplier loadSupplier) {
@@ -276,8 +297,7 @@ public final class Rpc implements Transport.Listener {
     if (!envelope.isReply() && !releaseFilter.admitRequest(connection, envelope)) {
       return;
     }
-    boolean isForeign =
-        clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
+    boolean isForeign = isOfOtherCluster(envelope) || isOfOtherHistory(connection, envelope);
     if (!envelope.isReply()) {
       boolean mayUseLease = !isForeign && recordSendTime(connection, envelope);
       var request = new RemoteRequest(connection, envelope, mayUseLease);
@@ -316,6 +336,41 @@ public final class Rpc implements Transport.Listener {
     }
   }
 
+  private boolean isOfOtherCluster(Envelope envelope) {
+    return clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
+  }
+
+  /**
+   * Two kinds of request pass in any history. A request for the map changes nothing, and is how its
+   * sender learns the ancestors. A client of 0.6.0 has no history, and so sends id 0.
+   */
+  private boolean isOfOtherHistory(Connection connection, Envelope envelope) {
+    long historyId = envelope.getHistoryId();
+    if (map == null || envelope.clusterId() == 0 || historyId == getHistoryId()) {
+      return false;
+    }
+    Message message = envelope.message();
+    if (envelope.isReply()) {
+      PeerState peer = peersByConnection.get(connection);
+      historyListener.onOtherHistory(historyId, message, peer == null ? null : peer.address);
+      return historyId != getHistoryId();
+    }
+    if (connection.getRole() == Role.NODE) {
+      historyListener.onOtherHistory(historyId, message, null);
+    }
+    return historyId != getHistoryId()
+        && !(message instanceof MapMessage)
+        && !(historyId == 0 && message instanceof ClientMessage);
+  }
+
+  private long getHistoryId() {
+    return map == null ? 0 : map.getHistory().getId();
+  }
+
+  private long getHistoryIdOr(long sendMillis) {
+    return getHistoryId() == 0 ? sendMillis : getHistoryId();
+  }
+
   /** Pings and their replies wait behind a large frame, so its progress stands in for them. */
   @Override
   public void onRequestProgress(Connection connection, Envelope ping) {
@@ -340,7 +395,7 @@ public final class Rpc implements Transport.Listener {
     return pauseDetector.recordSendTime(
         connection.getOrigin(),
         clockId,
-        request.sendMillis(),
+        Math.max(0, request.sendMillis()),
         isClient,
         switch (request.load()) {
           case Envelope.LAGGING_CLOCK -> SenderLag.PRESENT;
@@ -381,18 +436,25 @@ public final class Rpc implements Transport.Listener {
         && ping.soleVoterVersion() < directory.version();
   }
 
-  /** Treats an address that a node of another cluster has taken as unreachable. */
+  /** Treats the address of a node of another cluster or history as unreachable. */
   private void rejectForeignPeer(PeerState peer, Connection connection, Envelope reply) {
     String message =
-        "%s belongs to cluster %s, expected %s"
-            .formatted(
-                peer.address,
-                Ids.formatClusterId(reply.clusterId()),
-                Ids.formatClusterId(clusterId));
+        isOfOtherCluster(reply)
+            ? "%s belongs to cluster %s, expected %s"
+                .formatted(
+                    peer.address,
+                    Ids.formatClusterId(reply.clusterId()),
+                    Ids.formatClusterId(clusterId))
+            : "%s has historyId=%x, expected %x, because `coppice recover` has evicted nodes"
+                .formatted(peer.address, reply.getHistoryId(), getHistoryId());
     if (foreignAddresses.add(peer.address)) {
       LOGGER.warn("{}", message);
     }
-    Call call = peer.calls.remove(reply.requestId());
+    // Only a redirect proves that the request had no effect. Any other call ends without a reply.
+    Call call =
+        isOfOtherCluster(reply) || reply.message() instanceof RedirectReply
+            ? peer.calls.remove(reply.requestId())
+            : null;
     onDisconnect(connection, new ErrorReply(ErrorCode.UNAVAILABLE, message));
     if (call != null) {
       call.onReply().accept(new RedirectReply(0, null));
@@ -433,7 +495,9 @@ public final class Rpc implements Transport.Listener {
     }
     transport
         .getConnection(peer.address)
-        .send(new Envelope(requestId, false, clusterId, clockState, sendMillis, message));
+        .send(
+            new Envelope(
+                requestId, false, clusterId, clockState, getHistoryIdOr(sendMillis), message));
   }
 
   private static void completeCall(PeerState peer, long requestId, Message reply) {
@@ -530,7 +594,7 @@ public final class Rpc implements Transport.Listener {
                 true,
                 clusterId,
                 getLocalLoad(),
-                scheduler.currentTimeMillis(),
+                getHistoryIdOr(scheduler.currentTimeMillis()),
                 reply));
       }
     }

@@ -38,6 +38,21 @@ public final class StatusReplies {
               "store.diverged-* on %s may hold acknowledged writes that the cluster lacks"
                   .formatted(String.join(", ", divergedAddresses))));
     }
+    List<String> siblingAddresses =
+        status.nodes().stream()
+            .flatMap(node -> Stream.ofNullable(node.health()))
+            .flatMap(health -> health.siblingAddresses().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    if (!siblingAddresses.isEmpty()) {
+      addedProblems.add(
+          new Problem(
+              Kind.SPLIT_HISTORY,
+              siblingAddresses.size(),
+              "a separate `coppice recover` has made %s a second cluster with the same id"
+                  .formatted(String.join(", ", siblingAddresses))));
+    }
     ClusterStatus knownStatus =
         status.withHealth(
             new ClusterHealth(knownProblems, status.health().isComplete()),

@@ -25,4 +25,11 @@ public record Envelope(
   public Envelope(long requestId, boolean isReply, long clusterId, int load, Message message) {
     this(requestId, isReply, clusterId, load, 0, message);
   }
+
+  /**
+   * Returns the id of the sender's {@code ClusterHistory}, which replaces the time unless it is 0.
+   */
+  public long getHistoryId() {
+    return Math.min(sendMillis, 0);
+  }
 }

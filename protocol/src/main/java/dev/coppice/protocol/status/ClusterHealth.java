@@ -30,7 +30,9 @@ public record ClusterHealth(List<Problem> problems, boolean isComplete) {
     CERTIFICATE_EXPIRING(Level.DEGRADED),
     SHARDS_READ_ONLY(Level.DEGRADED),
     /** Only a status reply has it; see {@code StatusReplies}. */
-    DIVERGED_DATA(Level.DEGRADED);
+    DIVERGED_DATA(Level.DEGRADED),
+    /** Only a status reply has it. */
+    SPLIT_HISTORY(Level.DEGRADED);
 
     private final Level level;
 

@@ -15,6 +15,7 @@ import java.util.List;
  * @param outages the node's groups that wait for another node after a restart
  * @param isDiskStalled the disk hangs, fails, is full or is too slow, so the node stores no writes
  * @param hasDivergedData the node has set aside data that may hold writes which the cluster lacks
+ * @param siblingAddresses the nodes that it refuses, because two repairs have evicted each other
  */
 public record NodeHealth(
     long freeDiskBytes,
@@ -26,7 +27,8 @@ public record NodeHealth(
     double httpFailedRate,
     List<Outage> outages,
     @Added boolean isDiskStalled,
-    @Added boolean hasDivergedData) {
+    @Added boolean hasDivergedData,
+    @Added List<String> siblingAddresses) {
   /** Describes a node with none of the added conditions. */
   public NodeHealth(
       long freeDiskBytes,
@@ -47,7 +49,8 @@ public record NodeHealth(
         httpFailedRate,
         outages,
         false,
-        false);
+        false,
+        List.of());
   }
 
   /** Returns the part that 0.5.0 can decode within a status. */

@@ -21,6 +21,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,7 @@ public final class HealthMonitor {
   private long lastUpdateNanos;
   private volatile ClusterHealth clusterHealth;
   private volatile boolean isIsolated;
+  private Supplier<List<String>> siblingAddressSupplier = List::of;
 
   public HealthMonitor(
       NodeContext context,
@@ -64,6 +66,11 @@ public final class HealthMonitor {
         new ClusterHealth(List.of(ProblemFinder.createDirectoryProblem(context.rpc())), false);
     clusterHealth = healthWithoutDirectory;
     nodeHealth = measureNode();
+  }
+
+  /** See {@link NodeHealth#siblingAddresses}. */
+  public void setSiblingAddressSupplier(Supplier<List<String>> siblingAddressSupplier) {
+    this.siblingAddressSupplier = siblingAddressSupplier;
   }
 
   /** Call it when the node begins to report. */
@@ -172,6 +179,7 @@ public final class HealthMonitor {
         (last.httpFailed() - first.httpFailed()) / seconds,
         recoveryMonitor.describeOutages(),
         replicas.isDiskStalled(),
-        process.hasDivergedData.getAsBoolean());
+        process.hasDivergedData.getAsBoolean(),
+        siblingAddressSupplier.get());
   }
 }

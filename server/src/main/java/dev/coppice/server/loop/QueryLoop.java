@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Loop;
@@ -77,7 +78,9 @@ final class QueryLoop {
   }
 
   void mergeMap(MapDelta delta) {
-    requireNonNull(services).context.map().merge(delta);
+    ClusterMap map = requireNonNull(services).context.map();
+    map.setHistory(delta.getHistory());
+    map.merge(delta);
   }
 
   /** Runs {@code task} on this loop. Call it on the owner thread. */

@@ -44,6 +44,9 @@ public final class ClusterJoiner {
   /** Precedes the lowest recovery version of a map that such a disk's node may join with. */
   private static final String RECOVERY_MARKER_PREFIX = "recovery-";
 
+  /** Precedes the id of the history that this map must include. */
+  private static final String HISTORY_MARKER_PREFIX = "history-";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -59,8 +62,7 @@ public final class ClusterJoiner {
   /** The cluster that the node was a member of before its data was set aside, or 0. */
   private final long formerClusterId;
 
-  /** A map with a lower version is from a node that has yet to learn of its own eviction. */
-  private final long minRecoveryVersion;
+  private final RejoinCondition rejoinCondition;
 
   /** The last node that has announced itself with the same seeds. */
   private @Nullable NodeRecord member;
@@ -82,16 +84,21 @@ public final class ClusterJoiner {
     founder = new ClusterFounder(rpc.getScheduler(), self, seeds, foundingSettings);
     this.onJoined = onJoined;
     formerClusterId = findMarkerIds(REJOIN_MARKER_PREFIX).findFirst().orElse(0);
-    minRecoveryVersion = findMarkerIds(RECOVERY_MARKER_PREFIX).findFirst().orElse(0);
+    rejoinCondition =
+        new RejoinCondition(
+            findMarkerIds(HISTORY_MARKER_PREFIX).findFirst().orElse(0),
+            findMarkerIds(RECOVERY_MARKER_PREFIX).findFirst().orElse(0));
   }
 
   /**
    * Makes the node of an empty {@code disk} join no other cluster than {@code clusterId}, and take
-   * no map below {@code minRecoveryVersion}.
+   * only a map that meets {@code condition}.
    */
-  public static void createRejoinMarkers(Disk disk, long clusterId, long minRecoveryVersion) {
+  public static void createRejoinMarkers(Disk disk, long clusterId, RejoinCondition condition) {
     disk.create(REJOIN_MARKER_PREFIX + Ids.formatClusterId(clusterId)).close();
-    disk.create(RECOVERY_MARKER_PREFIX + HexFormat.of().toHexDigits(minRecoveryVersion)).close();
+    disk.create(RECOVERY_MARKER_PREFIX + HexFormat.of().toHexDigits(condition.minRecoveryVersion()))
+        .close();
+    disk.create(HISTORY_MARKER_PREFIX + HexFormat.of().toHexDigits(condition.historyId())).close();
     disk.syncDirectory();
   }
 
@@ -100,7 +107,8 @@ public final class ClusterJoiner {
     disk.list().stream()
         .filter(
             name ->
-                Stream.of(REJOIN_MARKER_PREFIX, RECOVERY_MARKER_PREFIX).anyMatch(name::startsWith))
+                Stream.of(REJOIN_MARKER_PREFIX, RECOVERY_MARKER_PREFIX, HISTORY_MARKER_PREFIX)
+                    .anyMatch(name::startsWith))
         .forEach(disk::delete);
   }
 
@@ -228,7 +236,7 @@ public final class ClusterJoiner {
   }
 
   private boolean lacksRecovery(MapDelta map) {
-    return ClusterMap.create(map).getRecovery().version() < minRecoveryVersion;
+    return !rejoinCondition.isMetBy(ClusterMap.create(map));
   }
 
   private void foundCluster() {

@@ -36,13 +36,15 @@ public sealed interface MembershipMessage extends NodeMessage {
   /**
    * The evicted nodes and the other nodes of the sender's map. It has no reply.
    *
-   * @param recovery evicts the nodes that the sender has never known; null from 0.5.0
+   * @param recovery evicts the nodes that the sender has never known
+   * @param senderAddress where a node of another history asks for the map; empty from 0.6.0
    */
   record EvictionNotice(
       long senderNodeId,
       long[] evictedNodeIds,
       long[] memberNodeIds,
-      @Added Fact.@Nullable Recovery recovery)
+      @Added Fact.@Nullable Recovery recovery,
+      @Added String senderAddress)
       implements MembershipMessage {}
 
   /** The seed's identity, and its map unless it has no cluster yet. */

@@ -1,6 +1,7 @@
 package dev.coppice.server.message;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -12,7 +13,7 @@ public sealed interface RecoveryCall {
   /**
    * Asks a node for its map since {@code mapVersion}, and its replicas of {@code groupIds}.
    *
-   * @param coordinatorLevel the sender's {@link FeatureLevel}; 0 from 0.5.0 and earlier
+   * @param coordinatorLevel the sender's {@link FeatureLevel}
    */
   record InspectNode(long mapVersion, long[] groupIds, @Added int coordinatorLevel)
       implements RecoveryCall {
@@ -20,6 +21,14 @@ public sealed interface RecoveryCall {
       this(mapVersion, groupIds, FeatureLevel.CURRENT);
     }
   }
+
+  /** Makes a node durably store {@code history} as pending. That changes nothing else. */
+  @Added
+  record PrepareHistory(ClusterHistory history) implements RecoveryCall {}
+
+  /** Makes a node durably switch to a pending history, which evicts the nodes that lack it. */
+  @Added
+  record SwitchHistory(long historyId) implements RecoveryCall {}
 
   /** Ends the restart rule of a node's replicas of {@code groupIds} for this run of the node. */
   record TrustDisks(long[] groupIds) implements RecoveryCall {}

@@ -1,6 +1,7 @@
 package dev.coppice.server.message;
 
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.codec.Added;
@@ -15,7 +16,11 @@ public sealed interface RecoveryResult {
 
   /** The reply to {@link RecoveryCall.InspectNode}. */
   record NodeInspection(
-      NodeRecord node, MapDelta map, List<ReplicaState> replicas, @Added boolean hasMembershipLease)
+      NodeRecord node,
+      MapDelta map,
+      List<ReplicaState> replicas,
+      @Added boolean hasMembershipLease,
+      @Added List<ClusterHistory> pendingHistories)
       implements RecoveryResult {}
 
   /**
@@ -27,6 +32,7 @@ public sealed interface RecoveryResult {
    * @param committedPlacement that of its last committed configuration; null unless the replica has
    *     recovered since its start and is not halted
    * @param awaitsDemotedVoters it has a quorum, and waits only to rule out its eviction
+   * @param lastIndex the end of its log
    */
   record ReplicaState(
       long groupId,
@@ -35,7 +41,9 @@ public sealed interface RecoveryResult {
       boolean isWaiting,
       @Added @Nullable Placement latestPlacement,
       @Added @Nullable Placement committedPlacement,
-      @Added boolean awaitsDemotedVoters) {}
+      @Added boolean awaitsDemotedVoters,
+      @Added long term,
+      @Added long lastIndex) {}
 
   /**
    * The reply to {@link RecoveryCall.InspectCell}.

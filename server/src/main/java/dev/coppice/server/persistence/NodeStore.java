@@ -1,7 +1,9 @@
 package dev.coppice.server.persistence;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
@@ -11,6 +13,7 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.server.persistence.WalRecord.HistoryChange;
 import dev.coppice.server.persistence.WalRecord.MapChange;
 import dev.coppice.server.persistence.WalRecord.MapPart;
 import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
@@ -151,6 +154,18 @@ public final class NodeStore {
     checkpointNode();
   }
 
+  /** See {@link HistoryChange#pendingHistories}. */
+  public List<ClusterHistory> getPendingHistories() {
+    return state.pendingHistories;
+  }
+
+  /** Sets the history of the map, and logs it before all later records. */
+  public void saveHistory(ClusterHistory history, List<ClusterHistory> pendingHistories) {
+    wal.append(CODEC.encode(new HistoryChange(history, pendingHistories)));
+    state.pendingHistories = pendingHistories;
+    requireNonNull(state.map).setHistory(history);
+  }
+
   public void saveMapChange(List<Fact> facts) {
     wal.appendLazily(CODEC.encode(new MapChange(facts)));
   }
@@ -173,7 +188,8 @@ public final class NodeStore {
               List.of(),
               new long[0],
               savedFeatureLevel,
-              savedEnabledFeatureLevel);
+              savedEnabledFeatureLevel,
+              map.getHistory().evictions());
       wal.append(CODEC.encode(new MapPart(delta)));
     }
     if (map != null
@@ -398,7 +414,13 @@ public final class NodeStore {
     byte[] payload =
         CODEC.encode(
             new NodeCheckpoint(
-                state.nodeId, map == null ? null : pages.next(), removals, List.of(), null, null));
+                state.nodeId,
+                map == null ? null : pages.next(),
+                removals,
+                List.of(),
+                null,
+                null,
+                state.pendingHistories));
     unwrittenPages = pages;
     writeNextPage(pages, wal.append(payload), payload.length);
   }

@@ -1,7 +1,9 @@
 package dev.coppice.server.persistence;
 
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.raft.PersistentState;
+import dev.coppice.server.persistence.WalRecord.HistoryChange;
 import dev.coppice.server.persistence.WalRecord.MapChange;
 import dev.coppice.server.persistence.WalRecord.MapPart;
 import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
@@ -33,6 +35,7 @@ public final class RecoveredState {
 
   long nodeId;
   @Nullable ClusterMap map;
+  List<ClusterHistory> pendingHistories = List.of();
 
   /**
    * Applies one record. One whose checkpoint was deleted is skipped: a later checkpoint covers it.
@@ -41,6 +44,7 @@ public final class RecoveredState {
     switch (walRecord) {
       case NodeCheckpoint checkpoint -> {
         nodeId = checkpoint.nodeId();
+        pendingHistories = checkpoint.pendingHistories();
 
         // A crash can prevent the later pages, whose facts the earlier records then supply.
         if (checkpoint.map() != null && map != null) {
@@ -60,6 +64,12 @@ public final class RecoveredState {
       case MapChange change -> {
         if (map != null) {
           map.learnFacts(change.facts());
+        }
+      }
+      case HistoryChange change -> {
+        pendingHistories = change.pendingHistories();
+        if (map != null) {
+          map.setHistory(change.history());
         }
       }
       case WitnessChange _ -> {}

@@ -1,6 +1,8 @@
 package dev.coppice.server.persistence;
 
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;
@@ -16,6 +18,7 @@ public sealed interface WalRecord {
    *
    * @param map the first page of the map; null until the node has joined a cluster
    * @param witnessedPositions unused since 0.4.0, as are the two components after it
+   * @param pendingHistories see {@link HistoryChange}
    */
   record NodeCheckpoint(
       long nodeId,
@@ -23,7 +26,17 @@ public sealed interface WalRecord {
       List<ReplicaRemoval> removals,
       List<DiskPosition> witnessedPositions,
       @Nullable BootMarker bootMarker,
-      @Nullable PendingCheck pendingCheck)
+      @Nullable PendingCheck pendingCheck,
+      @Added List<ClusterHistory> pendingHistories)
+      implements WalRecord {}
+
+  /**
+   * The history of the node's map from now on.
+   *
+   * @param pendingHistories the descendants that the node switches to once it meets one
+   */
+  @Added
+  record HistoryChange(ClusterHistory history, List<ClusterHistory> pendingHistories)
       implements WalRecord {}
 
   /** Only decoded, from the logs of 0.3.0 and earlier. */

@@ -37,6 +37,11 @@ public final class GroupReplacer {
     return replica.getRaft().getAppliedIndex();
   }
 
+  /** Returns the index of the last entry in the replica's log. */
+  public static long getLastIndex(Replica replica) {
+    return replica.getRaft().getLastIndex();
+  }
+
   /** Stops the local replica permanently, and keeps its data. The next flush logs that. */
   public void haltReplica(long groupId) {
     Replica replica = replicas.find(groupId);
@@ -70,9 +75,9 @@ public final class GroupReplacer {
 
   /**
    * Returns 0 if the group of {@code term} has replaced no other. Otherwise the result is at most
-   * the placement version of that replacement, and above that of any earlier one. Random terms
-   * carry into the bits of the version once in about 8,192 elections, which the gap between two
-   * replacements absorbs.
+   * the placement version of that replacement, and above that of any earlier one. The random terms
+   * of releases up to 0.6.0 carry into the bits of the version once in about 8,192 elections, which
+   * the gap between two replacements absorbs.
    */
   public static long getMinReplacementVersion(long term) {
     return Math.max(0, (term >>> FIRST_TERM_SHIFT) - PLACEMENT_VERSION_GAP + 1);

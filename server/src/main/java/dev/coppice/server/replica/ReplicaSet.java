@@ -185,15 +185,15 @@ public final class ReplicaSet {
   }
 
   /**
-   * Calls {@link RaftNode#trustRestoredDisk} on the recovering replicas that have no leader, and
-   * returns their count. One with an old log may not know that its group waits.
+   * Calls {@link RaftNode#trustDisk} on the recovering replicas that have no leader, and returns
+   * their count. One with an old log may not know that its group waits.
    */
   public int trustDisks(long[] groupIds) {
     int count = 0;
     for (long groupId : groupIds) {
       Replica replica = replicas.get(groupId);
       if (replica != null && replica.isRecovering() && replica.getLeaderNodeId() == 0) {
-        replica.updateRaft(RaftNode::trustRestoredDisk);
+        replica.updateRaft(RaftNode::trustDisk);
         count++;
       }
     }

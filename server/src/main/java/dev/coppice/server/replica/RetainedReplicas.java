@@ -1,7 +1,6 @@
 package dev.coppice.server.replica;
 
 import dev.coppice.index.PointStore;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.replica.snapshot.PinnedImage;
@@ -17,8 +16,6 @@ import java.util.TreeMap;
  * subject id no group has.
  */
 public final class RetainedReplicas {
-  /** An earlier release cannot open a WAL with such checkpoints. */
-  private static final int MIN_FEATURE_LEVEL = 3;
 
   private record Copy(ReplicaCheckpoint checkpoint, StateMachine machine) {}
 
@@ -50,9 +47,7 @@ public final class RetainedReplicas {
   /** Copies the present state of {@code replica}, in place of an earlier copy of that member. */
   public void retainReplica(Replica replica) {
     NodeContext context = replicas.context;
-    if (FeatureLevel.getClusterLevel(context.map().getNodes()) < MIN_FEATURE_LEVEL) {
-      return;
-    }
+
     long groupId = replica.getGroupId();
     long memberId = replica.getRaft().getMemberId();
     long subjectId =

@@ -33,9 +33,6 @@ public final class DemotedVoterCheck {
   /** Keeps {@code Rpc} from ending a call to a slow peer within 1.6 s. */
   private static final int FAILURE_COUNT = 4;
 
-  /** A recovery on an earlier release does not wait for leases. */
-  private static final int LEASE_FEATURE_LEVEL = 3;
-
   private static final long LEASE_SEARCH_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final int LEASE_SEARCH_NODE_COUNT = 4;
 
@@ -53,7 +50,7 @@ public final class DemotedVoterCheck {
 
   /** Returns the nodes of {@code absentVoters} and of the demoted voters whose maps are needed. */
   public long[] getAwaitedNodeIds(Replica replica, long[] absentVoters) {
-    if (areLeasesEnabled() && (lease.isHeld() || hasLeaseHolderAnswered)) {
+    if (lease.isHeld() || hasLeaseHolderAnswered) {
       return new long[0];
     }
     return LongStream.concat(
@@ -69,14 +66,10 @@ public final class DemotedVoterCheck {
   public boolean checkVoters(Replica replica, long[] absentVoters) {
     long[] awaitedNodeIds = getAwaitedNodeIds(replica, absentVoters);
     Arrays.stream(awaitedNodeIds).forEach(this::fetchMap);
-    if (awaitedNodeIds.length > 0 && areLeasesEnabled()) {
+    if (awaitedNodeIds.length > 0) {
       findLeaseHolder();
     }
     return awaitedNodeIds.length == 0;
-  }
-
-  private boolean areLeasesEnabled() {
-    return context.map().getFeatureLevel() >= LEASE_FEATURE_LEVEL;
   }
 
   private boolean isReplaced(long nodeId) {
@@ -133,7 +126,7 @@ public final class DemotedVoterCheck {
   }
 
   private boolean mergeMap(MapDelta delta) {
-    if (delta.clusterId() != context.map().getClusterId()) {
+    if (!context.map().canMerge(delta)) {
       return false;
     }
     context.map().merge(delta);
