@@ -109,7 +109,7 @@ final class SearchSender {
           isLastCredit,
           query.maxDistance(),
           costClass,
-          query.isLeaseForbidden(),
+          /* isLeaseForbidden= */ true,
           cellTimeoutMillis,
           willRetry);
     }

@@ -230,7 +230,7 @@ final class ClusterHistoryTest {
   /** A node that has kept its disk knows the split, which the restored cell contradicts. */
   @Test
   void cellThatIsOlderThanTheTreeIsRebuiltByASecondRun() {
-    cluster.settings = new ClusterSettings(1, 1, 200, true, true);
+    cluster.settings = new ClusterSettings(1, 1, 200, true);
     List<Server> founders = foundCluster();
     List<Server> servers = cluster.startCopies(founders, SEEDS);
     ClientCore writer = cluster.connect(SEEDS);

@@ -124,7 +124,7 @@ final class DivergedRebuildTest {
   }
 
   private List<Server> foundCluster() {
-    cluster.settings = new ClusterSettings(1, 1, 200, true, true);
+    cluster.settings = new ClusterSettings(1, 1, 200, true);
     List<Server> founders = cluster.foundCluster(ADDRESSES, 3);
     upsertPoints(connectClient(), 0, OLD_COUNT);
     return founders;
