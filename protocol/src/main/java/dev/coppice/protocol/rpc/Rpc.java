@@ -344,8 +344,6 @@ public final class Rpc implements Transport.Listener {
     return map == null ? 0 : map.getHistory().getId();
   }
 
-  
-
   /** Pings and their replies wait behind a large frame, so its progress stands in for them. */
   @Override
   public void onRequestProgress(Connection connection, Envelope ping) {
@@ -450,7 +448,9 @@ public final class Rpc implements Transport.Listener {
     }
     transport
         .getConnection(peer.address)
-.send(new Envelope(requestId, false, clusterId, Envelope.REQUEST_LOAD, getHistoryId(), message));
+        .send(
+            new Envelope(
+                requestId, false, clusterId, Envelope.REQUEST_LOAD, getHistoryId(), message));
   }
 
   private static void completeCall(PeerState peer, long requestId, Message reply) {
@@ -536,7 +536,12 @@ public final class Rpc implements Transport.Listener {
       if (envelope.requestId() != 0) {
         connection.send(
             new Envelope(
-envelope.requestId(), true, clusterId, getLocalLoad(), getHistoryId() == 0 ? getReplyMillis() : getHistoryId(), reply));
+                envelope.requestId(),
+                true,
+                clusterId,
+                getLocalLoad(),
+                getHistoryId() == 0 ? getReplyMillis() : getHistoryId(),
+                reply));
       }
     }
   }

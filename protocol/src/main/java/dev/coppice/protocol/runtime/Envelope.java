@@ -9,10 +9,17 @@ import dev.coppice.protocol.message.Message;
  * @param clusterId the sender's cluster, or 0 if it has none yet
  * @param load in a reply the sender's load, as defined by {@code PeerState}; in a request {@link
  *     #REQUEST_LOAD}
- * @param historyIdOrMillis the id of the sender's {@code ClusterHistory}, which is 0 or negative. In history 0, a positive value is a wall-clock time, which only release 0.6.0 reads. It sends one in every envelope, and gets one in replies below feature level 4.
+ * @param historyIdOrMillis the id of the sender's {@code ClusterHistory}, which is 0 or negative.
+ *     In history 0, a positive value is a wall-clock time, which only release 0.6.0 reads. It sends
+ *     one in every envelope, and gets one in replies below feature level 4.
  */
 public record Envelope(
-    long requestId, boolean isReply, long clusterId, int load, long historyIdOrMillis, Message message) {
+    long requestId,
+    boolean isReply,
+    long clusterId,
+    int load,
+    long historyIdOrMillis,
+    Message message) {
   /** Not 0, which identifies the releases before 0.6.0. That release reads 3 as a correct clock. */
   public static final int REQUEST_LOAD = 3;
 
@@ -20,7 +27,6 @@ public record Envelope(
     this(requestId, isReply, clusterId, load, 0, message);
   }
 
-  
   public long getHistoryId() {
     return Math.min(historyIdOrMillis, 0);
   }
