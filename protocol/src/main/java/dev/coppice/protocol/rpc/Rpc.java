@@ -1,10 +1,10 @@
 package dev.coppice.protocol.rpc;
 
-import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
