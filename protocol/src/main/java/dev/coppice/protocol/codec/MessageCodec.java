@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * client and a node agree on the messages that both know.
  *
  * <pre>
- * i64 requestId | u8 isReply | i64 clusterId | i32 load | i64 sendMillis | i32 tag | the message
+ * i64 requestId | u8 isReply | i64 clusterId | i32 load | i64 historyId | i32 tag | the message
  * </pre>
  */
 public final class MessageCodec {
@@ -52,7 +52,7 @@ public final class MessageCodec {
     output.writeBoolean(envelope.isReply());
     output.writeLong(envelope.clusterId());
     output.writeInt(envelope.load());
-    output.writeLong(envelope.sendMillis());
+    output.writeLong(envelope.historyIdOrMillis());
     messages.write(envelope.message(), output, 0);
     output.finish();
   }
@@ -70,10 +70,10 @@ public final class MessageCodec {
     boolean isReply = input.readBoolean();
     long clusterId = input.readLong();
     int load = input.readInt();
-    long sendMillis = input.readLong();
+    long historyIdOrMillis = input.readLong();
     Message message = readMessage(input);
     frame.skipBytes(frame.readableBytes());
-    return new Envelope(requestId, isReply, clusterId, load, sendMillis, message);
+    return new Envelope(requestId, isReply, clusterId, load, historyIdOrMillis, message);
   }
 
   /** Returns the class of the message in {@code frame}, or null if it has no known one. */
