@@ -9,15 +9,25 @@ import dev.coppice.protocol.message.Message;
  * @param clusterId the sender's cluster, or 0 if it has none yet
  * @param load in a reply the sender's load, as defined by {@code PeerState}; in a request {@link
  *     #REQUEST_LOAD}
- * @param sendMillis in a reply below feature level 4 the sender's wall-clock time, which only
- *     release 0.6.0 reads; otherwise 0
+ * @param historyIdOrMillis the id of the sender's {@code ClusterHistory}, which is 0 or negative.
+ *     In history 0, a positive value is a wall-clock time, which only release 0.6.0 reads. It sends
+ *     one in every envelope, and gets one in replies below feature level 4.
  */
 public record Envelope(
-    long requestId, boolean isReply, long clusterId, int load, long sendMillis, Message message) {
+    long requestId,
+    boolean isReply,
+    long clusterId,
+    int load,
+    long historyIdOrMillis,
+    Message message) {
   /** Not 0, which identifies the releases before 0.6.0. That release reads 3 as a correct clock. */
   public static final int REQUEST_LOAD = 3;
 
   public Envelope(long requestId, boolean isReply, long clusterId, int load, Message message) {
     this(requestId, isReply, clusterId, load, 0, message);
+  }
+
+  public long getHistoryId() {
+    return Math.min(historyIdOrMillis, 0);
   }
 }
