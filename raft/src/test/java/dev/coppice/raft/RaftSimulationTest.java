@@ -6,6 +6,7 @@ import dev.coppice.raft.RaftCounters.Event;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,16 +22,19 @@ final class RaftSimulationTest {
   @ValueSource(booleans = {false, true})
   void keepsInvariantsUnderRandomFaults(boolean hasIntactIndexes) {
     Map<Event, Long> counts = new ConcurrentSkipListMap<>();
+    var probedReadCount = new LongAdder();
     LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
         .parallel()
         .mapToObj(seed -> runScenario(seed, hasIntactIndexes))
         .forEach(
             group -> {
+              probedReadCount.add(group.probedReadCount);
               for (Event event : Event.values()) {
                 counts.merge(event, group.getCount(event), Long::sum);
               }
             });
     if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
+      assertThat(probedReadCount.sum()).isGreaterThan(20 * SEED_COUNT);
       // Scripted tests reach the excluded events.
       assertThat(
               EnumSet.complementOf(

@@ -65,6 +65,8 @@ final class RandomScenario {
       repeat(chooseElement(10, 1000) * MILLISECOND, () -> pickTarget().keepIntactIndex());
       repeat(chooseElement(200, 1000) * MILLISECOND, this::changeMachine);
     }
+    repeat(
+        2 * SECOND, () -> pickTarget().setClockRate(chooseElement(5, 50, 100, 200, 1000) / 100.0));
     scheduler.runFor(FAULT_PHASE_NANOS);
     isFaultPhase = false;
     healFaults();
@@ -114,6 +116,11 @@ final class RandomScenario {
       long memberId = pickTarget().memberId;
       for (long i = chooseElement(1, 1, 1, 5); i > 0; i--) {
         group.submitWrite(memberId, random.nextInt(1, 200));
+      }
+    } else if (random.nextBoolean()) {
+      var read = new ProbedRead(group, member.memberId);
+      for (int count = 0; count < 4 && read.isStarted(); count++) {
+        read.sendProbe(group.pickMemberId());
       }
     } else if (random.nextInt(10) > 0) {
       member.startRead();
@@ -260,6 +267,7 @@ final class RandomScenario {
     network.duplicationProbability = 0;
     for (SimulatedMember member : group.getMembers()) {
       member.disk.delayNanos = 0;
+      member.resetClockRate();
       restartMember(member);
       member.resume();
       member.cancelReads();
@@ -326,6 +334,10 @@ final class RandomScenario {
           memberId,
           appliedIndex);
       group.readUntilReady(memberId);
+      var read =
+          new ProbedRead(group, memberId)
+              .probeMembers(group.getNode(memberId).getConfiguration().voters());
+      require(read.isReady(), "memberId=%d cannot read by probes", memberId);
     }
     group.waitUntilIdle();
   }

@@ -31,6 +31,9 @@ final class SimulatedGroup {
   /** The messages that were not deferrable. */
   long urgentMessageCount;
 
+  /** The {@link ProbedRead}s that have reached a majority. */
+  long probedReadCount;
+
   long snapshotDurationNanos = 20 * MILLISECOND;
 
   private final List<SimulatedMember> members = new ArrayList<>();

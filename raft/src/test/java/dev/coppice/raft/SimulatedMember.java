@@ -53,11 +53,13 @@ final class SimulatedMember implements RaftHost {
   private final SimulatedGroup group;
   private final Scheduler scheduler;
   private final RandomGenerator random;
+  private final double defaultClockRate;
   private double clockRate;
   private long clockOffsetNanos;
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
   private final List<Consumer<RaftNode>> deferredInputs = new ArrayList<>();
   private long stateMachineIndex;
+  private @Nullable ProbeState probeState;
   private long readyTerm;
   private long tickDeadlineNanos;
   private boolean isRunning;
@@ -71,7 +73,8 @@ final class SimulatedMember implements RaftHost {
     this.group = group;
     scheduler = group.scheduler;
     random = group.random;
-    clockRate = 1 + MAX_CLOCK_DRIFT * random.nextInt(-1, 2);
+    defaultClockRate = 1 + MAX_CLOCK_DRIFT * random.nextInt(-1, 2);
+    clockRate = defaultClockRate;
     clockOffsetNanos = random.nextLong(-1000 * SECOND, 1000 * SECOND);
     disk =
         new SimulatedDisk(
@@ -85,6 +88,11 @@ final class SimulatedMember implements RaftHost {
 
   boolean isRemoved() {
     return isRemoved;
+  }
+
+  /** Returns the state as of the last flush. A paused member has one too, like its query loops. */
+  @Nullable ProbeState getProbeState() {
+    return probeState;
   }
 
   boolean hasPendingReads() {
@@ -110,6 +118,7 @@ final class SimulatedMember implements RaftHost {
   void crash() {
     if (isRunning) {
       isRunning = false;
+      probeState = null;
       isPaused = false;
       deferredInputs.clear();
       pendingReads.clear();
@@ -228,6 +237,12 @@ final class SimulatedMember implements RaftHost {
     long nowNanos = nanoTime();
     clockRate = newRate;
     clockOffsetNanos += nowNanos - nanoTime();
+    tickDeadlineNanos = Long.MAX_VALUE;
+    submit(_ -> runTimers());
+  }
+
+  void resetClockRate() {
+    setClockRate(defaultClockRate);
   }
 
   @Override
@@ -338,6 +353,7 @@ final class SimulatedMember implements RaftHost {
       require(!node.isHalted(), "memberId=%d halted", memberId);
       hasLostState =
           hasLostState && (node.isRecovering() || disk.getDurableState().hardState().isEmpty());
+      publishProbeState();
       reportWrites();
       scheduleTick();
     }
@@ -367,8 +383,17 @@ final class SimulatedMember implements RaftHost {
         () -> {
           if (tickDeadlineNanos == deadlineNanos) {
             tickDeadlineNanos = Long.MAX_VALUE;
-            submit(RaftNode::tick);
+            submit(_ -> runTimers());
           }
         });
+  }
+
+  private void runTimers() {
+    node.tick();
+    publishProbeState();
+  }
+
+  private void publishProbeState() {
+    probeState = isRunning ? node.getProbeState() : null;
   }
 }

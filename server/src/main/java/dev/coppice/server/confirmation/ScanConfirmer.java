@@ -49,7 +49,6 @@ public final class ScanConfirmer {
   }
 
   private final NodeContext context;
-
   private final ReadBarriers barriers;
 
   /** Follows the durations of whole rounds. */
@@ -68,7 +67,6 @@ public final class ScanConfirmer {
 
   public ScanConfirmer(NodeContext context, ReadBarriers barriers) {
     this.context = context;
-
     this.barriers = barriers;
     hedgePolicy = new HedgePolicy(context.rpc());
     prober = new ReadProber(context, hedgePolicy);
@@ -131,7 +129,6 @@ public final class ScanConfirmer {
     long nextStartNanos = Long.MAX_VALUE;
     for (Round round : dueRounds) {
       ProbeState state = mayProbe ? barriers.getProbeStates().findState(round.cell.label) : null;
-
       long startNanos = state == null ? 0 : prober.getNextProbeNanos(state, nowNanos);
       if (startNanos <= nowNanos) {
         round.start(state, nowNanos);
@@ -199,7 +196,7 @@ public final class ScanConfirmer {
         return;
       }
       context.counters().increment(Counter.PROBED_READS);
-      // If the reads have different replicas, all but the last are closed and fail in any case.
+      // If the reads have different replicas, all but the last are closed and their reads fail.
       if (!reads.isEmpty() && reads.getLast().getAppliedIndex() >= answers.getTargetIndex()) {
         confirmReads(answers.getTargetIndex());
       } else if (answers.getCommitTerm() != 0) {

@@ -64,6 +64,11 @@ final class NodeScan {
 
     @Override
     public void onConfirmed(long newTargetIndex) {
+      // The confirmation may be that of a replica which has replaced the scanned one.
+      if (target.isClosed()) {
+        onFailure(target.createReadFailure());
+        return;
+      }
       targetIndex = newTargetIndex;
       isConfirmed = true;
       endConfirmation();

@@ -58,6 +58,11 @@ final class PublishedCell implements ScanTarget {
   }
 
   @Override
+  public synchronized boolean isClosed() {
+    return current == null;
+  }
+
+  @Override
   public long getAppliedIndex() {
     return appliedIndex;
   }

@@ -33,6 +33,11 @@ public final class ScanService implements LocalScanner {
     }
 
     @Override
+    public boolean isClosed() {
+      return replica.isClosed();
+    }
+
+    @Override
     public long getAppliedIndex() {
       return replica.getAppliedIndex();
     }

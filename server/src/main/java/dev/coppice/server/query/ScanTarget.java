@@ -16,6 +16,9 @@ interface ScanTarget {
   /** Returns an index that every later view has applied. */
   long getAppliedIndex();
 
+  /** Returns whether the replica can no longer be read. That is permanent. */
+  boolean isClosed();
+
   /** Returns the outcome of a scan for which {@link #acquireView} has returned null. */
   ClientMessage createReadFailure();
 
