@@ -38,14 +38,25 @@ final class SimulatedNetwork {
     long getDelayNanos(String source, String destination, String type);
   }
 
+  /** Sees each message before the rules do. */
+  interface SendListener {
+    void onSend(String source, String destination, Envelope envelope);
+  }
+
   private final EventQueue events;
   private final Map<String, Endpoint> endpoints = new LinkedHashMap<>();
   private final List<Rule> rules = new ArrayList<>();
   private final Set<String> certifiedAddresses = new LinkedHashSet<>();
   private final Set<String> messageTypes = new LinkedHashSet<>();
 
+  private SendListener sendListener = (_, _, _) -> {};
+
   SimulatedNetwork(EventQueue events) {
     this.events = events;
+  }
+
+  void setSendListener(SendListener sendListener) {
+    this.sendListener = sendListener;
   }
 
   void addRule(Rule rule, long durationNanos) {
@@ -98,6 +109,7 @@ final class SimulatedNetwork {
     if (source.process.isAlive()) {
       String type = envelope.message().getClass().getSimpleName();
       messageTypes.add(type);
+      sendListener.onSend(source.address, destination, envelope);
       byte[] frame = CODEC.encode(envelope);
       transmit(source.address, destination, type, () -> onArrival.accept(frame));
     }
