@@ -42,8 +42,5 @@ final class RepairCrashTest {
             index ->
                 new InterruptedRepair(SEED, outage)
                     .checkCrash(crash, index / nodeCount, index % nodeCount));
-    System.out.printf(
-        "XX %s %s %d steps %d nodes %s%n",
-        outage, crash, steps.size(), nodeCount, new java.util.TreeSet<>(steps));
   }
 }
