@@ -132,7 +132,7 @@ public final class Node {
     ClusterJoiner.createRejoinMarkers(
         disk,
         clusterId,
-        current == null ? RejoinCondition.NONE : current.recovery.getRejoinCondition());
+        current == null ? RejoinCondition.NONE : current.eviction.getRejoinCondition());
   }
 
   /**
@@ -143,7 +143,7 @@ public final class Node {
     NodeServices current = services;
     return current == null
         || current.replicas.getSoleVoterCheck().isOutdated()
-        || current.recovery.mayHaveDivergedWrites();
+        || current.eviction.mayHaveDivergedWrites();
   }
 
   public boolean isReady() {
@@ -307,7 +307,7 @@ public final class Node {
       case Announcement announcement when announcer != null -> {
         announcer.learnAnnouncement(announcement);
         if (services != null) {
-          services.recovery.checkAnnouncer(
+          services.eviction.checkAnnouncer(
               announcement.node(), services.health.getClusterHealth().isComplete());
           services.replicas.getSoleVoterCheck().checkAnnouncer(announcement.node());
         }

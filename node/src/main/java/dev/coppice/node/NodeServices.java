@@ -30,7 +30,8 @@ import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.NodeStats;
-import dev.coppice.repair.RecoveryService;
+import dev.coppice.repair.RepairService;
+import dev.coppice.repair.eviction.EvictionService;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.directory.Directory;
@@ -119,7 +120,8 @@ final class NodeServices implements GroupFactory {
   private final SnapshotServer snapshotServer;
   private final MapServer mapServer;
   private final Purger purger;
-  final RecoveryService recovery;
+  final EvictionService eviction;
+  private final RepairService repair;
   private @Nullable QueryLoops queryLoops;
 
   NodeServices(
@@ -160,9 +162,9 @@ final class NodeServices implements GroupFactory {
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
-    recovery =
-        new RecoveryService(context, store, self, replicas, this::dispatchRequest, onEvicted);
-    health.setSiblingAddressSupplier(recovery::getSiblingAddresses);
+    eviction = new EvictionService(context, store, replicas, this::dispatchRequest, onEvicted);
+    repair = new RepairService(context, store, self, replicas, eviction);
+    health.setSiblingAddressSupplier(eviction::getSiblingAddresses);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(this::getLoad);
     replicas.getWriteAdmission().setQueryDelaySupplier(this::getLoad);
@@ -171,14 +173,14 @@ final class NodeServices implements GroupFactory {
         .map()
         .setChangeListener(
             facts -> {
-              recovery.checkEviction();
+              eviction.checkEviction();
               for (Fact fact : facts) {
                 if (fact instanceof Placement placement) {
                   replicas.onPlacementChanged(placement);
                 }
               }
               // An operator can then start a node on the data that is set aside, to export it.
-              if (!recovery.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
+              if (!eviction.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
                 store.saveMapChange(facts);
               }
             });
@@ -188,7 +190,8 @@ final class NodeServices implements GroupFactory {
   void start() {
     replicas.getMembershipLease().start();
     health.start();
-    recovery.tick();
+    eviction.tick();
+    repair.tick();
     for (Placement placement : context.map().getActivePlacements()) {
       if (placement.groupId() <= Ids.FIRST_LABEL) {
         replicas.bootstrapGroup(placement);
@@ -206,7 +209,7 @@ final class NodeServices implements GroupFactory {
         new CellPublisher(
             context.scheduler(),
             replicas,
-            label -> recovery.mayBeEvicted() || context.map().getRecovery().isUnreconciled(label),
+            label -> eviction.mayBeEvicted() || context.map().getRecovery().isUnreconciled(label),
             loops.getLoopCount());
     scanService.setScanListener(publisher::recordScan);
     loops.start(
@@ -251,7 +254,7 @@ final class NodeServices implements GroupFactory {
   }
 
   void dispatchRequest(Request request) {
-    if (recovery.interceptRequest(request)) {
+    if (eviction.interceptRequest(request) || repair.interceptRequest(request)) {
       return;
     }
     switch (request.getMessage()) {
@@ -342,7 +345,8 @@ final class NodeServices implements GroupFactory {
   private void tick() {
     store.saveFeatureLevel();
     tokenIssuer.checkFeatureLevel();
-    recovery.tick();
+    eviction.tick();
+    repair.tick();
     replicas.getSoleVoterCheck().tick();
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());
     replicas.tick();

@@ -25,11 +25,11 @@ final class AbsenceMonitor {
     }
   }
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final Map<Long, Absence> absencesByNodeId = new HashMap<>();
   private boolean isClosed;
 
-  AbsenceMonitor(RecoveryCaller caller) {
+  AbsenceMonitor(RepairCaller caller) {
     this.caller = caller;
   }
 
@@ -80,7 +80,7 @@ final class AbsenceMonitor {
                         .map(NodeRecord::nodeId)
                         .allMatch(absencesByNodeId::containsKey)
                 ? completedFuture(false)
-                : Futures.delay(caller.scheduler, RecoveryCaller.RETRY_DELAY_NANOS)
+                : Futures.delay(caller.scheduler, RepairCaller.RETRY_DELAY_NANOS)
                     .thenApply(_ -> true));
   }
 
@@ -110,7 +110,7 @@ final class AbsenceMonitor {
                   } else {
                     absencesByNodeId.put(node.nodeId(), absence.withLastProbe(probeNanos));
                     caller.scheduler.schedule(
-                        RecoveryCaller.RETRY_DELAY_NANOS, () -> probeNode(node));
+                        RepairCaller.RETRY_DELAY_NANOS, () -> probeNode(node));
                   }
                 });
   }

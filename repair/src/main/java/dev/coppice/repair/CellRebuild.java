@@ -9,6 +9,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.repair.RowReader.DamagedSourceException;
+import dev.coppice.repair.eviction.RepairFence;
 import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.message.HandoffAttempt;
 import dev.coppice.server.message.HandoffMessage.HandoffActivate;
@@ -48,7 +49,7 @@ final class CellRebuild {
     int chunkCount;
   }
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final Survey survey;
   private final Ownership ownership;
   private final OrphanAssignment assignment;
@@ -60,13 +61,13 @@ final class CellRebuild {
   private long rowCount;
 
   CellRebuild(
-      RecoveryCaller caller, Survey survey, Ownership ownership, OrphanAssignment assignment) {
+      RepairCaller caller, Survey survey, Ownership ownership, OrphanAssignment assignment) {
     this.ownership = ownership;
     this.caller = caller;
     this.survey = survey;
     this.assignment = assignment;
     tree = RoutingTree.create(caller.context.getSettings().dimension(), assignment.pathNodes());
-    attempt = new HandoffAttempt(RecoveryFence.DONOR_LABEL, caller.recoveryVersion, 0);
+    attempt = new HandoffAttempt(RepairFence.DONOR_LABEL, caller.recoveryVersion, 0);
     assignment
         .leafIdsByLabel()
         .keySet()
@@ -185,7 +186,7 @@ final class CellRebuild {
         .thenAccept(
             outcome -> {
               if (!outcome.reply().equals(new HandoffReply(expectedStatus))) {
-                throw RecoveryCaller.createFailure(
+                throw RepairCaller.createFailure(
                     Ids.formatGroup(request.groupId()), outcome.reply());
               }
             });

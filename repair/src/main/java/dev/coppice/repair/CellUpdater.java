@@ -22,7 +22,7 @@ final class CellUpdater {
   private CellUpdater() {}
 
   /** The cell ignores the row if a removal has superseded it. */
-  static CompletableFuture<Void> insertRow(RecoveryCaller caller, Row row) {
+  static CompletableFuture<Void> insertRow(RepairCaller caller, Row row) {
     return applyChanges(
         caller,
         row.vector(),
@@ -32,21 +32,18 @@ final class CellUpdater {
   }
 
   /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */
-  static CompletableFuture<Void> removeRow(RecoveryCaller caller, Row row, Row newRow) {
+  static CompletableFuture<Void> removeRow(RepairCaller caller, Row row, Row newRow) {
     var departure = new Departure(row.id(), newRow.version(), row.vector(), newRow.vector(), 0);
     return applyRemoval(caller, row, departure);
   }
 
   /** The cell keeps the row if it knows {@code intentVersion} as completed. */
-  static CompletableFuture<Void> deleteRow(RecoveryCaller caller, Row row, long intentVersion) {
+  static CompletableFuture<Void> deleteRow(RepairCaller caller, Row row, long intentVersion) {
     return applyRemoval(caller, row, null, intentVersion);
   }
 
   private static CompletableFuture<Void> applyRemoval(
-      RecoveryCaller caller,
-      Row row,
-      @Nullable Departure departure,
-      long... removalIntentVersions) {
+      RepairCaller caller, Row row, @Nullable Departure departure, long... removalIntentVersions) {
     return applyChanges(
         caller,
         row.vector(),
@@ -58,7 +55,7 @@ final class CellUpdater {
 
   /** A cell may refine or collapse its leaves at any time, so the route can be stale. */
   private static CompletableFuture<Void> applyChanges(
-      RecoveryCaller caller,
+      RepairCaller caller,
       float[] vector,
       LongFunction<PointChanges> createChanges,
       long... removalIntentVersions) {
@@ -82,14 +79,14 @@ final class CellUpdater {
 
   /** Yields whether to route the change again. */
   private static CompletableFuture<Boolean> handleOutcome(
-      RecoveryCaller caller, long label, GroupCaller.Outcome outcome) {
+      RepairCaller caller, long label, GroupCaller.Outcome outcome) {
     if (!(outcome.reply() instanceof CellWriteReply reply)) {
-      throw RecoveryCaller.createFailure(Ids.formatGroup(label), outcome.reply());
+      throw RepairCaller.createFailure(Ids.formatGroup(label), outcome.reply());
     }
     if (reply.unownedLeafIds().length == 0) {
       return completedFuture(false);
     }
     caller.context.synchronizer().refresh(outcome.address());
-    return Futures.delay(caller.scheduler, RecoveryCaller.RETRY_DELAY_NANOS).thenApply(_ -> true);
+    return Futures.delay(caller.scheduler, RepairCaller.RETRY_DELAY_NANOS).thenApply(_ -> true);
   }
 }

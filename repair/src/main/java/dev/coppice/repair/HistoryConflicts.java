@@ -28,17 +28,17 @@ import java.util.stream.Collectors;
 final class HistoryConflicts {
   private static final int MAX_SOURCE_COUNT = 16;
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final Map<RowSource.Halted, Long> lastVersionsBySurvivor = new HashMap<>();
   private final Map<Long, Set<String>> addressesByGroupId = new TreeMap<>();
 
-  private HistoryConflicts(RecoveryCaller caller) {
+  private HistoryConflicts(RepairCaller caller) {
     this.caller = caller;
   }
 
   /** Yields, by group id, the addresses of the replicas that conflict with the latest log. */
   static CompletableFuture<Map<Long, Set<String>>> findAddresses(
-      RecoveryCaller caller, List<RowSource.Halted> shardSurvivors) {
+      RepairCaller caller, List<RowSource.Halted> shardSurvivors) {
     var conflicts = new HistoryConflicts(caller);
     var latestByGroupId = new HashMap<Long, RowSource.Halted>();
     var filled = new ArrayList<>(shardSurvivors);

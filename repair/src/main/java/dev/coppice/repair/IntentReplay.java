@@ -24,10 +24,10 @@ import java.util.function.Predicate;
 final class IntentReplay {
   private static final int MAX_SOURCE_COUNT = 16;
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final Predicate<Row> hasLiveOwner;
 
-  IntentReplay(RecoveryCaller caller, Predicate<Row> hasLiveOwner) {
+  IntentReplay(RepairCaller caller, Predicate<Row> hasLiveOwner) {
     this.caller = caller;
     this.hasLiveOwner = hasLiveOwner;
   }

@@ -28,13 +28,13 @@ final class NodeFinder {
    * #START_TIMEOUT_NANOS}, because it must not be evicted.
    */
   static CompletableFuture<Optional<NodeRecord>> findNode(
-      RecoveryCaller caller, String address, long deadlineNanos) {
+      RepairCaller caller, String address, long deadlineNanos) {
     return findNode(
         caller, address, deadlineNanos, caller.context.nanoTime() + START_TIMEOUT_NANOS);
   }
 
   private static CompletableFuture<Optional<NodeRecord>> findNode(
-      RecoveryCaller caller, String address, long deadlineNanos, long startDeadlineNanos) {
+      RepairCaller caller, String address, long deadlineNanos, long startDeadlineNanos) {
     var inspect = new InspectNode(caller.context.map().getVersion(), new long[0]);
     return caller
         .callAddress(address, 0, inspect, deadlineNanos)
@@ -59,14 +59,13 @@ final class NodeFinder {
   }
 
   /** Like {@link #findNode}, but makes one attempt, and fails at once if a member is starting. */
-  static CompletableFuture<Optional<NodeRecord>> probeAddress(
-      RecoveryCaller caller, String address) {
+  static CompletableFuture<Optional<NodeRecord>> probeAddress(RepairCaller caller, String address) {
     long nowNanos = caller.context.nanoTime();
     return findNode(caller, address, nowNanos, nowNanos);
   }
 
   /** Yields whether the node belongs to another cluster, or has no data of any. */
-  private static CompletableFuture<Boolean> isNonMember(RecoveryCaller caller, String address) {
+  private static CompletableFuture<Boolean> isNonMember(RepairCaller caller, String address) {
     return sendRequest(caller, address, new PingRequest())
         .thenCompose(
             reply -> {
@@ -84,7 +83,7 @@ final class NodeFinder {
   }
 
   private static CompletableFuture<Message> sendRequest(
-      RecoveryCaller caller, String address, Message request) {
+      RepairCaller caller, String address, Message request) {
     var future = new CompletableFuture<Message>();
     caller.context.rpc().call(address, request, TIMEOUT_NANOS, future::complete);
     return future;

@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 final class Ownership {
   private static final long TIMEOUT_NANOS = MINUTES.toNanos(2);
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final ClusterMap map;
   private final long deadlineNanos;
   private final Map<Long, long[]> leafIdsByLabel = new TreeMap<>();
@@ -43,7 +43,7 @@ final class Ownership {
   private Set<Long> restoredLabels = Set.of();
   private RoutingTree tree;
 
-  private Ownership(RecoveryCaller caller) {
+  private Ownership(RepairCaller caller) {
     this.caller = caller;
     map = caller.context.map();
     deadlineNanos = caller.context.nanoTime() + TIMEOUT_NANOS;
@@ -54,7 +54,7 @@ final class Ownership {
    * Inspects all cells until they are idle in two successive rounds. One round is no snapshot: a
    * whole handoff can fall between the inspections of its recipient and its donor.
    */
-  static CompletableFuture<Ownership> waitUntilStable(RecoveryCaller caller) {
+  static CompletableFuture<Ownership> waitUntilStable(RepairCaller caller) {
     var ownership = new Ownership(caller);
     return Futures.repeat(caller.scheduler, ownership::runRound).thenApply(_ -> ownership);
   }
@@ -86,8 +86,7 @@ final class Ownership {
 
   private CompletableFuture<Boolean> runRound() {
     if (caller.context.nanoTime() > deadlineNanos) {
-      throw RecoveryCaller.createFailure(
-          "the handoffs of cells %s do not end".formatted(busyLabels));
+      throw RepairCaller.createFailure("the handoffs of cells %s do not end".formatted(busyLabels));
     }
     leafIdsByLabel.clear();
     busyLabels.clear();
@@ -97,7 +96,7 @@ final class Ownership {
             _ ->
                 endRound()
                     ? completedFuture(false)
-                    : Futures.delay(caller.scheduler, RecoveryCaller.RETRY_DELAY_NANOS)
+                    : Futures.delay(caller.scheduler, RepairCaller.RETRY_DELAY_NANOS)
                         .thenApply(_ -> true));
   }
 
@@ -112,7 +111,7 @@ final class Ownership {
                 return;
               }
               CellInspection cell =
-                  RecoveryCaller.getResult(
+                  RepairCaller.getResult(
                       outcome.reply(), CellInspection.class, Ids.formatGroup(label));
               map.merge(cell.map());
               leafIdsByLabel.put(label, cell.leafIds());

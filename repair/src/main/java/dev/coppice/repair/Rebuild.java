@@ -13,6 +13,9 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.repair.eviction.EvictionNotifier;
+import dev.coppice.repair.eviction.RepairFence;
+import dev.coppice.repair.eviction.RepairVersions;
 import dev.coppice.server.directory.Directory;
 import dev.coppice.server.message.RecoveryCall.ReplaceGroup;
 import dev.coppice.server.message.RecoveryCall.TrustDisks;
@@ -57,7 +60,7 @@ final class Rebuild {
   /** Exceeds the map versions that a lost directory has published to clients alone. */
   private static final long MAP_VERSION_GAP = 1L << 32;
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final ClusterMap map;
   private final Survey survey;
   private final EvictionNotifier notifier;
@@ -77,8 +80,7 @@ final class Rebuild {
   /** The cells that this run and the interrupted ones before it have filled from survivors. */
   private final NavigableSet<Long> unreconciledLabels = new TreeSet<>();
 
-  Rebuild(
-      RecoveryCaller caller, Survey survey, EvictionNotifier notifier, Consumer<String> onStep) {
+  Rebuild(RepairCaller caller, Survey survey, EvictionNotifier notifier, Consumer<String> onStep) {
     this.notifier = notifier;
     this.caller = caller;
     this.survey = survey;
@@ -98,7 +100,7 @@ final class Rebuild {
 
   CompletableFuture<Void> run() {
     caller.recoveryVersion =
-        RecoveryVersions.createFirst(survey.getRecovery().version(), caller.scheduler.getRandom());
+        RepairVersions.createFirst(survey.getRecovery().version(), caller.scheduler.getRandom());
     return haltLostGroups()
         .thenCompose(_ -> releaseCells())
         .thenCompose(_ -> lostIds.length == 0 ? Futures.createCompleted() : replaceLostGroups());
@@ -162,7 +164,7 @@ final class Rebuild {
     return updateNodes(haltedIds, List.of(createRecoveryFact(remainingIds)))
         .thenRun(
             () -> {
-              throw RecoveryCaller.createFailure(
+              throw RepairCaller.createFailure(
                   ("the disks of the cells %s were restored from before a change of their leaves,"
                           + " so these cells are halted and must be rebuilt")
                       .formatted(restoredLabels));
@@ -233,7 +235,7 @@ final class Rebuild {
               ownedLeafIds.addAll(LongArrayList.wrap(leafIds));
               if (leafIds.length > 0) {
                 labels.add(label);
-              } else if (label > RecoveryFence.DONOR_LABEL) {
+              } else if (label > RepairFence.DONOR_LABEL) {
                 facts.add(Placement.createRetired(label));
               }
             });
@@ -241,7 +243,7 @@ final class Rebuild {
         OrphanAssignment.create(
             ownership.getTree(),
             ownedLeafIds,
-            Math.max(RecoveryFence.DONOR_LABEL, findMaxLabel(Long.MAX_VALUE)) + 1);
+            Math.max(RepairFence.DONOR_LABEL, findMaxLabel(Long.MAX_VALUE)) + 1);
     Set<Long> newLabels = assignment.leafIdsByLabel().keySet();
     labels.addAll(newLabels);
     unreconciledLabels.addAll(newLabels);
@@ -280,8 +282,7 @@ final class Rebuild {
             rowCount ->
                 onStep.accept(
                     "Copied %d rows to the new ID shards, which refuse writes for %d s"
-                        .formatted(
-                            rowCount, NANOSECONDS.toSeconds(RecoveryFence.READ_ONLY_NANOS))));
+                        .formatted(rowCount, NANOSECONDS.toSeconds(RepairFence.READ_ONLY_NANOS))));
   }
 
   private CompletableFuture<Void> rebuildDirectory() {
@@ -292,7 +293,7 @@ final class Rebuild {
         Directory.createFirstCommand(
             map.createDelta(0).facts(),
             map.getVersion() + MAP_VERSION_GAP,
-            findMaxLabel(RecoveryFence.DONOR_LABEL) + LABEL_GAP);
+            findMaxLabel(RepairFence.DONOR_LABEL) + LABEL_GAP);
     return replaceGroup(Ids.DIRECTORY, firstCommand)
         .thenCompose(_ -> caller.waitForQuorum(Ids.DIRECTORY))
         .thenRun(() -> onStep.accept("Rebuilt the directory from the maps of the nodes"));

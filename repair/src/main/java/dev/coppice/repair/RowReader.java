@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * uses another voter. A read that finds no intact replica throws {@link DamagedSourceException}.
  */
 final class RowReader {
-  /** A row that the recovery needs fails its checksum in every replica of {@code source}. */
+  /** A row that the repair needs fails its checksum in every replica of {@code source}. */
   static final class DamagedSourceException extends CoppiceException {
     private static final long serialVersionUID = 1;
 
@@ -60,7 +60,7 @@ final class RowReader {
 
   private static final int MAX_READ_ATTEMPT_COUNT = 5;
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final RowSource source;
   private final Set<String> damagedAddresses = new HashSet<>();
 
@@ -70,7 +70,7 @@ final class RowReader {
   private long cursorId;
   private int attemptCount = 1;
 
-  private RowReader(RecoveryCaller caller, RowSource source) {
+  private RowReader(RepairCaller caller, RowSource source) {
     this.caller = caller;
     this.source = source;
     address = source.halted() == null ? null : source.halted().address();
@@ -78,7 +78,7 @@ final class RowReader {
 
   /** Yields the halted replicas of cells and ID shards on {@code nodes} that have any state. */
   static CompletableFuture<List<RowSource.Halted>> listSurvivors(
-      RecoveryCaller caller, Collection<NodeRecord> nodes) {
+      RepairCaller caller, Collection<NodeRecord> nodes) {
     var survivors = new ArrayList<RowSource.Halted>();
     return caller
         .forEach(
@@ -88,7 +88,7 @@ final class RowReader {
                     .callAddress(node.address(), 0, new ListSurvivors(), caller.createDeadline())
                     .thenAccept(
                         reply ->
-                            RecoveryCaller.getResult(
+                            RepairCaller.getResult(
                                     reply, SurvivorList.class, "node " + node.address())
                                 .survivors()
                                 .stream()
@@ -99,32 +99,31 @@ final class RowReader {
   }
 
   static <T extends RecoveryResult> CompletableFuture<T> inspectSurvivor(
-      RecoveryCaller caller, RowSource source, Class<T> type) {
+      RepairCaller caller, RowSource source, Class<T> type) {
     return new RowReader(caller, source)
         .callIntactReplica(new InspectSurvivor(source.getMemberId(), /* isCommittedOnly= */ false))
-        .thenApply(reply -> RecoveryCaller.getResult(reply, type, source.formatName()));
+        .thenApply(reply -> RepairCaller.getResult(reply, type, source.formatName()));
   }
 
   /** Inspects a halted ID shard without its unapplied entries, even if its rows are damaged. */
   static CompletableFuture<ShardSurvivor> inspectCommittedState(
-      RecoveryCaller caller, RowSource source) {
+      RepairCaller caller, RowSource source) {
     return new RowReader(caller, source)
         .callIntactReplica(new InspectSurvivor(source.getMemberId(), /* isCommittedOnly= */ true))
         .thenApply(
-            reply -> RecoveryCaller.getResult(reply, ShardSurvivor.class, source.formatName()));
+            reply -> RepairCaller.getResult(reply, ShardSurvivor.class, source.formatName()));
   }
 
   /** Returns how many ids one call of {@link #findRows} may have. */
-  static int getMaxIdCount(RecoveryCaller caller) {
+  static int getMaxIdCount(RepairCaller caller) {
     return PointChanges.getMaxCount(
         caller.context.tuning().chunkBytes(), caller.context.getSettings().dimension());
   }
 
-  static CompletableFuture<FoundRows> findRows(
-      RecoveryCaller caller, RowSource source, long[] ids) {
+  static CompletableFuture<FoundRows> findRows(RepairCaller caller, RowSource source, long[] ids) {
     return new RowReader(caller, source)
         .callIntactReplica(new FindRows(source.getMemberId(), ids))
-        .thenApply(reply -> RecoveryCaller.getResult(reply, FoundRows.class, source.formatName()));
+        .thenApply(reply -> RepairCaller.getResult(reply, FoundRows.class, source.formatName()));
   }
 
   /**
@@ -132,7 +131,7 @@ final class RowReader {
    * again with a new snapshot, so {@code onPage} must accept a row twice. See {@link OpenRows}.
    */
   static CompletableFuture<Void> readRows(
-      RecoveryCaller caller,
+      RepairCaller caller,
       RowSource source,
       int[] shardIndexes,
       List<TreeNode> pathNodes,
@@ -147,7 +146,7 @@ final class RowReader {
                     requireNonNull(reader.address),
                     0,
                     new ReadRows(reader.cursorId),
-                    RecoveryCaller.TIMEOUT_NANOS);
+                    RepairCaller.TIMEOUT_NANOS);
     return Futures.repeat(
         caller.scheduler,
         () -> fetchPage.get().thenCompose(reply -> reader.handlePage(reply, onPage)));
@@ -163,7 +162,7 @@ final class RowReader {
     if (reply instanceof RecoveryReply(DamagedRow damage)) {
       chooseOtherVoter(damage);
     } else if (cursorId == 0 || attemptCount++ == MAX_READ_ATTEMPT_COUNT) {
-      throw RecoveryCaller.createFailure(source.formatName(), reply);
+      throw RepairCaller.createFailure(source.formatName(), reply);
     }
     cursorId = 0;
     return completedFuture(true);

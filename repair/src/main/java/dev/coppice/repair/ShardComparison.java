@@ -37,19 +37,19 @@ final class ShardComparison {
   /** A halted replica, and the ids whose writes the cells may or may not have applied. */
   private record History(RowSource source, Set<Long> openIds) {}
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final ClusterMap map;
   private final Map<Long, List<History>> historiesByGroupId = new TreeMap<>();
   private final Map<Long, NavigableSet<Long>> differingIdsByGroupId = new TreeMap<>();
 
-  private ShardComparison(RecoveryCaller caller) {
+  private ShardComparison(RepairCaller caller) {
     this.caller = caller;
     map = caller.context.map();
   }
 
   /** Yields the ids by group id, for the shards that differ. All cells must be available. */
   static CompletableFuture<Map<Long, NavigableSet<Long>>> findDifferingIds(
-      RecoveryCaller caller, List<RowSource.Halted> survivors) {
+      RepairCaller caller, List<RowSource.Halted> survivors) {
     var comparison = new ShardComparison(caller);
     // A log is a prefix of a longer one that ends in the same term.
     List<RowSource.Halted> longestLogs =
@@ -136,11 +136,10 @@ final class ShardComparison {
 
   private CompletableFuture<Void> refreshMap(long deadlineNanos) {
     if (caller.context.nanoTime() > deadlineNanos) {
-      throw RecoveryCaller.createFailure(
-          "the routing tree names no owner for a row of an ID shard");
+      throw RepairCaller.createFailure("the routing tree names no owner for a row of an ID shard");
     }
     caller.context.synchronizer().refresh(null);
-    return Futures.delay(caller.scheduler, RecoveryCaller.RETRY_DELAY_NANOS);
+    return Futures.delay(caller.scheduler, RepairCaller.RETRY_DELAY_NANOS);
   }
 
   /** Finds the points that a history has deleted, or never had. */

@@ -37,7 +37,7 @@ final class ShardRebuild {
   private static final Comparator<Row> OLDEST_FIRST =
       Comparator.comparingLong(Row::version).thenComparing(Row::vector, Arrays::compare);
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final int[] shardIndexes;
 
   /** The versions of each id that has several. */
@@ -45,7 +45,7 @@ final class ShardRebuild {
 
   private long rowCount;
 
-  ShardRebuild(RecoveryCaller caller, long[] groupIds) {
+  ShardRebuild(RepairCaller caller, long[] groupIds) {
     this.caller = caller;
     shardIndexes = Arrays.stream(groupIds).mapToInt(Ids::getShardIndex).sorted().toArray();
   }
@@ -106,7 +106,7 @@ final class ShardRebuild {
             _ -> caller.forEach(olderRows, row -> CellUpdater.removeRow(caller, row, newest)));
   }
 
-  /** Until this entry a shard has no version, so no later recovery takes it for complete. */
+  /** Until this entry a shard has no version, so no later repair takes it for complete. */
   private CompletableFuture<?> finishRefill(int shardIndex) {
     Placement placement =
         requireNonNull(caller.context.map().getPlacement(Ids.getShardGroupId(shardIndex)));
@@ -121,7 +121,7 @@ final class ShardRebuild {
         .callLeader(groupId, new Refill(changes, maxVersion))
         .thenApply(
             outcome ->
-                RecoveryCaller.getResult(
+                RepairCaller.getResult(
                         outcome.reply(), RefillConflicts.class, Ids.formatGroup(groupId))
                     .storedRows());
   }

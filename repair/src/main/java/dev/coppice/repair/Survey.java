@@ -17,6 +17,7 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.repair.RowReader.DamagedSourceException;
+import dev.coppice.repair.eviction.EvictionCheck;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.message.RecoveryResult.NodeInspection;
 import dev.coppice.server.message.RecoveryResult.ReplicaState;
@@ -57,7 +58,7 @@ final class Survey {
     }
   }
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final AbsenceMonitor absences;
   private final ClusterMap map;
   private final Set<String> askedAddresses = new HashSet<>();
@@ -76,19 +77,19 @@ final class Survey {
   private boolean mayBothKindsLackWrites;
   private boolean hasLeaseHolder;
 
-  private Survey(RecoveryCaller caller, AbsenceMonitor absences) {
+  private Survey(RepairCaller caller, AbsenceMonitor absences) {
     this.absences = absences;
     this.caller = caller;
     map = caller.context.map();
   }
 
-  static CompletableFuture<Survey> takeSurvey(RecoveryCaller caller, AbsenceMonitor absences) {
+  static CompletableFuture<Survey> takeSurvey(RepairCaller caller, AbsenceMonitor absences) {
     return takeSurvey(caller, absences, MAX_ATTEMPT_COUNT);
   }
 
   /** Starts again if a node that the plan would evict turns out to be running. */
   private static CompletableFuture<Survey> takeSurvey(
-      RecoveryCaller caller, AbsenceMonitor absences, int attemptCount) {
+      RepairCaller caller, AbsenceMonitor absences, int attemptCount) {
     var survey = new Survey(caller, absences);
     return Futures.repeat(caller.scheduler, survey::findNodes)
         .thenCompose(_ -> caller.forEach(survey.map.getActivePlacements(), survey::probeGroup))
@@ -102,7 +103,7 @@ final class Survey {
                 return completedFuture(survey);
               }
               if (attemptCount == 1) {
-                throw RecoveryCaller.createFailure(
+                throw RepairCaller.createFailure(
                     ("some of the nodes %s are running, but do not answer the coordinating node"
                             + " reliably; stop them, or repair their links. Nothing was changed")
                         .formatted(String.join(", ", addresses)));
@@ -133,7 +134,7 @@ final class Survey {
     return absentNodes;
   }
 
-  /** Returns the state of the previous recovery, on which the plan builds. */
+  /** Returns the state of the previous repair, on which the plan builds. */
   Recovery getRecovery() {
     return recovery;
   }
@@ -171,7 +172,7 @@ final class Survey {
   }
 
   /**
-   * Returns whether the plan lets groups serve on nodes that a recovery on an absent node may have
+   * Returns whether the plan lets groups serve on nodes that a repair on an absent node may have
    * evicted. No disk shows that eviction, so only a present node's membership lease rules it out.
    */
   boolean mayBeEvicted() {
@@ -189,7 +190,7 @@ final class Survey {
 
   /**
    * Returns whether the present voters are a quorum without trust in their disks, and wait only
-   * because a recovery on an absent node may have evicted them.
+   * because a repair on an absent node may have evicted them.
    */
   private boolean isResumable(long groupId) {
     List<ReplicaState> waiting =
@@ -267,7 +268,7 @@ final class Survey {
             .distinct()
             .toList();
     if (!addresses.isEmpty()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           "the plan did not know the voters %s; run the command again"
               .formatted(String.join(", ", addresses)));
     }
@@ -398,7 +399,7 @@ final class Survey {
     mayBothKindsLackWrites = mayLackWrites(Ids::isCell) && mayLackWrites(Ids::isShard);
   }
 
-  /** A shard that a recovery has halted was compared by that run, if it had to be. */
+  /** A shard that a repair has halted was compared by that run, if it had to be. */
   private CompletableFuture<Void> compareHaltedShards() {
     List<Long> haltedIds =
         unavailableGroupIds.stream()

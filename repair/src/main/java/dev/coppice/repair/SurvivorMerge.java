@@ -39,7 +39,7 @@ final class SurvivorMerge {
   private static final int MAX_SOURCE_COUNT = 16;
   private static final PointChanges NO_CHANGES = new PointChanges(List.of(), List.of());
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final Ownership ownership;
   private final OrphanAssignment assignment;
   private final RoutingTree orphanTree;
@@ -57,7 +57,7 @@ final class SurvivorMerge {
 
   /** {@code shardIndexes} are those of the lost ID shards, sorted. */
   SurvivorMerge(
-      RecoveryCaller caller,
+      RepairCaller caller,
       Ownership ownership,
       OrphanAssignment assignment,
       int[] shardIndexes,

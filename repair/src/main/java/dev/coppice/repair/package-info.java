@@ -3,8 +3,8 @@
  * cell and in an ID shard, so each kind can be rebuilt from the other, and the directory from the
  * nodes' maps.
  *
- * <p>{@link dev.coppice.repair.RecoveryService} is the entry point on each node. {@code
- * RecoveryRun} lists the steps, and {@code journal/recovery.md} gives the reasons.
+ * <p>{@link dev.coppice.repair.RepairService} is the entry point on each node. {@code RepairRun}
+ * lists the steps.
  */
 @NullMarked
 package dev.coppice.repair;

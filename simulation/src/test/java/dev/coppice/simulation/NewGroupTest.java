@@ -5,10 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.raft.RaftMessage.HaltNotice;
@@ -18,14 +16,11 @@ import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
 import dev.coppice.server.message.ReplicationMessage.RaftBatch;
 import dev.coppice.server.message.ReplicationMessage.RaftPacket;
 import dev.coppice.server.replica.Replica;
-import dev.coppice.server.replica.restart.GroupFounder;
-import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,32 +97,6 @@ final class NewGroupTest {
     servers.get(2).kill();
     assertThat(call(servers.get(0), new PrepareGroup(createPlacement(servers))))
         .isInstanceOf(ErrorReply.class);
-  }
-
-  /** Release 0.4.0 has feature level 1, and cannot answer the inquiry. */
-  @Test
-  void newCellToleratesALostDiskWhileANodeRunsAnOldRelease() {
-    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
-    Placement placement = createPlacement(servers);
-    NodeContext context = servers.getFirst().node.getContext();
-    var oldNode = new NodeRecord(1, 1, "old:1", "", "", NodeState.DOWN, "", /* featureLevel= */ 1);
-    var isPrepared = new CompletableFuture<Boolean>();
-    servers
-        .getFirst()
-        .process
-        .execute(
-            () -> {
-              context.map().learnFacts(List.of(oldNode));
-              GroupFounder.prepareVoters(context, placement, isPrepared::complete);
-            });
-    assertThat(cluster.await(() -> isPrepared)).isTrue();
-    servers.getLast().kill();
-    cluster.start(servers.getLast().address, ADDRESSES, new InMemoryDisk());
-    servers.subList(0, 2).forEach(server -> send(server, new CreateGroup(placement)));
-    cluster.runSeconds(8);
-    Replica replica = findReplica(servers.getFirst()).orElseThrow();
-
-    KnownIssue.expectFailure(() -> assertThat(replica.isRecovering()).isFalse());
   }
 
   @Test

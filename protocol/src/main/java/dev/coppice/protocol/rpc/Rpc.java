@@ -407,7 +407,8 @@ public final class Rpc implements Transport.Listener {
                     Ids.formatClusterId(clusterId))
             : "%s has historyId=%x, expected %x, because `coppice recover` has evicted nodes"
                 .formatted(peer.address, reply.getHistoryId(), getHistoryId());
-    if (foreignAddresses.add(peer.address)) {
+    // Every process meets another history for a moment during a repair.
+    if (isOfOtherCluster(reply) && foreignAddresses.add(peer.address)) {
       LOGGER.warn("{}", message);
     }
     // Only a redirect proves that the request had no effect. Any other call ends without a reply.

@@ -24,8 +24,7 @@ import java.util.stream.LongStream;
 /**
  * Keeps a quorum whose voters have all restarted from serving if a recovery may have evicted them
  * meanwhile. A {@link MembershipLease} of this node rules that out, as does the map of a node that
- * has one. Otherwise the group needs the maps of its absent and demoted voters. See
- * journal/evicted-nodes-acknowledge-lost-writes.md.
+ * has one. Otherwise the group needs the maps of its absent and demoted voters.
  */
 public final class DemotedVoterCheck {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);

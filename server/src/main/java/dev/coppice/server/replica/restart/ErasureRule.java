@@ -19,7 +19,7 @@ import java.util.OptionalLong;
 /**
  * Decides whether a voter counts as {@linkplain dev.coppice.raft.RaftHost#isErased erased}. Another
  * node at its address does not suffice: the voter may still run behind a partition, and see the
- * same about this one. See journal/both-voters-replaced-across-partition.md.
+ * same about this one.
  */
 public final class ErasureRule {
   /** Up to this many voters, only a configuration of two can depend on an erased one. */

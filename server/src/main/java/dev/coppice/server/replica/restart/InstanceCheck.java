@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 /**
  * Numbers the Raft batches of a run, and returns to each node the highest number of its run. A
  * number that this process has not reached proves another instance of its run: it is a clone, or
- * was resumed from a memory snapshot. See journal/memory-snapshot-restores-sync-position.md.
+ * was resumed from a memory snapshot.
  */
 public final class InstanceCheck {
   private final long runId;

@@ -10,7 +10,7 @@ import dev.coppice.server.storage.CommitPositions;
 /**
  * Proves that no recovery has evicted a node while it was stopped. A recovery evicts only nodes
  * that have been silent for {@link #EVICTION_DELAY_NANOS}, which exceeds any stop that the lease
- * outlasts. See journal/evicted-nodes-acknowledge-lost-writes.md.
+ * outlasts.
  */
 public final class MembershipLease {
   private static final long DURATION_NANOS = SECONDS.toNanos(20);

@@ -22,8 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds out whether a node that restarts as the sole voter of a group has an old disk. No quorum
- * can reveal that, because the node is a quorum by itself; see
- * journal/old-sole-voter-rolls-back-cluster.md.
+ * can reveal that, because the node is a quorum by itself.
  *
  * <p>A sole voter commits each change of its group. So another node's placement that is newer than
  * the replica's configuration proves a rollback. The node asks every address that it knows for its

@@ -1,4 +1,4 @@
-package dev.coppice.repair;
+package dev.coppice.repair.eviction;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * EvictionCheck} can form a cluster that never contacts this one. The notices never end, because an
  * old disk can return at any time.
  */
-final class EvictionNotifier {
+public final class EvictionNotifier {
   private static final Logger LOGGER = LoggerFactory.getLogger(EvictionNotifier.class);
   private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long LOG_INTERVAL_NANOS = MINUTES.toNanos(1);
@@ -40,14 +40,14 @@ final class EvictionNotifier {
 
   private final NodeContext context;
   private final ClusterMap map;
-  private final RecoveryFence fence;
+  private final RepairFence fence;
   private long nextSendNanos;
   private long nextLogNanos;
 
   /** The members that the notice of this node's eviction has listed, or none. */
   private long[] remainingNodeIds = {};
 
-  EvictionNotifier(NodeContext context, RecoveryFence fence) {
+  EvictionNotifier(NodeContext context, RepairFence fence) {
     this.context = context;
     this.fence = fence;
     map = context.map();
@@ -76,7 +76,7 @@ final class EvictionNotifier {
     }
   }
 
-  void sendNotice(String address) {
+  public void sendNotice(String address) {
     var notice =
         new EvictionNotice(
             context.nodeId(),
@@ -89,8 +89,8 @@ final class EvictionNotifier {
 
   /**
    * Handles a notice of the same history, so of evictions by 0.6.0, which started no history.
-   * Merges them, unless this node's cluster has evicted the sender's. After recoveries on both
-   * sides of a partition, all nodes would otherwise set their data aside.
+   * Merges them, unless this node's cluster has evicted the sender's. After repairs on both sides
+   * of a partition, all nodes would otherwise set their data aside.
    */
   void handleNotice(EvictionNotice notice) {
     List<NodeRecord> members = findNodes(notice.memberNodeIds());

@@ -1,12 +1,8 @@
-package dev.coppice.repair;
+package dev.coppice.repair.eviction;
 
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
-import dev.coppice.protocol.message.AdminMessage.RecoverReply;
-import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
-import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -14,37 +10,29 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.membership.RejoinCondition;
 import dev.coppice.server.message.MembershipMessage.EvictionNotice;
 import dev.coppice.server.message.MembershipMessage.NodeReport;
-import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's part in recoveries: it coordinates them on request, and obeys any coordinator. */
-public final class RecoveryService {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);
-  private static final int MAX_RUN_COUNT = 16;
+/** Finds out whether a repair has evicted this node, and keeps evicted nodes out of the cluster. */
+public final class EvictionService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EvictionService.class);
 
   private final NodeContext context;
   private final ReplicaSet replicas;
-  private final RecoveryFence fence;
+  private final RepairFence fence;
   private final EvictionCheck evictionCheck;
   private final EvictionNotifier evictionNotifier;
   private final AnnouncerCheck announcerCheck;
   private final HistoryTracker historyTracker;
-  private final RecoveryParticipant participant;
   private final Runnable onEvicted;
-
-  /** The runs that this node has coordinated, oldest first. */
-  private final LinkedHashMap<Long, RecoveryRun> runsById = new LinkedHashMap<>();
-
   private boolean isStarted;
   private boolean isEvicted;
 
@@ -52,26 +40,32 @@ public final class RecoveryService {
    * @param dispatcher receives the requests that {@link #interceptRequest} has held
    * @param onEvicted must stop the node, set its data aside and start a new node
    */
-  public RecoveryService(
+  public EvictionService(
       NodeContext context,
       NodeStore store,
-      NodeRecord self,
       ReplicaSet replicas,
       Consumer<Request> dispatcher,
       Runnable onEvicted) {
     this.context = context;
     this.replicas = replicas;
     this.onEvicted = onEvicted;
-    fence = new RecoveryFence(context);
+    fence = new RepairFence(context);
     evictionCheck = new EvictionCheck(context, dispatcher);
     evictionNotifier = new EvictionNotifier(context, fence);
     announcerCheck = new AnnouncerCheck(context, evictionNotifier);
     historyTracker = new HistoryTracker(context, store, evictionNotifier, this::onHistoryChange);
-    participant = new RecoveryParticipant(context, store, self, replicas, historyTracker);
     context.rpc().setHistoryListener(historyTracker);
   }
 
-  /** Returns true if {@code request} belongs to a recovery, or must not be dispatched now. */
+  public EvictionNotifier getNotifier() {
+    return evictionNotifier;
+  }
+
+  public HistoryTracker getHistoryTracker() {
+    return historyTracker;
+  }
+
+  /** Returns true if {@code request} is answered, dropped or held, and must not be dispatched. */
   public boolean interceptRequest(Request request) {
     if (request.getMessage() instanceof EvictionNotice notice) {
       evictionNotifier.handleNotice(notice);
@@ -88,18 +82,7 @@ public final class RecoveryService {
       }
       return true;
     }
-    switch (request.getMessage()) {
-      case RecoveryRequest recovery -> participant.handleRequest(recovery, request);
-      case RecoverRequest recover -> {
-        startRun(recover);
-        sendReport(recover.runId(), request);
-      }
-      case RecoverPoll poll -> sendReport(poll.runId(), request);
-      default -> {
-        return false;
-      }
-    }
-    return true;
+    return false;
   }
 
   /** Returns whether the node must answer no query, because it is or may be evicted. */
@@ -139,7 +122,7 @@ public final class RecoveryService {
     return delta == null
         ? new RejoinCondition(
             map.getHistory().getId(),
-            RecoveryVersions.getLowestOfRunCount(map.getRecovery().version()))
+            RepairVersions.getLowestOfRunCount(map.getRecovery().version()))
         : new RejoinCondition(delta.getHistory().getId(), 0);
   }
 
@@ -162,7 +145,7 @@ public final class RecoveryService {
   }
 
   private static boolean omitsNode(Fact fact, long nodeId) {
-    return fact instanceof Fact.Recovery recovery && RecoveryFence.isOmitted(recovery, nodeId, 0);
+    return fact instanceof Fact.Recovery recovery && RepairFence.isOmitted(recovery, nodeId, 0);
   }
 
   private void onHistoryChange() {
@@ -199,27 +182,5 @@ public final class RecoveryService {
     evictionCheck.tick();
     evictionNotifier.tick();
     fence.tick();
-    participant.tick();
-  }
-
-  private void startRun(RecoverRequest request) {
-    if (!runsById.containsKey(request.runId())) {
-      if (runsById.size() == MAX_RUN_COUNT) {
-        runsById.pollFirstEntry();
-      }
-      var run = new RecoveryRun(context, evictionNotifier, request);
-      runsById.put(request.runId(), run);
-      run.start();
-    }
-  }
-
-  private void sendReport(long runId, Request request) {
-    RecoveryRun run = runsById.get(runId);
-    if (run == null) {
-      request.replyError(ErrorCode.NOT_FOUND, "the coordinating node has restarted");
-    } else {
-      request.reply(new RecoverReply(run.getReport()));
-      run.recordPoll();
-    }
   }
 }

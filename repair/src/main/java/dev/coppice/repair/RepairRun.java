@@ -12,6 +12,7 @@ import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
+import dev.coppice.repair.eviction.EvictionNotifier;
 import dev.coppice.server.message.RecoveryCall.PrepareHistory;
 import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
 import dev.coppice.server.message.RecoveryCall.SwitchHistory;
@@ -27,13 +28,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One run of {@code coppice recover}: plans, checks the operator's consent, and reports. */
-final class RecoveryRun {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryRun.class);
+final class RepairRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairRun.class);
 
   private static final int MAX_LEASE_WAIT_COUNT = 3;
   private static final int POLL_TIMEOUT_SECONDS = 5;
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final AbsenceMonitor absences;
   private final EvictionNotifier notifier;
   private final RecoverRequest request;
@@ -44,9 +45,9 @@ final class RecoveryRun {
   private int leaseWaitCount;
   private CompletableFuture<Void> nextPoll = Futures.createCompleted();
 
-  RecoveryRun(NodeContext context, EvictionNotifier notifier, RecoverRequest request) {
+  RepairRun(NodeContext context, EvictionNotifier notifier, RecoverRequest request) {
     this.notifier = notifier;
-    caller = new RecoveryCaller(context);
+    caller = new RepairCaller(context);
     absences = new AbsenceMonitor(caller);
     this.request = request;
   }
@@ -70,7 +71,7 @@ final class RecoveryRun {
   private CompletableFuture<Survey> confirmPlan(Survey survey) {
     String extension = plan == null ? null : findPlanExtension(plan, survey);
     if (extension != null) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           "the plan has changed: it now %s; review it without --yes. Nothing was changed"
               .formatted(extension));
     }
@@ -84,7 +85,7 @@ final class RecoveryRun {
         SECONDS.toNanos(POLL_TIMEOUT_SECONDS),
         () ->
             poll.completeExceptionally(
-                RecoveryCaller.createFailure(
+                RepairCaller.createFailure(
                     "the client has not polled the plan for %d s. Nothing was changed"
                         .formatted(POLL_TIMEOUT_SECONDS))));
     return poll.thenApply(_ -> survey);
@@ -156,7 +157,7 @@ final class RecoveryRun {
       return Futures.createCompleted();
     }
     if (!survey.getConflictingAddresses().isEmpty()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           ("two histories of an ID shard have used the same versions, so a merge would drop points"
                   + " of both. The replicas on %s conflict with other voters. Stop the nodes that"
                   + " were absent during the restore to keep the later history, or the restored"
@@ -166,7 +167,7 @@ final class RecoveryRun {
               .formatted(String.join(", ", survey.getConflictingAddresses())));
     }
     if (survey.evictsNodes() && !survey.findOutdatedAddresses().isEmpty()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           ("the plan evicts nodes, which needs the new release on every present node; restart %s"
                   + " with it, without waiting for /readyz, and run the command again. Nothing was"
                   + " changed")
@@ -174,19 +175,19 @@ final class RecoveryRun {
     }
     long[] waitingIds = survey.getGroupIds(Action.TRUST_DISKS);
     if (waitingIds.length > 0 && !request.trustsDisks()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           "%s waits for its absent voters; start them, or pass --trust-disks. Nothing was changed"
               .formatted(Ids.formatGroup(waitingIds[0])));
     }
     if (survey.isDataAtRisk() && !request.acceptsDataLoss()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           (survey.areBothKindsLost()
                   ? "a cell and an ID shard are both lost; start the absent nodes, or"
                   : "a halted ID shard may have writes that the cells lack; to discard them,")
               + " pass --accept-data-loss. Nothing was changed");
     }
     if (survey.mayBeEvicted() && !request.acceptsDataLoss()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           "a recovery on an absent node may have evicted the present nodes; start the absent nodes,"
               + " or, if no recovery has run on them, pass --accept-data-loss. Nothing was"
               + " changed");
@@ -194,7 +195,7 @@ final class RecoveryRun {
 
     if (survey.evictsNodes() && !absences.areLeasesExpired(survey.getAbsentNodes())) {
       if (++leaseWaitCount > MAX_LEASE_WAIT_COUNT) {
-        throw RecoveryCaller.createFailure(
+        throw RepairCaller.createFailure(
             "nodes keep starting and stopping; keep each one running or stopped. Nothing was"
                 + " changed");
       }
@@ -228,7 +229,7 @@ final class RecoveryRun {
   private void checkAbsentNodes(Survey survey) {
     survey.checkVotersAreKnown();
     if (!absences.areLeasesExpired(survey.getAbsentNodes())) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           "an absent node may have returned, so no node was evicted and no group was rebuilt");
     }
   }

@@ -1,4 +1,4 @@
-package dev.coppice.repair;
+package dev.coppice.repair.eviction;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -33,17 +33,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refuses the requests that would undo a recovery. It decides from the node's map, which every node
- * that is not evicted has made durable before the recovery reads or creates any state.
+ * Refuses the requests that would undo a repair. It decides from the node's map, which every node
+ * that is not evicted has made durable before the repair reads or creates any state.
  */
-final class RecoveryFence {
+public final class RepairFence {
   /** The donor in the handoffs that fill rebuilt cells. Their labels follow it. */
-  static final long DONOR_LABEL = 1_000_000_000;
+  public static final long DONOR_LABEL = 1_000_000_000;
 
   /** Twice the longest request timeout, after which no attempt of an earlier write is retried. */
-  static final long READ_ONLY_NANOS = MILLISECONDS.toNanos(2L * Limits.MAX_TIMEOUT_MILLIS);
+  public static final long READ_ONLY_NANOS = MILLISECONDS.toNanos(2L * Limits.MAX_TIMEOUT_MILLIS);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryFence.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairFence.class);
   private static final long WARNING_NANOS = MINUTES.toNanos(5);
   private static final int READ_ONLY_INTERVAL_COUNT = 8;
   private static final long INTERVAL_NANOS = READ_ONLY_NANOS / READ_ONLY_INTERVAL_COUNT;
@@ -53,16 +53,16 @@ final class RecoveryFence {
   private long observedVersion;
   private long observedSinceNanos;
 
-  /** That of the latest recovery which this node took part in, or knew at its start. */
+  /** That of the latest repair which this node took part in, or knew at its start. */
   private long memberVersion;
 
   /**
-   * Whether the node has been a member outside a recovery. One that has just joined can be unknown
-   * to a recovery too, but has neither data nor facts of its own.
+   * Whether the node has been a member outside a repair. One that has just joined can be unknown to
+   * a repair too, but has neither data nor facts of its own.
    */
   private boolean isEstablished;
 
-  RecoveryFence(NodeContext context) {
+  RepairFence(NodeContext context) {
     this.context = context;
     map = context.map();
     memberVersion = map.getRecovery().version();
@@ -115,13 +115,12 @@ final class RecoveryFence {
 
   /** A node that has joined since {@code recovery} has known it from the start. */
   static boolean isOmitted(Recovery recovery, long nodeId, long knownVersion) {
-    return RecoveryVersions.getRunCount(recovery.version())
-            > RecoveryVersions.getRunCount(knownVersion)
+    return RepairVersions.getRunCount(recovery.version()) > RepairVersions.getRunCount(knownVersion)
         && recovery.memberNodeIds().length > 0
         && !LongArrayList.wrap(recovery.memberNodeIds()).contains(nodeId);
   }
 
-  /** Returns whether a recovery went on without this node, because no present node knew of it. */
+  /** Returns whether a repair went on without this node, because no present node knew of it. */
   private boolean checkOmission() {
     Recovery recovery = map.getRecovery();
     if (isEstablished && isOmitted(recovery, context.nodeId())) {
@@ -170,8 +169,8 @@ final class RecoveryFence {
         (int)
             Math.min(
                 READ_ONLY_INTERVAL_COUNT,
-                RecoveryVersions.getIntervalCount(recovery.version()) + passedCount);
-    observedVersion = RecoveryVersions.withIntervalCount(recovery.version(), intervalCount);
+                RepairVersions.getIntervalCount(recovery.version()) + passedCount);
+    observedVersion = RepairVersions.withIntervalCount(recovery.version(), intervalCount);
     observedSinceNanos += passedCount * INTERVAL_NANOS;
     map.learnFacts(
         List.of(
@@ -186,7 +185,7 @@ final class RecoveryFence {
   }
 
   private boolean isSuperseded(long recoveryVersion) {
-    return RecoveryVersions.isSuperseded(recoveryVersion, map.getRecovery().version());
+    return RepairVersions.isSuperseded(recoveryVersion, map.getRecovery().version());
   }
 
   /** The leaves of a lost donor's sealed handoff may belong to a rebuilt cell by now. */

@@ -1,4 +1,4 @@
-package dev.coppice.repair;
+package dev.coppice.repair.eviction;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * repair has stored the new history as pending. So a node that meets a descendant of its history
  * switches if it has that one pending, and is evicted otherwise.
  */
-final class HistoryTracker implements Rpc.HistoryListener {
+public final class HistoryTracker implements Rpc.HistoryListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryTracker.class);
 
   /** The status lists a node of a sibling history for this long after its last message. */
@@ -54,7 +54,7 @@ final class HistoryTracker implements Rpc.HistoryListener {
    * Stores {@code history} as pending. Returns false if it lacks the current or a pending history:
    * a concurrent repair may switch to that one, which would make siblings of the present nodes.
    */
-  boolean prepareHistory(ClusterHistory history) {
+  public boolean prepareHistory(ClusterHistory history) {
     ClusterHistory current = context.map().getHistory();
     var pendingHistories = new ArrayList<>(store.getPendingHistories());
     if (!history.includes(current.getId())
@@ -69,7 +69,7 @@ final class HistoryTracker implements Rpc.HistoryListener {
   }
 
   /** Returns false unless {@code historyId} is that of the current or a pending history. */
-  boolean switchHistory(long historyId) {
+  public boolean switchHistory(long historyId) {
     List<ClusterHistory> remainingHistories =
         store.getPendingHistories().stream().filter(each -> each.includes(historyId)).toList();
     // Each pending history descends from the earlier ones.

@@ -1,13 +1,13 @@
-package dev.coppice.repair;
+package dev.coppice.repair.eviction;
 
-import static dev.coppice.repair.RecoveryVersions.createFirst;
-import static dev.coppice.repair.RecoveryVersions.isSuperseded;
+import static dev.coppice.repair.eviction.RepairVersions.createFirst;
+import static dev.coppice.repair.eviction.RepairVersions.isSuperseded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class RecoveryVersionsTest {
+class RepairVersionsTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test

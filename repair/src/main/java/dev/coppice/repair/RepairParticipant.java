@@ -9,6 +9,8 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.repair.eviction.HistoryTracker;
+import dev.coppice.repair.eviction.RepairFence;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
 import dev.coppice.server.idshard.IdShard;
@@ -49,7 +51,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Carries out the calls of a coordinator on one node. */
-final class RecoveryParticipant {
+final class RepairParticipant {
   /** A refill is refused while this many flushes' worth of rows wait for a segment. */
   private static final int MAX_BUFFERED_FLUSH_COUNT = 32;
 
@@ -65,7 +67,7 @@ final class RecoveryParticipant {
   private final SurvivorReader survivors;
   private final HistoryTracker historyTracker;
 
-  RecoveryParticipant(
+  RepairParticipant(
       NodeContext context,
       NodeStore store,
       NodeRecord self,
@@ -214,7 +216,7 @@ final class RecoveryParticipant {
     }
   }
 
-  /** Any replica can serve the read, so that one with a damaged row does not stop the recovery. */
+  /** Any replica can serve the read, so that one with a damaged row does not stop the repair. */
   private void readGroup(long groupId, Request request, Consumer<Replica> action) {
     Replica replica = replicas.getServing(groupId);
     if (replica != null) {
@@ -299,7 +301,7 @@ final class RecoveryParticipant {
           Cell.IncomingHandoff incoming = cell.getIncoming();
           // The fence keeps an earlier run from activating the rows that it has staged.
           boolean isAbandoned =
-              incoming != null && incoming.attempt().donorLabel() == RecoveryFence.DONOR_LABEL;
+              incoming != null && incoming.attempt().donorLabel() == RepairFence.DONOR_LABEL;
           request.reply(
               new RecoveryReply(
                   new CellInspection(

@@ -1,4 +1,4 @@
-package dev.coppice.repair;
+package dev.coppice.repair.eviction;
 
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import java.util.random.RandomGenerator;
@@ -12,13 +12,13 @@ import java.util.random.RandomGenerator;
  *
  * <p>The steps from 128 on count the intervals of the read-only period that have passed.
  */
-final class RecoveryVersions {
+public final class RepairVersions {
   private static final int STEP_BITS = Recovery.STEP_BITS;
   private static final int COUNT_SHIFT = STEP_BITS + Integer.SIZE;
   private static final int STEP_MASK = (1 << STEP_BITS) - 1;
   private static final int FIRST_INTERVAL_STEP = 128;
 
-  private RecoveryVersions() {}
+  private RepairVersions() {}
 
   static long getRunCount(long version) {
     return version >>> COUNT_SHIFT;
@@ -39,7 +39,7 @@ final class RecoveryVersions {
   }
 
   /** Returns the first version of a run that supersedes that of {@code knownVersion}. */
-  static long createFirst(long knownVersion, RandomGenerator random) {
+  public static long createFirst(long knownVersion, RandomGenerator random) {
     return (((knownVersion >>> COUNT_SHIFT) + 1) << COUNT_SHIFT)
         | (Integer.toUnsignedLong(random.nextInt()) << STEP_BITS);
   }

@@ -1,4 +1,4 @@
-package dev.coppice.repair;
+package dev.coppice.repair.eviction;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 
 /**
  * Compares maps with a node of this cluster that has announced itself, but that the local map
- * lacks. Either the local map is so old that it may name no running node, or a recovery has gone on
- * without the announcer. See journal/returned-seed-splits-cluster.md.
+ * lacks. Either the local map is so old that it may name no running node, or a repair has gone on
+ * without the announcer.
  */
 final class AnnouncerCheck {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -66,17 +66,17 @@ final class AnnouncerCheck {
         });
   }
 
-  /** Returns whether {@code otherMap} may hold facts of a history that a recovery has ended. */
+  /** Returns whether {@code otherMap} may hold facts of a history that a repair has ended. */
   private boolean lacksRecovery(ClusterMap otherMap) {
-    return RecoveryVersions.getRunCount(otherMap.getRecovery().version())
-            < RecoveryVersions.getRunCount(map.getRecovery().version())
+    return RepairVersions.getRunCount(otherMap.getRecovery().version())
+            < RepairVersions.getRunCount(map.getRecovery().version())
         || otherMap.getNodes().stream()
             .filter(node -> !node.isEvicted())
             .map(node -> map.getNode(node.nodeId()))
             .anyMatch(known -> known != null && known.isEvicted());
   }
 
-  /** Each node decides from the notice whether the recovery has omitted it. */
+  /** Each node decides from the notice whether the repair has omitted it. */
   private void notifyNodes(ClusterMap otherMap) {
     otherMap.getNodes().stream()
         .filter(node -> node.state() != NodeState.REPLACED && map.getNode(node.nodeId()) == null)

@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 /**
  * The coordinator's calls to nodes and groups. One that fails throws a {@link CoppiceException}.
  */
-final class RecoveryCaller {
+final class RepairCaller {
   /** Long enough for an election, or for the restart of a node. */
   static final long TIMEOUT_NANOS = SECONDS.toNanos(20);
 
@@ -50,7 +50,7 @@ final class RecoveryCaller {
   /** That of the run's latest {@link Recovery} fact, or 0 while it plans. */
   long recoveryVersion;
 
-  RecoveryCaller(NodeContext context) {
+  RepairCaller(NodeContext context) {
     this.context = context;
     scheduler = context.scheduler();
   }

@@ -1,4 +1,4 @@
-package dev.coppice.repair;
+package dev.coppice.repair.eviction;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,13 +17,13 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Holds a node's requests while it asks other nodes whether a recovery has evicted it. It does so
- * at the start and after a long pause, because the returning voters of a rebuilt cell could
- * otherwise form a majority and answer from their old points.
+ * Holds a node's requests while it asks other nodes whether a repair has evicted it. It does so at
+ * the start and after a long pause, because the returning voters of a rebuilt cell could otherwise
+ * form a majority and answer from their old points.
  */
-final class EvictionCheck {
-  /** Shorter than the time for which a recovery waits for a node before it evicts it. */
-  static final long MAX_PAUSE_NANOS = SECONDS.toNanos(4);
+public final class EvictionCheck {
+  /** Shorter than the time for which a repair waits for a node before it evicts it. */
+  public static final long MAX_PAUSE_NANOS = SECONDS.toNanos(4);
 
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final int PEER_COUNT = 8;

@@ -1,4 +1,4 @@
-package dev.coppice.repair;
+package dev.coppice.repair.eviction;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,12 +17,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The refusals that need a deposed leader or an old retry, which the simulator rarely has. */
-final class RecoveryFenceTest {
+final class RepairFenceTest {
   private static final long LOST_LABEL = 7;
   private static final long LIVE_LABEL = 8;
 
   private final CellFixture fixture = new CellFixture();
-  private final RecoveryFence fence = new RecoveryFence(fixture.context);
+  private final RepairFence fence = new RepairFence(fixture.context);
 
   @Test
   void handoffOfALostDonorIsRefused() {
@@ -49,7 +49,7 @@ final class RecoveryFenceTest {
     var write = new WriteRequest(0, "client", 1, 1, new long[] {3}, new float[] {1}, 1000);
     fence.tick();
 
-    fixture.scheduler.advanceMillis(NANOSECONDS.toMillis(RecoveryFence.READ_ONLY_NANOS) - 1000);
+    fixture.scheduler.advanceMillis(NANOSECONDS.toMillis(RepairFence.READ_ONLY_NANOS) - 1000);
     fence.tick();
     assertThat(fence.findRefusal(write)).isInstanceOf(WriteReply.class);
 
@@ -64,9 +64,9 @@ final class RecoveryFenceTest {
     fixture.context.map().learnFacts(List.of(recovery));
     for (int restartCount = 0; restartCount < 4; restartCount++) {
       assertThat(fixture.context.map().getRecovery().readOnlyGroupIds()).isNotEmpty();
-      var restartedFence = new RecoveryFence(fixture.context);
+      var restartedFence = new RepairFence(fixture.context);
       restartedFence.tick();
-      fixture.scheduler.advanceMillis(NANOSECONDS.toMillis(RecoveryFence.READ_ONLY_NANOS) / 4);
+      fixture.scheduler.advanceMillis(NANOSECONDS.toMillis(RepairFence.READ_ONLY_NANOS) / 4);
       restartedFence.tick();
     }
     assertThat(fixture.context.map().getRecovery().readOnlyGroupIds()).isEmpty();
