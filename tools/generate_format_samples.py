@@ -184,7 +184,11 @@ def write_parquet_samples() -> None:
         pq.write_table(table, f"{codec}.parquet", compression=codec, row_group_size=4)
     pd.DataFrame(VECTORS, columns=list("xyz"), index=IDS).to_parquet("components.parquet")
     pd.DataFrame({"vector": rows}, index=range(100, 110)).to_parquet("range-index.parquet")
+    pd.DataFrame({"id": IDS, "vector": rows}, pd.RangeIndex(5, 15, name="tile")).to_parquet("named-range-index.parquet")
     for name, columns in {
+        "unordered": {"v10": VECTORS[:, 2], "id": IDS, "v1": VECTORS[:, 0], "v2": VECTORS[:, 1]},
+        "float-column": {"tile": IDS.astype(float), "vector": rows},
+        "large-integer": {"vector": [[1, 2, 2**24 + 1]]},
         "labels": {"labels": IDS, "vector": rows},
         "unsigned": {"id": np.arange(10, dtype=np.uint32) + 4_000_000_000, "vector": rows},
         "null": {"vector": [[1.0, 2.0, 3.0], [1.0, None, 3.0]]},

@@ -68,7 +68,8 @@ public final class ImportCommand implements Callable<Integer> {
         text.add("Ignored: '%s'.".formatted(String.join("', '", ignoredColumns)));
       }
       if (headerMissing) {
-        text.add("No header was found, so the first row is a point; --header says otherwise.");
+        text.add(
+            "No header was found, so the first row is stored. If it has names, pass --header.");
       }
       return text.toString();
     }

@@ -1,6 +1,7 @@
 package dev.coppice.formats.csv;
 
 import dev.coppice.formats.input.Columns;
+import dev.coppice.formats.input.ComponentOrder;
 import dev.coppice.formats.input.IdColumn;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.input.TextValues;
@@ -92,9 +93,11 @@ record CsvLayout(
         && (options.hasColumnNames() || names.stream().noneMatch(name -> name.contains(" ")))) {
       return names;
     }
-    // Words between spaces may just as well be a sentence.
+    // Words between spaces may just as well be a sentence, unless they sort as components do.
     List<String> words = names.size() == firstRow.size() ? names : List.of(comment.split(" +", 0));
-    if (words.size() != firstRow.size() || options.hasColumnNames()) {
+    if (words.size() != firstRow.size()
+        || options.hasColumnNames()
+        || ComponentOrder.isOutOfOrder(words)) {
       return words.size() == firstRow.size() ? words : List.of();
     }
     int firstComponent = firstRow.size() > options.dimension() ? 1 : 0;

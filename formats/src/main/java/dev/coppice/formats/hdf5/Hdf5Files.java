@@ -50,8 +50,7 @@ public final class Hdf5Files {
     Dataset vectors = callLibrary(() -> openVectors(file, name, options));
     Dataset ids = callLibrary(() -> findIds(file, name, vectors, columns));
     // The ids may be beside the target of an external link.
-    boolean lacksIds = ids == null && options.idsFile() == null && !options.ignoresIds();
-    List<HdfFile> files = lacksIds ? List.of(file, vectors.getHdfFile()) : List.of(file);
+    List<HdfFile> files = columns.hasIds() ? List.of(file) : List.of(file, vectors.getHdfFile());
     columns.ignoreDatasets(
         callLibrary(() -> Hdf5Inventory.listUnusedNames(files, vectors, ids)), name);
     warnAboutDistance(file);

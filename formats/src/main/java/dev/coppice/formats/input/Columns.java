@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,8 @@ public final class Columns {
   /** Every line of JSON may have new keys. */
   private static final int MAX_LISTED_NAME_COUNT = 100;
 
+  private static final int MAX_QUOTED_LENGTH = 120;
+
   /** The id column or {@link #NONE}, and the other columns in the order of the components. */
   public record Components(int idColumn, List<Integer> vectorColumns) {}
 
@@ -49,6 +52,11 @@ public final class Columns {
 
   public @Nullable IdColumn getIdColumn() {
     return idColumn;
+  }
+
+  /** Returns whether a column or an option has settled what the ids are. */
+  public boolean hasIds() {
+    return idColumn != null || options.idsFile() != null || options.ignoresIds();
   }
 
   /** Returns the first {@link #MAX_LISTED_NAME_COUNT} names whose values are not read. */
@@ -188,8 +196,7 @@ public final class Columns {
 
   /** Throws unless the values of all {@code names} may be dropped. Select the ids first. */
   public void ignoreColumns(List<String> names) {
-    boolean hasIds = idColumn != null || options.idsFile() != null || options.ignoresIds();
-    List<String> lostNames = names.stream().filter(name -> !canIgnore(name, hasIds)).toList();
+    List<String> lostNames = names.stream().filter(name -> !canIgnore(name)).toList();
     if (lostNames.isEmpty()) {
       names.forEach(this::addIgnoredName);
       return;
@@ -199,7 +206,7 @@ public final class Columns {
             String.join(
                 ",", lostNames.subList(0, Math.min(lostNames.size(), MAX_LISTED_NAME_COUNT))));
     throw new IllegalArgumentException(
-        hasIds
+        hasIds()
             ? ("%1$s would not be stored, because a point has only an id and a vector; pass"
                     + " --ignore-columns %1$s, or --ignore-other-columns")
                 .formatted(list)
@@ -209,7 +216,9 @@ public final class Columns {
   }
 
   public static String quoteNames(List<String> names) {
-    return TextValues.quote(String.join(",", names));
+    // Other columns usually precede or follow the components.
+    return quoteArgument(
+        StringUtils.abbreviateMiddle(String.join(",", names), "...", MAX_QUOTED_LENGTH));
   }
 
   /** Quotes {@code value} for a shell, in full. */
@@ -217,14 +226,14 @@ public final class Columns {
     return "'" + value.replaceAll("\\p{Cntrl}", " ").replace("'", "'\\''") + "'";
   }
 
-  /** Without {@code hasIds}, any column could hold the ids, so each must be named. */
-  private boolean canIgnore(String name, boolean hasIds) {
+  /** Without ids, any column could hold the ids, so each must be named. */
+  private boolean canIgnore(String name) {
     int separatorIndex = Math.max(name.lastIndexOf('/'), name.lastIndexOf('@'));
     boolean isIdName =
         IS_ID_NAME.test(name.substring(separatorIndex + 1))
             || name.equalsIgnoreCase(options.idColumn());
     return options.isIgnored(name)
-        || (hasIds && (options.ignoresOtherColumns() || IS_UNNAMED_INDEX.test(name)))
+        || (hasIds() && (options.ignoresOtherColumns() || IS_UNNAMED_INDEX.test(name)))
         || (options.ignoresIds() && isIdName)
         || isInIgnoredGroup(name);
   }

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.ArrayUtils;
 import org.jspecify.annotations.Nullable;
 
 /** What orders the components of a file that has one named column for each. */
@@ -28,6 +29,11 @@ public enum ComponentOrder {
       Stream.of("(?<!\\p{L})[xyz](?!\\p{L})", "^[xyz]", "[xyz](?!\\p{L})")
           .map(regex -> Pattern.compile(regex, Pattern.CASE_INSENSITIVE))
           .toList();
+
+  /** Returns whether the positions of {@code names} contradict their numbers or letters. */
+  public static boolean isOutOfOrder(List<String> names) {
+    return !ArrayUtils.isSorted(sortColumns(names, NAME));
+  }
 
   /** Returns the indexes of {@code names} in the order of the components. */
   static int[] sortColumns(List<String> names, @Nullable ComponentOrder order) {

@@ -59,10 +59,8 @@ public final class ParquetParser {
     try (ParquetFileReader file = ParquetFileReader.open(input)) {
       ParquetConcatenation.checkSingleFile(input.content(), file.getFileMetaData());
       Layout layout = findLayout(file.getFileSchema().getRootNode().children(), columns);
-      if (layout.idField() == null && !options.ignoresIds() && options.idsFile() == null) {
-        checkPandasIndex(
-            file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"), options);
-      }
+      checkPandasIndex(
+          file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"), columns);
       checkRepetitionTypes(file.getFileMetaData(), layout);
       ColumnProjection projection = createProjection(file.getFileSchema(), layout);
       ParquetPages.checkBounds(
@@ -150,18 +148,24 @@ public final class ParquetParser {
   }
 
   /** pandas stores an evenly spaced index in the metadata only, and any other as a column. */
-  private static void checkPandasIndex(String metadata, ReadOptions options) {
+  private static void checkPandasIndex(String metadata, Columns columns) {
     for (JsonNode index : Json.MAPPER.readTree(metadata).path("index_columns")) {
-      if (index.isString() && !options.isIgnored(index.asString())) {
+      String name = index.isString() ? index.asString() : index.path("name").asString("");
+      boolean couldHoldIds = !columns.hasIds() && !columns.getOptions().isIgnored(name);
+      if (index.isString() && couldHoldIds) {
         throw new IllegalArgumentException(
             "the pandas index %1$s could hold the ids; pass --id-column %1$s or --ignore-columns %1$s"
-                .formatted(Columns.quoteArgument(index.asString())));
+                .formatted(Columns.quoteArgument(name)));
       }
       if (index.path("start").asLong(0) != 0 || index.path("step").asLong(1) != 1) {
-        throw new IllegalArgumentException(
-            ("the pandas index %s could hold the ids, but is not a column; save the file with"
-                    + " index=True, or pass --ids, or --row-ids to use the row index and overwrite")
-                .formatted(index));
+        if (couldHoldIds) {
+          throw new IllegalArgumentException(
+              ("the pandas index %s could hold the ids, but is not a column; save the file with"
+                   + " index=True, or pass --ids FILE, or --ignore-columns %s to use the row index"
+                   + " as the id")
+                  .formatted(index, Columns.quoteArgument(name)));
+        }
+        columns.ignoreColumns(List.of(name));
       }
     }
   }
@@ -191,7 +195,8 @@ public final class ParquetParser {
   private static long parseId(@Nullable Object value) {
     if (value instanceof Float || value instanceof Double) {
       throw new IllegalArgumentException(
-          "id=%s is a floating-point number, which may have been rounded".formatted(value));
+          "id=%s is a floating-point number, which may have been rounded; save the ids as integers, or pass --ids FILE with --ignore-columns"
+              .formatted(value));
     }
     return TextValues.parseId(String.valueOf(value));
   }

@@ -148,6 +148,13 @@ class InputLossTest {
   }
 
   @Test
+  void commentedHeaderBetweenSpacesIsCheckedForOrder() throws IOException {
+    Path path = writeText("a.txt", "# z y x\n3 2 1.5\n6 5 4.5\n");
+    assertRejected(path, DEFAULTS, "--component-order");
+    assertThat(read(path, parseOptions("--component-order name")).vectors()).isEqualTo(VECTORS);
+  }
+
+  @Test
   void withoutIdsEachIgnoredColumnMustBeNamed() throws IOException {
     Path path = writeText("a.jsonl", "{\"tile\": 7.5, \"vector\": [1,2,3]}");
     assertRejected(path, parseOptions("--ignore-other-columns"), "'tile' could hold the ids");

@@ -73,6 +73,9 @@ class PythonFilesTest {
     "components.parquet, '', 100",
     "labels.parquet, --id-column labels, 100",
     "range-index.parquet, --row-ids, 0",
+    "named-range-index.parquet, --ignore-columns tile, 100",
+    "unordered.parquet, --component-order name, 100",
+    "float-column.parquet, --ignore-columns tile, 0",
     "unsigned.parquet, '', 4000000000"
   })
   void readsPoints(String name, String options, long firstId) throws IOException {
@@ -112,6 +115,10 @@ class PythonFilesTest {
     "struct-id.parquet, could hold the ids",
     "struct-integer.parquet, could hold the ids",
     "range-index.parquet, the pandas index",
+    "named-range-index.parquet, tile' would not be stored",
+    "unordered.parquet, --component-order",
+    "float-column.parquet, tile' could hold the ids",
+    "large-integer.parquet, --round-integers",
     "null.parquet, row 1: column vector",
     "negative-id.parquet, row 0: id=",
     "truncated.h5, is truncated",
