@@ -3,6 +3,8 @@
 **Found** by a model tester. Ids in a subgroup, a compound dataset, decimal strings, an attribute or a row vector were ignored, and the
 rows were stored under their row indexes, with exit code 0.
 
+The search described here was replaced by [one rule for all columns](tools-lose-no-data.md).
+
 **Cause.** Only integer columns in the vectors' group and its ancestors counted as possible ids.
 
 **Fix.** Before the row index is used, `Hdf5IdSearch` visits every dataset and attribute. One with an element per row needs an option
