@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -22,14 +23,11 @@ import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
-import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage.CursorAction;
 import dev.coppice.protocol.message.LookupMessage.ExportReply;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
-import dev.coppice.protocol.message.WriteMessage.ClockRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
@@ -60,9 +58,6 @@ final class AdminSender {
   /** Far less than the restart of a node takes. */
   static final long REFRESH_INTERVAL_PER_NODE_NANOS = MILLISECONDS.toNanos(300);
 
-  /** A write waits for the clock, and can be repeated with another node's token. */
-  private static final long CLOCK_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
-
   /** What a page in transit may take beyond the timeout. Its cursor expires after this time. */
   private static final long PAGE_TRANSFER_NANOS = SECONDS.toNanos(60);
 
@@ -72,8 +67,8 @@ final class AdminSender {
   /** The caller waits for a release, and the cursor expires without one. */
   private static final long CURSOR_RELEASE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  /** A coordinator below this level can discard writes that a present replica has. */
-  private static final int COORDINATOR_FEATURE_LEVEL = 3;
+  /** A coordinator below this level evicts nodes without starting a new history. */
+  private static final int COORDINATOR_FEATURE_LEVEL = FeatureLevel.CLOCK_FREE;
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -121,22 +116,6 @@ final class AdminSender {
     return future;
   }
 
-  CompletableFuture<ClockReply> readClock(long nodeId) {
-    String address = map.getAddress(nodeId);
-    if (address == null) {
-      synchronizer.refresh(null);
-      return CompletableFuture.failedFuture(
-          new CoppiceException(ErrorCode.NOT_FOUND, "the map has no nodeId=" + nodeId));
-    }
-    var future = new CompletableFuture<ClockReply>();
-    rpc.call(
-        address,
-        new ClockRequest(),
-        CLOCK_TIMEOUT_NANOS,
-        reply -> Replies.complete(future, reply, ClockReply.class, reading -> reading));
-    return future;
-  }
-
   CompletableFuture<PurgeReply> purgeNode(String address, long purgeId) {
     var future = new CompletableFuture<PurgeReply>();
     rpc.call(
@@ -166,7 +145,7 @@ final class AdminSender {
     var readyAddress = new CompletableFuture<String>();
     findReadySeed(0, readyAddress);
     return readyAddress
-        .thenCompose(address -> chooseCoordinator(address, options))
+        .thenCompose(address -> chooseCoordinator(address))
         .thenCompose(
             address -> new RecoveryPoller(rpc, address, timeoutNanos, onProgress).start(options));
   }
@@ -355,22 +334,10 @@ final class AdminSender {
   /**
    * Yields {@code readyAddress}, unless it runs an earlier release and an upgraded node answers.
    */
-  private CompletableFuture<String> chooseCoordinator(
-      String readyAddress, RecoveryOptions options) {
+  private CompletableFuture<String> chooseCoordinator(String readyAddress) {
     var upgradedAddress = new CompletableFuture<Optional<String>>();
     synchronizer.sync(readyAddress, () -> findUpgradedNode(readyAddress, upgradedAddress));
-    return upgradedAddress.thenApply(
-        address -> {
-          if (address.isEmpty() && options.acceptsDataLoss() && !options.isDryRun()) {
-            throw new CoppiceException(
-                ErrorCode.UNAVAILABLE,
-                ("--accept-data-loss needs a release after 0.5.0, which %s does not run; upgrade"
-                     + " the present nodes first, or make an upgraded one the first seed. Nothing"
-                     + " was changed")
-                    .formatted(readyAddress));
-          }
-          return address.orElse(readyAddress);
-        });
+    return upgradedAddress.thenApply(address -> address.orElse(readyAddress));
   }
 
   private void findUpgradedNode(String readyAddress, CompletableFuture<Optional<String>> future) {

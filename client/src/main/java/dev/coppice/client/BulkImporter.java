@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
@@ -47,17 +48,7 @@ public final class BulkImporter {
     void run() throws IOException;
   }
 
-  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {
-    @Override
-    public long getNanosSinceWaiting() {
-      return 0;
-    }
-
-    @Override
-    public boolean isAbandoned() {
-      return false;
-    }
-  }
+  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BulkImporter.class);
 

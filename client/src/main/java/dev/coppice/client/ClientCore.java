@@ -1,6 +1,11 @@
 package dev.coppice.client;
 
+import dev.coppice.client.rpc.Replies;
+import dev.coppice.client.rpc.SeedConnector;
+import dev.coppice.client.write.LatestTokens;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -45,9 +50,10 @@ public final class ClientCore {
     this.map = map;
     this.timeout = timeout;
     synchronizer = new MapSynchronizer(rpc, map, seeds);
+    synchronizer.followDescendantHistories();
     caller = new GroupCaller(rpc, map, synchronizer);
     searchSender = new SearchSender(scheduler, map, synchronizer, caller);
-    writeSender = new WriteSender(scheduler, map.getSettings(), caller, rpc.getClockGains());
+    writeSender = new WriteSender(scheduler, map.getSettings(), caller);
     adminSender = new AdminSender(rpc, map, synchronizer, caller, timeout.toNanos());
   }
 
@@ -66,7 +72,20 @@ public final class ClientCore {
     var rpc = new Rpc(scheduler, transport, null);
     return new SeedConnector(rpc, seeds, timeout.toNanos(), clusterId)
         .fetchMap()
-        .thenApply(map -> new ClientCore(rpc, map, seeds, timeout));
+        .thenApply(map -> new ClientCore(rpc, checkRelease(map, seeds), seeds, timeout));
+  }
+
+  private static ClusterMap checkRelease(ClusterMap map, List<String> seeds) {
+    // A node's own record is current, even if those of the others are from before an upgrade.
+    if (!map.getNodes().isEmpty()
+        && map.getNodes().stream()
+            .allMatch(node -> node.featureLevel() < FeatureLevel.MIN_SUPPORTED)) {
+      throw new CoppiceException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the nodes of seeds=%s run a release before 0.6.0; use their release's client, or %s"
+              .formatted(seeds, FeatureLevel.UPGRADE_ADVICE));
+    }
+    return map;
   }
 
   public ClusterSettings getSettings() {
@@ -88,6 +107,11 @@ public final class ClientCore {
 
   long[] getShardRecoveryVersions() {
     return writeSender.getRecoveryVersions();
+  }
+
+  /** Thread-safe. */
+  LatestTokens getLatestTokens() {
+    return writeSender.getLatestTokens();
   }
 
   AdminSender getAdmin() {

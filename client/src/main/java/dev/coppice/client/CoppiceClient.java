@@ -1,12 +1,14 @@
 package dev.coppice.client;
 
+import dev.coppice.client.write.BoundedCaller;
+import dev.coppice.client.write.WriteCaller;
+import dev.coppice.client.write.WriteFuture;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.status.ClusterStatus;
@@ -179,7 +181,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> upsertAsync(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
-    var result = new WriteFuture();
+    var result = new WriteFuture(core.getLatestTokens());
     return submit(result, ids, prepareUpsert(ids, vectors, identity, result));
   }
 
@@ -220,7 +222,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> deleteAsync(
       long[] ids, @Nullable WriteIdentity identity) {
-    var result = new WriteFuture();
+    var result = new WriteFuture(core.getLatestTokens());
     return submit(result, ids, prepareDelete(ids, identity, result));
   }
 
@@ -296,11 +298,6 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<NodeStats> getNodeStatsAsync(String address) {
     return submitAdmin(admin -> admin.getNodeStats(address));
-  }
-
-  /** Reads the monotonic clock of a node, with which an HTTP gateway dates a write token. */
-  public CompletableFuture<ClockReply> readClockAsync(long nodeId) {
-    return submitAdmin(admin -> admin.readClock(nodeId));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -76,9 +77,9 @@ final class CoppiceClientTest {
     var caller =
         new WriteCaller() {
           @Override
-          public long getNanosSinceWaiting() {
+          public @Nullable WriteToken getFinalToken(int shardIndex) {
             if (isThrownInLaterTask) {
-              return 0;
+              return null;
             }
             throw new OutOfMemoryError("scripted");
           }
@@ -103,15 +104,6 @@ final class CoppiceClientTest {
   void callerCanForbidDivision() {
     var caller =
         new WriteCaller() {
-          @Override
-          public long getNanosSinceWaiting() {
-            return 0;
-          }
-
-          @Override
-          public boolean isAbandoned() {
-            return false;
-          }
 
           @Override
           public boolean allowsDivision() {

@@ -1,5 +1,8 @@
 package dev.coppice.gateway;
 
+import dev.coppice.gateway.cluster.NodeAccess;
+import dev.coppice.gateway.message.Response;
+import dev.coppice.gateway.message.Route;
 import dev.coppice.protocol.net.MemoryBudget;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeLoad;
@@ -114,6 +117,7 @@ final class Metrics {
     if (health.isComplete()) {
       Arrays.stream(ClusterHealth.Kind.values()).forEach(kind -> counts.put(kind, 0L));
       counts.remove(ClusterHealth.Kind.DIVERGED_DATA);
+      counts.remove(ClusterHealth.Kind.SPLIT_HISTORY);
     }
     health.problems().forEach(problem -> counts.put(problem.kind(), problem.count()));
     GaugeSnapshot.Builder builder =

@@ -1,6 +1,15 @@
 package dev.coppice.gateway;
 
 import dev.coppice.client.WriteException;
+import dev.coppice.gateway.cluster.Cluster;
+import dev.coppice.gateway.cluster.ClusterConnector;
+import dev.coppice.gateway.cluster.Write;
+import dev.coppice.gateway.cluster.WriteTokens;
+import dev.coppice.gateway.message.ApiError;
+import dev.coppice.gateway.message.Request;
+import dev.coppice.gateway.message.Response;
+import dev.coppice.gateway.message.WriteFailure;
+import dev.coppice.gateway.message.WriteRedirect;
 import dev.coppice.protocol.message.CoppiceException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +61,7 @@ final class WriteEndpoint {
     }
     String token = request.getWriteToken();
     return token == null
-        ? tokens.issueToken(cluster, write).thenApply(issued -> createRedirect(request, issued, 1))
+        ? tokens.issueToken(write).thenApply(issued -> createRedirect(request, issued, 1))
         : tokens
             .write(cluster, write, token, request::isCancelled)
             .thenApply(_ -> Response.createOk());
@@ -71,7 +80,8 @@ final class WriteEndpoint {
     WriteRedirect redirect = request.getRedirect();
     // The next attempt would apply an admitted row a second time.
     if (redirect != null && !redirect.isLastAttempt() && failure.refusesAllIds(write)) {
-      return createRedirect(request, token, redirect.attempt() + 1);
+      return createRedirect(
+          request, WriteTokens.copyTurnKey(redirect.token(), token), redirect.attempt() + 1);
     }
     return failure
         .withError(new ApiError(409, "STALE_WRITE_TOKEN", failure.error().message()))

@@ -1,7 +1,6 @@
 package dev.coppice.node;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.SegmentCatalog;
@@ -21,15 +20,10 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
-import dev.coppice.protocol.message.WriteMessage.ClockRequest;
-import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
-import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.MapSynchronizer;
-import dev.coppice.protocol.rpc.PauseDetector;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -42,6 +36,8 @@ import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.membership.RejoinCondition;
+import dev.coppice.server.membership.UpgradeCheck;
 import dev.coppice.server.message.MembershipMessage.Announcement;
 import dev.coppice.server.message.MembershipMessage.JoinReply;
 import dev.coppice.server.message.MembershipMessage.JoinRequest;
@@ -52,6 +48,7 @@ import dev.coppice.server.replica.restart.RecoveryMonitor;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.Disk;
+import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +76,7 @@ public final class Node {
   private volatile @Nullable NodeServices services;
   private @Nullable ClusterJoiner joiner;
   private @Nullable NodeAnnouncer announcer;
-  private @Nullable UnfencedWriteFilter unfencedWriteFilter;
-  private volatile @Nullable WriteTokenClock writeTokenClock;
+
   private volatile long clusterId;
   private boolean isIdentityDurable;
 
@@ -134,7 +130,9 @@ public final class Node {
     disk.markQuarantineObsolete(); // The caller has moved a diverged store elsewhere.
     NodeServices current = services;
     ClusterJoiner.createRejoinMarkers(
-        disk, clusterId, current == null ? 0 : current.recovery.getMinRecoveryVersion());
+        disk,
+        clusterId,
+        current == null ? RejoinCondition.NONE : current.recovery.getRejoinCondition());
   }
 
   /**
@@ -145,7 +143,7 @@ public final class Node {
     NodeServices current = services;
     return current == null
         || current.replicas.getSoleVoterCheck().isOutdated()
-        || current.recovery.hasEvictedShardMajority();
+        || current.recovery.mayHaveDivergedWrites();
   }
 
   public boolean isReady() {
@@ -170,16 +168,10 @@ public final class Node {
     return current == null ? null : current.health.getClusterHealth();
   }
 
-  /** Returns the time on the node's monotonic clock, or null if it is not ready. Thread-safe. */
-  @Nullable ClockReply readClock() {
-    WriteTokenClock clock = writeTokenClock;
-    return clock == null || !isReady() ? null : clock.readClock();
-  }
-
-  /** See {@link WriteTokenClock#areFencesChecked}. Thread-safe. */
-  boolean areFencesChecked() {
-    WriteTokenClock clock = writeTokenClock;
-    return clock == null || clock.areFencesChecked();
+  /** Returns the issuer of HTTP write tokens, or null if the node is not ready. Thread-safe. */
+  public @Nullable HttpTokenIssuer getTokenIssuer() {
+    NodeServices current = services;
+    return current == null ? null : current.tokenIssuer;
   }
 
   ProcessHealth getProcessHealth() {
@@ -189,10 +181,6 @@ public final class Node {
   /** Returns the id of the node's cluster, or 0 if it has none yet. Thread-safe. */
   public long getClusterId() {
     return clusterId;
-  }
-
-  PauseDetector getPauseDetector() {
-    return rpc.getPauseDetector();
   }
 
   /** Returns the counters of a node that is ready. */
@@ -227,13 +215,13 @@ public final class Node {
     isIdentityDurable = true;
     ClusterMap recoveredMap = store.getMap();
     if (recoveredMap != null) {
-      NodeAnnouncer.checkFeatureLevel(recoveredMap);
+      UpgradeCheck.checkFeatureLevel(recoveredMap);
       recoverReplicas(recoveredMap);
       return;
     }
     Consumer<ClusterMap> onJoined =
         map -> {
-          NodeAnnouncer.checkFeatureLevel(map);
+          UpgradeCheck.checkFeatureLevel(map);
           store.setMap(map);
           store.whenAllDurable(() -> rpc.getScheduler().defer(() -> recoverReplicas(map)));
         };
@@ -246,9 +234,6 @@ public final class Node {
     ClusterJoiner.deleteMarkers(disk);
     revokeFoundingPermission();
     LOGGER.info("The cluster has id {} and {}", Ids.formatClusterId(clusterId), map.getSettings());
-    if (map.getSettings().isLeaseEnabled() && !config.settings().isLeaseEnabled()) {
-      getPauseDetector().disableLeases();
-    }
     map.setLocalNode(self);
     var synchronizer = new MapSynchronizer(rpc, map, config.seeds());
     var newContext =
@@ -267,8 +252,6 @@ public final class Node {
             new Counters());
 
     context = newContext;
-    writeTokenClock = new WriteTokenClock(newContext);
-    unfencedWriteFilter = new UnfencedWriteFilter(newContext);
 
     var newServices =
         new NodeServices(newContext, store, self, config, disk, processHealth, onEvicted);
@@ -281,8 +264,13 @@ public final class Node {
             newServices.startQueryLoops(queryLoops, config.seeds());
           }
         };
-    announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
-    announcer.start(() -> newServices.replicas.recoverReplicas(checkpoints, serve));
+    UpgradeCheck.checkMembers(
+        rpc,
+        map,
+        () -> {
+          announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
+          announcer.start(() -> newServices.replicas.recoverReplicas(checkpoints, serve));
+        });
   }
 
   /**
@@ -311,10 +299,7 @@ public final class Node {
       case JoinRequest join when isIdentityDurable && (context == null || join.isProbe()) ->
           request.reply(
               new JoinReply(
-                  self,
-                  context == null
-                      ? null
-                      : MapServer.createJoinDelta(context.map(), join.acceptsSummary())));
+                  self, context == null ? null : MapServer.createJoinDelta(context.map())));
       case InitRequest _ when clusterId != 0 ->
           request.reply(InitReply.createForMember(self.nodeId(), clusterId));
       case InitRequest init ->
@@ -328,22 +313,6 @@ public final class Node {
         }
       }
       case Announcement announcement when joiner != null -> joiner.recordAnnouncement(announcement);
-      // A sender that still waits repeats the write. One that has timed out may have a later write
-      // acknowledged already.
-      case WriteRequest _, RelayedWrite _ when getPauseDetector().mayHaveDelayedInput() ->
-          request.reply(new RedirectReply(0, null));
-      case WriteRequest _, RelayedWrite _
-          when unfencedWriteFilter != null && !unfencedWriteFilter.checkWrite(request) ->
-          request.replyError(
-              ErrorCode.UNAVAILABLE,
-              "the write has no fence, and may be from a removed node of 0.5.0 that still runs");
-
-      case ClockRequest _ -> {
-        if (unfencedWriteFilter != null) {
-          unfencedWriteFilter.recordUpgradedSender(request);
-        }
-        request.reply(requireNonNullElseGet(readClock(), this::createNotReadyError));
-      }
       case Message _ when services != null -> services.dispatchRequest(request);
       case MapPageRequest _, SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
           request.reply(createNotReadyError());

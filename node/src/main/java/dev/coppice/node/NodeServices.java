@@ -24,6 +24,7 @@ import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.message.WriteMessage.ClockRequest;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.MapServer;
@@ -64,6 +65,7 @@ import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceRequest;
+import dev.coppice.server.message.TokenMessage.TokenLookup;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.Admission;
 import dev.coppice.server.query.CellPublisher;
@@ -86,6 +88,7 @@ import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
 import dev.coppice.server.write.ShardMemory;
 import dev.coppice.server.write.ShardReader;
+import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +101,7 @@ final class NodeServices implements GroupFactory {
   final ReplicaSet replicas;
   final RecoveryMonitor recoveryMonitor;
   final HealthMonitor health;
+  final HttpTokenIssuer tokenIssuer;
   private final StatusSurvey statusSurvey;
   private final LoadReporter reporter;
   private final NodeContext context;
@@ -137,6 +141,13 @@ final class NodeServices implements GroupFactory {
     recoveryMonitor = new RecoveryMonitor(replicas, self);
     health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
     statusSurvey = new StatusSurvey(context);
+    tokenIssuer =
+        new HttpTokenIssuer(
+            context.nodeId(),
+            context.rpc(),
+            context.map(),
+            context.caller(),
+            context.caches().recentWrites());
     cellWriter = new CellWriter(context, replicas.getContacts());
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
     var scanScheduler = new ScanScheduler(context, replicas.getScrubber()::removeUsers);
@@ -151,6 +162,7 @@ final class NodeServices implements GroupFactory {
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
     recovery =
         new RecoveryService(context, store, self, replicas, this::dispatchRequest, onEvicted);
+    health.setSiblingAddressSupplier(recovery::getSiblingAddresses);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(this::getLoad);
     replicas.getWriteAdmission().setQueryDelaySupplier(this::getLoad);
@@ -264,6 +276,8 @@ final class NodeServices implements GroupFactory {
               Ids.getShardGroupId(write.shardIndex()),
               new MeasuredWrite(context, request, context.nanoTime()));
 
+      case TokenLookup lookup -> request.reply(tokenIssuer.answerLookup(lookup));
+      case ClockRequest _ -> request.reply(tokenIssuer.answerClockRequest());
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case RelayRequest relay ->
@@ -275,8 +289,7 @@ final class NodeServices implements GroupFactory {
       case ExportRequest export -> shardReader.exportPage(export, request);
       // It follows the eviction check, because an evicted seed's map names groups that are gone.
       case JoinRequest join ->
-          request.reply(
-              new JoinReply(self, MapServer.createJoinDelta(context.map(), join.acceptsSummary())));
+          request.reply(new JoinReply(self, MapServer.createJoinDelta(context.map())));
       case MapPageRequest page -> request.reply(mapServer.getPage(page));
       case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));
@@ -328,6 +341,7 @@ final class NodeServices implements GroupFactory {
 
   private void tick() {
     store.saveFeatureLevel();
+    tokenIssuer.checkFeatureLevel();
     recovery.tick();
     replicas.getSoleVoterCheck().tick();
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());

@@ -8,7 +8,9 @@ enum Fault {
   POWER_LOSS,
   CLUSTER_POWER_LOSS,
   CRASH_IN_DISK_OPERATION,
+  /** All threads pause, or only the owner thread, while the query loops go on serving reads. */
   PAUSE,
+  PAUSE_OF_ALL_THREADS,
   /** The target reaches no other node, but clients still reach it. */
   ISOLATION,
   PARTITION,
@@ -20,8 +22,12 @@ enum Fault {
   /** Messages of one type arrive only after the fault, when their senders have moved on. */
   HELD_MESSAGES,
   CONNECTION_RESET,
-  /** The target's wall clock and a client's monotonic clock jump. */
+  /** Wall clocks jump by days in either direction, or monotonic clocks forward. */
   CLOCK_JUMP,
+  /** Clocks stop, or run up to 100 times too slowly or too fast. */
+  CLOCK_RATE,
+  /** Whole processes pause, and none of their clocks shows it. */
+  HIDDEN_PAUSE,
   /** The target's fsyncs, scans, copies or segment builds stop. */
   STALLED_WORKER,
   FULL_DISK,

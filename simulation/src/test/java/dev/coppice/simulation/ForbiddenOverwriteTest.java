@@ -3,8 +3,8 @@ package dev.coppice.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,15 +15,6 @@ final class ForbiddenOverwriteTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
 
   private static final class Importer implements WriteCaller {
-    @Override
-    public long getNanosSinceWaiting() {
-      return 0;
-    }
-
-    @Override
-    public boolean isAbandoned() {
-      return false;
-    }
 
     @Override
     public boolean forbidsOverwrite() {

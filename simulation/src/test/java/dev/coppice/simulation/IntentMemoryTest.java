@@ -8,6 +8,8 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
+import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,7 @@ final class IntentMemoryTest {
   private static final long FIRST_ID = 1_000_000;
 
   private final Simulation simulation = startCluster();
+  private WriteToken token = WriteToken.NONE;
   private long sequence;
   private long maxIntentBytes;
 
@@ -47,7 +50,19 @@ final class IntentMemoryTest {
   private void writePoints(long firstId, int count, float[] vectors) {
     long[] ids = LongStream.range(firstId, firstId + count).toArray();
     sequence++;
-    var request = new WriteRequest(0, "test", sequence, sequence, ids, vectors, 10_000);
+    WriteReply reply = sendWrite(ids, vectors);
+    // As a client does. The tiny table of recent writes can outrun the token within one request.
+    for (int retryCount = 0; reply.isStale() && retryCount < 20; retryCount++) {
+      reply = sendWrite(ids, vectors);
+    }
+    assertThat(reply.refusedIds()).as(reply.reason()).isEmpty();
+    assertThat(reply.unknownIds()).isEmpty();
+  }
+
+  private WriteReply sendWrite(long[] ids, float[] vectors) {
+    var request =
+        new WriteRequest(
+            0, "test", sequence, sequence, ids, vectors, 10_000, WritePrecondition.create(token));
     long groupId = Ids.getShardGroupId(0);
     SimulatedMachine leader = requireNonNull(simulation.cluster.findLeader(groupId));
     Replica replica = leader.findReplica(groupId);
@@ -60,8 +75,8 @@ final class IntentMemoryTest {
         },
         SECONDS.toNanos(20));
     WriteReply reply = (WriteReply) replies.getFirst();
-    assertThat(reply.refusedIds()).as(reply.reason()).isEmpty();
-    assertThat(reply.unknownIds()).isEmpty();
+    token = reply.token();
+    return reply;
   }
 
   /** Uses the first seed with one ID shard, little write memory and two different leaders. */

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.WriteCaller;
+import dev.coppice.client.RecoveryOptions;
 import dev.coppice.node.Node;
 import dev.coppice.node.NodeConfig;
 import dev.coppice.planner.PlannerOptions;
@@ -20,6 +20,9 @@ import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.runtime.Workers.Lane;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.loop.QueryLoops;
+import dev.coppice.server.message.RecoveryCall.UpdateNode;
+import dev.coppice.server.message.RepairMessage.RecoveryReply;
+import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.time.Duration;
@@ -32,7 +35,7 @@ import java.util.function.Supplier;
 /** Simulated nodes whose addresses, seeds and disks a test chooses at each start. */
 final class ManualCluster {
   /** The settings and the tuning of the nodes that start from now on. */
-  ClusterSettings settings = new ClusterSettings(1, 1, 1000, true, true);
+  ClusterSettings settings = createSettings(1);
 
   NodeTuning tuning = NodeTuning.createDefault();
 
@@ -107,6 +110,10 @@ final class ManualCluster {
             writeMemoryBytes);
   }
 
+  static ClusterSettings createSettings(int shardCount) {
+    return new ClusterSettings(1, shardCount, 1000, true, true);
+  }
+
   static InMemoryDisk createFoundingDisk() {
     var disk = new InMemoryDisk();
     disk.permitFounding();
@@ -165,22 +172,6 @@ final class ManualCluster {
     return await(() -> ClientCore.connect(clientProcess, transport, seeds, Duration.ofSeconds(30)));
   }
 
-  /** Returns the caller of a gateway, which is known to wait only at the present instant. */
-  WriteCaller createRemoteCaller() {
-    long startNanos = events.getNowNanos();
-    return new WriteCaller() {
-      @Override
-      public long getNanosSinceWaiting() {
-        return events.getNowNanos() - startNanos;
-      }
-
-      @Override
-      public boolean isAbandoned() {
-        return false;
-      }
-    };
-  }
-
   /** Sends {@code request} to one node, without retries. */
   CompletableFuture<Message> call(String address, Message request) {
     return call(createClientRpc(), address, request);
@@ -213,6 +204,37 @@ final class ManualCluster {
     var reply = new CompletableFuture<Message>();
     clientProcess.execute(() -> rpc.call(address, request, SECONDS.toNanos(8), 8, reply::complete));
     return reply;
+  }
+
+  /** Stops {@code originals}, and starts a copy of each disk as after a reboot. */
+  List<Server> startCopies(List<Server> originals, List<String> seeds) {
+    originals.forEach(Server::kill);
+    List<Server> copies =
+        originals.stream().map(server -> start(server.address, seeds, server.disk.copy())).toList();
+    runSeconds(10);
+    return copies;
+  }
+
+  /**
+   * Runs {@code recover} with all flags, coordinated by the first of {@code seeds} that answers.
+   */
+  RecoveryReport runRepair(List<String> seeds) {
+    ClientCore client = connect(seeds);
+    var options = new RecoveryOptions(false, /* trustsDisks= */ true, /* acceptsDataLoss= */ true);
+    return await(() -> client.recoverGroups(options, _ -> {}));
+  }
+
+  /** Halts the replicas of {@code groupIds} on the given nodes, as diverged logs would. */
+  void haltGroups(List<String> addresses, long... groupIds) {
+    var halt = new RecoveryRequest(0, 0, new UpdateNode(groupIds, List.of()));
+    for (String address : addresses) {
+      assertThat(await(() -> call(address, halt))).isInstanceOf(RecoveryReply.class);
+    }
+  }
+
+  /** Waits until the ID shards that a repair has rebuilt take writes. */
+  void waitForReadOnlyPeriod() {
+    runSeconds(125);
   }
 
   /** Starts a request on the clients' thread, and returns its result. */

@@ -2,7 +2,7 @@ package dev.coppice.server.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.gateway.ClusterStatusJson;
+import dev.coppice.gateway.message.ClusterStatusJson;
 import dev.coppice.planner.GroupLoad;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -178,7 +178,7 @@ class StatusBuilderTest {
   void reportsDivergedDataOutsideTheEncodedStatus() {
     byte[] plainStatus = StatusReplies.encode(buildStatus(true)).encodedStatus();
     createObservation(
-        2, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, true));
+        2, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, true, List.of()));
 
     StatusReply reply = StatusReplies.encode(buildStatus(true));
 

@@ -1,6 +1,8 @@
 package dev.coppice.protocol.rpc;
 
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -8,6 +10,7 @@ import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.MapMessage;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
@@ -39,6 +42,17 @@ public final class Rpc implements Transport.Listener {
   /** The request id of pings, whose replies only refresh the peer's state. */
   private static final long PING_REQUEST_ID = -1;
 
+  /** Learns of the peers of this cluster that are in another {@link ClusterHistory}. */
+  public interface HistoryListener {
+    /**
+     * Runs before {@code message} is dropped. If it changes the history of the map to {@code
+     * historyId}, the message is processed instead.
+     *
+     * @param address the sender of a reply; null for a request
+     */
+    void onOtherHistory(long historyId, Message message, @Nullable String address);
+  }
+
   record Call(
       long startNanos,
       long deadlineNanos,
@@ -50,15 +64,16 @@ public final class Rpc implements Transport.Listener {
 
   private final Scheduler scheduler;
   private final Transport transport;
+  private final ReleaseFilter releaseFilter;
   private final @Nullable String localAddress;
   private final Map<String, PeerState> peersByAddress = new LinkedHashMap<>();
   private final IdentityHashMap<Connection, PeerState> peersByConnection = new IdentityHashMap<>();
   private final List<PeerState> connectedPeers = new ArrayList<>();
   private final Set<String> foreignAddresses = new HashSet<>();
-  private final PauseDetector pauseDetector;
-  private final ClockGains clockGains;
+
   private Consumer<Request> requestHandler = _ -> {};
   private Consumer<String> peerLossListener = _ -> {};
+  private HistoryListener historyListener = (_, _, _) -> {};
   private IntSupplier loadSupplier = () -> 0;
   private @Nullable ErrorReply lastRejection;
   private @Nullable ClusterMap map;
@@ -72,25 +87,13 @@ public final class Rpc implements Transport.Listener {
    * @param localAddress the address of this node, or null in a client
    */
   public Rpc(Scheduler scheduler, Transport transport, @Nullable String localAddress) {
-    this(scheduler, transport, localAddress, new PauseDetector(scheduler));
-    if (localAddress != null) {
-      pauseDetector.start();
-    }
-  }
-
-  /** Creates the instance of a node's further event loop, which shares {@code pauseDetector}. */
-  public Rpc(
-      Scheduler scheduler,
-      Transport transport,
-      @Nullable String localAddress,
-      PauseDetector pauseDetector) {
     this.scheduler = scheduler;
     this.transport = transport;
+    releaseFilter = new ReleaseFilter(scheduler);
     this.localAddress = localAddress;
     // A reply to an earlier run of this process must not match a new request.
     nextRequestId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE / 2);
-    this.pauseDetector = pauseDetector;
-    clockGains = new ClockGains(scheduler);
+
     watcher = new PeerWatcher(this, address -> peerLossListener.accept(address));
     transport.setListener(this);
   }
@@ -100,7 +103,10 @@ public final class Rpc implements Transport.Listener {
     this.clusterId = clusterId;
   }
 
-  /** The same, and also ignores the nodes that {@code newMap} shows to be outdated sole voters. */
+  /**
+   * The same, and also ignores the nodes of another history, and those that {@code newMap} shows to
+   * be outdated sole voters.
+   */
   void setMap(ClusterMap newMap) {
     map = newMap;
     clusterId = newMap.getClusterId();
@@ -115,17 +121,12 @@ public final class Rpc implements Transport.Listener {
     this.peerLossListener = peerLossListener;
   }
 
+  public void setHistoryListener(HistoryListener historyListener) {
+    this.historyListener = historyListener;
+  }
+
   public void setLoadSupplier(IntSupplier loadSupplier) {
     this.loadSupplier = loadSupplier;
-  }
-
-  /** Returns the detector of a node; that of a client is not started. */
-  public ClockGains getClockGains() {
-    return clockGains;
-  }
-
-  public PauseDetector getPauseDetector() {
-    return pauseDetector;
   }
 
   public Scheduler getScheduler() {
@@ -271,11 +272,13 @@ public final class Rpc implements Transport.Listener {
 
   @Override
   public void onEnvelope(Connection connection, Envelope envelope) {
-    boolean isForeign =
-        clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
+    if (!envelope.isReply() && !releaseFilter.admitRequest(connection, envelope)) {
+      return;
+    }
+    boolean isForeign = isOfOtherCluster(envelope) || isOfOtherHistory(connection, envelope);
     if (!envelope.isReply()) {
-      boolean mayUseLease = !isForeign && recordSendTime(connection, envelope);
-      var request = new RemoteRequest(connection, envelope, mayUseLease);
+
+      var request = new RemoteRequest(connection, envelope);
       if (isForeign) {
         request.reply(new RedirectReply(0, null));
       } else {
@@ -306,9 +309,40 @@ public final class Rpc implements Transport.Listener {
       if (envelope.requestId() == Transport.PROGRESS_REQUEST_ID) {
         peer.lastTransferNanos = peer.lastReceiveNanos;
       }
-      recordReplyTime(peer, envelope);
+
       completeCall(peer, envelope.requestId(), envelope.message());
     }
+  }
+
+  private boolean isOfOtherCluster(Envelope envelope) {
+    return clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
+  }
+
+  /**
+   * Two kinds of request pass in any history. A request for the map changes nothing, and is how its
+   * sender learns the ancestors. A client of 0.6.0 has no history, and so sends id 0.
+   */
+  private boolean isOfOtherHistory(Connection connection, Envelope envelope) {
+    long historyId = envelope.getHistoryId();
+    if (map == null || envelope.clusterId() == 0 || historyId == getHistoryId()) {
+      return false;
+    }
+    Message message = envelope.message();
+    if (envelope.isReply()) {
+      PeerState peer = peersByConnection.get(connection);
+      historyListener.onOtherHistory(historyId, message, peer == null ? null : peer.address);
+      return historyId != getHistoryId();
+    }
+    if (connection.getRole() == Role.NODE) {
+      historyListener.onOtherHistory(historyId, message, null);
+    }
+    return historyId != getHistoryId()
+        && !(message instanceof MapMessage)
+        && !(historyId == 0 && message instanceof ClientMessage);
+  }
+
+  private long getHistoryId() {
+    return map == null ? 0 : map.getHistory().getId();
   }
 
   /** Pings and their replies wait behind a large frame, so its progress stands in for them. */
@@ -327,32 +361,14 @@ public final class Rpc implements Transport.Listener {
     }
   }
 
-  /** Returns whether the time in {@code request} rules out a hidden pause. */
-  private boolean recordSendTime(Connection connection, Envelope request) {
-    boolean isClient = request.message() instanceof ClientMessage;
-    // A client of 0.5.0 reports neither a lag nor a step, and either can conceal a pause.
-    if (isClient && request.load() == 0) {
-      return false;
-    }
-    // Only the hash, because the detector outlasts the connection.
-    long clockId = System.identityHashCode(connection.getIdentity());
-    return pauseDetector.recordSendTime(
-        connection.getOrigin(),
-        clockId,
-        request.sendMillis(),
-        isClient,
-        switch (request.load()) {
-          case Envelope.LAGGING_CLOCK -> SenderLag.PRESENT;
-          case Envelope.SET_BACK_CLOCK -> SenderLag.SET_BACK;
-          default -> SenderLag.ABSENT;
-        });
-  }
-
-  private void recordReplyTime(PeerState peer, Envelope reply) {
-    Call call = peer.calls.get(reply.requestId());
-    if (call != null && reply.sendMillis() > 0) {
-      clockGains.recordReply(peer, reply.sendMillis(), call.startNanos());
-    }
+  /**
+   * A node of 0.6.0 detects its own hidden pauses from the time in replies. Requests have no time,
+   * which keeps such a node from answering them under a read lease.
+   */
+  private long getReplyMillis() {
+    return map != null && map.getEnabledFeatureLevel() < FeatureLevel.CLOCK_FREE
+        ? scheduler.currentTimeMillis()
+        : 0;
   }
 
   private void handleRequest(Request request) {
@@ -380,18 +396,25 @@ public final class Rpc implements Transport.Listener {
         && ping.soleVoterVersion() < directory.version();
   }
 
-  /** Treats an address that a node of another cluster has taken as unreachable. */
+  /** Treats the address of a node of another cluster or history as unreachable. */
   private void rejectForeignPeer(PeerState peer, Connection connection, Envelope reply) {
     String message =
-        "%s belongs to cluster %s, expected %s"
-            .formatted(
-                peer.address,
-                Ids.formatClusterId(reply.clusterId()),
-                Ids.formatClusterId(clusterId));
+        isOfOtherCluster(reply)
+            ? "%s belongs to cluster %s, expected %s"
+                .formatted(
+                    peer.address,
+                    Ids.formatClusterId(reply.clusterId()),
+                    Ids.formatClusterId(clusterId))
+            : "%s has historyId=%x, expected %x, because `coppice recover` has evicted nodes"
+                .formatted(peer.address, reply.getHistoryId(), getHistoryId());
     if (foreignAddresses.add(peer.address)) {
       LOGGER.warn("{}", message);
     }
-    Call call = peer.calls.remove(reply.requestId());
+    // Only a redirect proves that the request had no effect. Any other call ends without a reply.
+    Call call =
+        isOfOtherCluster(reply) || reply.message() instanceof RedirectReply
+            ? peer.calls.remove(reply.requestId())
+            : null;
     onDisconnect(connection, new ErrorReply(ErrorCode.UNAVAILABLE, message));
     if (call != null) {
       call.onReply().accept(new RedirectReply(0, null));
@@ -424,15 +447,11 @@ public final class Rpc implements Transport.Listener {
       peer.wasDialed = true;
       dialedPeerCount++;
     }
-    long sendMillis = clockGains.readSendMillis();
-    int clockState = clockGains.hasLagged() ? Envelope.LAGGING_CLOCK : Envelope.TIMELY_CLOCK;
-    // Only the reply to a call ends the report.
-    if (requestId > 0 && clockGains.hasUnreportedSetBack(peer)) {
-      clockState = Envelope.SET_BACK_CLOCK;
-    }
     transport
         .getConnection(peer.address)
-        .send(new Envelope(requestId, false, clusterId, clockState, sendMillis, message));
+        .send(
+            new Envelope(
+                requestId, false, clusterId, Envelope.REQUEST_LOAD, getHistoryId(), message));
   }
 
   private static void completeCall(PeerState peer, long requestId, Message reply) {
@@ -477,17 +496,10 @@ public final class Rpc implements Transport.Listener {
   private final class RemoteRequest implements Request {
     private final Connection connection;
     private final Envelope envelope;
-    private final boolean mayUseLease;
 
-    RemoteRequest(Connection connection, Envelope envelope, boolean mayUseLease) {
+    RemoteRequest(Connection connection, Envelope envelope) {
       this.connection = connection;
       this.envelope = envelope;
-      this.mayUseLease = mayUseLease;
-    }
-
-    @Override
-    public boolean mayUseLease() {
-      return mayUseLease;
     }
 
     @Override
@@ -498,21 +510,6 @@ public final class Rpc implements Transport.Listener {
     @Override
     public Role getRole() {
       return connection.getRole();
-    }
-
-    @Override
-    public boolean hasNodeCertificate() {
-      return connection.hasNodeCertificate();
-    }
-
-    @Override
-    public boolean mayComeFrom(String address) {
-      return connection.mayComeFrom(address);
-    }
-
-    @Override
-    public Object getConnectionIdentity() {
-      return connection.getIdentity();
     }
 
     @Override
@@ -529,7 +526,7 @@ public final class Rpc implements Transport.Listener {
                 true,
                 clusterId,
                 getLocalLoad(),
-                scheduler.currentTimeMillis(),
+                getHistoryId() == 0 ? getReplyMillis() : getHistoryId(),
                 reply));
       }
     }

@@ -11,14 +11,13 @@ import dev.coppice.server.cell.CellFixture;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;
+import dev.coppice.server.write.order.IdReservations;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rounds on a shard whose cells are all available, and where a row takes {@code rowMillis}. */
 final class AdmissionRoundTest implements ShardView {
@@ -26,7 +25,7 @@ final class AdmissionRoundTest implements ShardView {
   private final IdShard shard = new IdShard(fixture.context, 0, new byte[0], List.of());
   private final IdReservations reservations = new IdReservations(fixture.scheduler, () -> {});
   private long rowMillis;
-  private boolean canExtendAdmissions = true;
+
   private long sequence;
 
   @Test
@@ -76,18 +75,17 @@ final class AdmissionRoundTest implements ShardView {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void retryAdmitsExactlyTheRemainingRows(boolean isExtendedAtFirst) {
+  @Test
+  void retryAdmitsExactlyTheRemainingRows() {
     rowMillis = 3;
-    canExtendAdmissions = isExtendedAtFirst;
+
     PendingWrite write = createWrite(1000, 1100);
     var round = new AdmissionRound(fixture.context, this);
     assertThat(round.offerWrite(write)).isFalse();
     shard.getSessions().recordAdmission(round.admissions.getFirst());
 
     rowMillis = 0;
-    canExtendAdmissions = true;
+
     sequence--;
     var retryRound = new AdmissionRound(fixture.context, this);
     assertThat(retryRound.offerWrite(createWrite(1000, 1100))).isTrue();
@@ -123,11 +121,6 @@ final class AdmissionRoundTest implements ShardView {
   @Override
   public long getSessionLimitBytes() {
     return 1 << 20;
-  }
-
-  @Override
-  public boolean canExtendAdmissions() {
-    return canExtendAdmissions;
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.coppice.server.idshard.ShardBatch;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;
+import dev.coppice.server.write.order.IdReservations;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +66,7 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
     shard.getSessions().advanceClock(30 * 60_000);
     assertThat(shard.getSessions().getRefusedIds("client-0", 1)).isEmpty();
     shard.getSessions().advanceClock(1);
-    assertThat(shard.getSessions().getHeapBytes()).isZero();
+    assertThat(shard.getSessions().getRefusedIds("client-0", 1)).isNull();
     assertThat(tryWrite("new", 1)).isTrue();
   }
 
@@ -185,11 +186,6 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
   @Override
   public long getSessionLimitBytes() {
     return SESSION_LIMIT_BYTES;
-  }
-
-  @Override
-  public boolean canExtendAdmissions() {
-    return true;
   }
 
   @Override

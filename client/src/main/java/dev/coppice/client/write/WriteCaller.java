@@ -1,0 +1,55 @@
+package dev.coppice.client.write;
+
+import dev.coppice.protocol.message.WriteToken;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The party that waits for a write. The write never replaces another that started after the last
+ * instant at which its caller is known to have waited. The methods run on the client's I/O thread,
+ * and their defaults describe a caller that waits until the write's future completes.
+ */
+public interface WriteCaller {
+  WriteCaller WAITING = new WriteCaller() {};
+
+  /**
+   * Returns null if the caller is waiting now. Otherwise it returns a token of the ID shard that
+   * was issued while the caller still waited, or {@link WriteToken#NONE}.
+   */
+  default @Nullable WriteToken getFinalToken(int shardIndex) {
+    return null;
+  }
+
+  /** Receives the token of each reply to the write. */
+  default void recordToken(int shardIndex, WriteToken token) {}
+
+  /** Returns whether nobody needs the result, so that no further attempt may start. */
+  default boolean isAbandoned() {
+    return false;
+  }
+
+  /**
+   * Returns whether {@link #getFinalToken} can miss the end of the wait. The write then replaces no
+   * later one of the same client.
+   */
+  default boolean mayStopWaitingUndetected() {
+    return false;
+  }
+
+  /**
+   * Returns whether a large write may be sent as consecutive requests, each with its own timeout.
+   * This method alone runs on the thread that starts the write.
+   */
+  default boolean allowsDivision() {
+    return true;
+  }
+
+  /** Returns a number that a caller without an identity repeats with a stale write, or 0. */
+  default long getTurnKey() {
+    return 0;
+  }
+
+  /** Returns whether an id that has another vector is refused, with {@code INVALID_ARGUMENT}. */
+  default boolean forbidsOverwrite() {
+    return false;
+  }
+}

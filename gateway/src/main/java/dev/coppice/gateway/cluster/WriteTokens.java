@@ -1,0 +1,128 @@
+package dev.coppice.gateway.cluster;
+
+import dev.coppice.client.WriteException;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.Limits;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tokens with which an HTTP caller proves that it still waited at some point. The text is an
+ * {@link HttpToken} in hexadecimal. In a redirect a random turn key follows, by which an ID shard
+ * recognizes the retries of a caller that has no client id.
+ */
+public final class WriteTokens {
+  public static final String HEADER = "Coppice-Write-Token";
+
+  private static final Pattern TOKEN =
+      Pattern.compile("([0-9a-f]{16})([0-9a-f]{16})([0-7][0-9a-f]{15})([0-9a-f]{16}|)");
+  private static final int TURN_KEY_GROUP = 4;
+  private static final HexFormat HEX = HexFormat.of();
+
+  private final NodeAccess node;
+
+  public WriteTokens(NodeAccess node) {
+    this.node = node;
+  }
+
+  /** Returns null if the node is not ready, or is isolated, so that no other node could ask it. */
+  public @Nullable String getToken() {
+    TokenIssuer issuer = node.getTokenIssuer();
+    return issuer == null || node.isIsolated() ? null : formatToken(issuer.issueToken());
+  }
+
+  /** Returns a token for a redirect, which covers all acknowledged writes of the write's ids. */
+  public CompletableFuture<String> issueToken(Write write) {
+    return requireIssuer()
+        .refreshShardTokens(write.ids())
+        .thenApply(
+            _ -> {
+              String token = getToken();
+              if (token == null) {
+                throw new CoppiceException(
+                    ErrorCode.UNAVAILABLE,
+                    "the node is cut off from the cluster; try another node");
+              }
+              return token + HEX.toHexDigits(ThreadLocalRandom.current().nextLong());
+            });
+  }
+
+  /** Returns {@code newToken} with the turn key of {@code staleToken}, if that has one. */
+  public static String copyTurnKey(String staleToken, String newToken) {
+    return newToken + matchToken(staleToken).group(TURN_KEY_GROUP);
+  }
+
+  /**
+   * Runs {@code write}, without the rows whose ids may have been written since the token {@code
+   * text}. After a stale failure, the node's next token covers the writes that caused it.
+   */
+  public CompletableFuture<@Nullable Void> write(
+      Cluster cluster, Write write, String text, BooleanSupplier isAbandoned) {
+    Matcher matcher = matchToken(text);
+    var token =
+        new HttpToken(parseGroup(matcher, 1), parseGroup(matcher, 2), parseGroup(matcher, 3));
+    long turnKey = parseGroup(matcher, TURN_KEY_GROUP);
+    TokenIssuer issuer = requireIssuer();
+    return issuer
+        .resolveToken(token, write.ids())
+        .<@Nullable Void>thenCompose(
+            tokens ->
+                tokens.isEmpty()
+                    ? refuseUnknownToken(issuer, write)
+                    : cluster.write(
+                        write, new HttpWriteCaller(issuer, tokens.get(), turnKey, isAbandoned)));
+  }
+
+  public static String formatToken(HttpToken token) {
+    return HEX.toHexDigits(token.nodeId())
+        + HEX.toHexDigits(token.runId())
+        + HEX.toHexDigits(token.counter());
+  }
+
+  private static CompletableFuture<@Nullable Void> refuseUnknownToken(
+      TokenIssuer issuer, Write write) {
+    return issuer
+        .refreshShardTokens(write.ids())
+        .<@Nullable Void>thenCompose(
+            _ ->
+                CompletableFuture.failedFuture(
+                    new WriteException(
+                        ErrorCode.UNAVAILABLE,
+                        "the node that issued the write token is unknown, has restarted, runs"
+                            + " release 0.6.0 or does not answer",
+                        Arrays.stream(write.ids()).distinct().toArray(),
+                        new long[0],
+                        /* isStale= */ true)));
+  }
+
+  private TokenIssuer requireIssuer() {
+    TokenIssuer issuer = node.getTokenIssuer();
+    if (issuer == null) {
+      throw ClusterConnector.createNotReadyException();
+    }
+    return issuer;
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} unless {@code text} has the form of a token. */
+  private static Matcher matchToken(String text) {
+    Matcher matcher = TOKEN.matcher(text);
+    if (!matcher.matches()) {
+      throw Limits.createInvalidArgument(
+          "%s=%s is not the value of that header in a response".formatted(HEADER, text));
+    }
+    return matcher;
+  }
+
+  /** An empty group is 0. */
+  private static long parseGroup(Matcher matcher, int group) {
+    return HexFormat.fromHexDigitsToLong(matcher.group(group));
+  }
+}
