@@ -3,6 +3,7 @@
 
 Run it on the commit of a release, after `mvn verify` and with the package `coppice` installed, and
 commit the output. StoredDataIT and SchemaTest read every directory in cli/src/test/releases.
+With --nodes it writes only the data directories of a larger cluster, for cli/src/test/clusters.
 """
 
 import argparse
@@ -71,12 +72,14 @@ def generate_vectors(count: int, center: float) -> NDArray[np.float32]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="such as cli/src/test/releases/0.1.0")
-    output_directory: Path = parser.parse_args().output_directory
+    parser.add_argument("--nodes", type=int, default=1)
+    arguments = parser.parse_args()
+    output_directory: Path = arguments.output_directory
+    node_count: int = arguments.nodes
     output_directory.mkdir(parents=True)
-    shutil.copy(REPOSITORY / "cli/target/schema.json", output_directory)
 
     options = ("--dimension", DIMENSION, "--max-cell-size", MAX_CELL_SIZE, "--id-shards", 2)
-    with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory), 1, *options) as cluster:
+    with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory), node_count, *options) as cluster:
         writer = Writer(cluster)
         writer.import_points(450, center=0)
         writer.upsert_points([2**64 - 1 - index for index in range(350)], center=5)
@@ -86,11 +89,15 @@ def main() -> None:
         time.sleep(CHECKPOINT_DELAY_S)
         # No checkpoint covers these changes, so recovery replays them from the log.
         writer.change_points(10, center=0)
-        writer.run_file_command("export", output_directory / "export.npy")
-        [node] = cluster.get_nodes()
-        os.kill(node["pid"], signal.SIGKILL)
+        if node_count == 1:
+            shutil.copy(REPOSITORY / "cli/target/schema.json", output_directory)
+            writer.run_file_command("export", output_directory / "export.npy")
+        nodes = cluster.get_nodes()
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
         cluster.stop_nodes()
-        shutil.copytree(node["data_dir"], output_directory / "node")
+        for index, node in enumerate(nodes):
+            shutil.copytree(node["data_dir"], output_directory / ("node" if node_count == 1 else f"node-{index}"))
 
     with (output_directory / "expected.jsonl").open("w") as output:
         for point_id, vector in writer.points.items():

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.formats.Json;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredDataIT {
   private static final int DIMENSION = 8;
   private static final int K = 20;
+  private static final int CLUSTER_NODE_COUNT = 3;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -38,8 +40,16 @@ class StoredDataIT {
   private TestCluster cluster;
 
   static List<Path> listReleases() throws IOException {
-    try (Stream<Path> releases = Files.list(Path.of("src/test/releases").toAbsolutePath())) {
-      return releases.sorted().toList();
+    return listFixtures("src/test/releases");
+  }
+
+  static List<Path> listClusters() throws IOException {
+    return listFixtures("src/test/clusters");
+  }
+
+  private static List<Path> listFixtures(String parent) throws IOException {
+    try (Stream<Path> fixtures = Files.list(Path.of(parent).toAbsolutePath())) {
+      return fixtures.sorted().toList();
     }
   }
 
@@ -56,11 +66,26 @@ class StoredDataIT {
   @ParameterizedTest
   @MethodSource("listReleases")
   void dataDirectoryOpensAndAcceptsWrites(Path release) throws Exception {
-    Map<Long, float[]> points = readExpectedPoints(release);
     PathUtils.copyDirectory(release.resolve("node"), directory.resolve("node-0"));
-    // The node also gets another address than the one that it stored.
-    cluster.create(1, "--dimension", DIMENSION);
+    assertNodesOpenAndAcceptWrites(/* nodeCount= */ 1, readExpectedPoints(release));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listClusters")
+  void clusterUpgradesByAFullStop(Path fixture) throws Exception {
+    for (int index = 0; index < CLUSTER_NODE_COUNT; index++) {
+      String name = "node-" + index;
+      PathUtils.copyDirectory(fixture.resolve(name), directory.resolve(name));
+    }
+    assertNodesOpenAndAcceptWrites(CLUSTER_NODE_COUNT, readExpectedPoints(fixture));
+  }
+
+  private void assertNodesOpenAndAcceptWrites(int nodeCount, Map<Long, float[]> points)
+      throws Exception {
+    // The nodes also get other addresses than those that they stored.
+    cluster.create(nodeCount, "--dimension", DIMENSION);
     assertClusterHolds(points);
+    waitUntilUpgraded();
 
     // The next recovery reads records of both releases.
     List<Long> ids = List.copyOf(points.keySet());
@@ -72,7 +97,7 @@ class StoredDataIT {
         client.upsert(ids.get(index + 1), points.get(ids.get(index + 1)));
       }
     }
-    cluster.killNodes(0);
+    cluster.killNodes(IntStream.range(0, nodeCount).toArray());
     cluster.start();
     assertClusterHolds(points);
   }
@@ -83,6 +108,14 @@ class StoredDataIT {
     cluster.create(1, "--dimension", DIMENSION, "--id-shards", 1);
     cluster.run("import", release.resolve("export.npy")).checkSuccess();
     assertClusterHolds(readExpectedPoints(release));
+  }
+
+  /** The timeout of the class ends the wait. */
+  private void waitUntilUpgraded() throws Exception {
+    String expectedLine = "The upgrade has taken effect, with featureLevel=" + FeatureLevel.CURRENT;
+    while (!Files.readString(directory.resolve("node-0.log")).contains(expectedLine)) {
+      Thread.sleep(100);
+    }
   }
 
   /** Checks the ID shards through an export, and the cells through searches. */

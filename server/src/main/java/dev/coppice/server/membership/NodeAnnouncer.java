@@ -45,6 +45,7 @@ public final class NodeAnnouncer {
   private final NodeRecord self;
   private final List<String> seeds;
   private final RandomGenerator random;
+  private int loggedFeatureLevel;
 
   public NodeAnnouncer(Rpc rpc, ClusterMap map, NodeRecord self, List<String> seeds) {
     this.rpc = rpc;
@@ -52,6 +53,7 @@ public final class NodeAnnouncer {
     this.self = self;
     this.seeds = seeds;
     random = rpc.getScheduler().getRandom();
+    loggedFeatureLevel = map.getFeatureLevel();
   }
 
   /**
@@ -82,6 +84,10 @@ public final class NodeAnnouncer {
   private void checkRecord(Runnable onDone) {
     // A node that was removed during an upgrade learns of the new level only after it has started.
     UpgradeCheck.checkFeatureLevel(map);
+    if (map.getFeatureLevel() > loggedFeatureLevel) {
+      loggedFeatureLevel = map.getFeatureLevel();
+      LOGGER.info("The upgrade has taken effect, with featureLevel={}", loggedFeatureLevel);
+    }
     rpc.getPauseDetector()
         .setHasOtherMachines(map.getNodes().stream().anyMatch(this::mayBeOnOtherMachine));
     NodeRecord known = map.getNode(self.nodeId());
