@@ -17,7 +17,7 @@ import pytest
 import coppice
 import rolling_change
 from local_cluster import LAUNCHER, LocalCluster, find_base_port, run_command
-from rolling_change import wait_until
+from rolling_cluster import Cluster, wait_until
 
 
 class Nodes:
@@ -148,7 +148,7 @@ def test_write_that_waited_on_a_paused_node_stores_nothing(cluster: LocalCluster
 
 
 def test_rolling_restart_to_new_addresses_fails_no_request(tmp_path: Path) -> None:
-    cluster = rolling_change.Cluster(tmp_path, 3, find_base_port(2), uses_names=False)
-    report = rolling_change.run_change(cluster, "addresses", None, duration_s=60)
+    cluster = Cluster(tmp_path, 3, find_base_port(2), uses_names=False)
+    report = rolling_change.run_change(cluster, "addresses", duration_s=60)
     assert report["counts"]["acknowledged_writes"] > 0
     assert rolling_change.count_failures(report) == 0, report

@@ -4,7 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.SearchResult;
-import dev.coppice.client.WriteCaller;
+import dev.coppice.client.write.WriteCaller;
+import dev.coppice.gateway.cluster.Cluster;
+import dev.coppice.gateway.cluster.NodeAccess;
+import dev.coppice.gateway.cluster.Search;
+import dev.coppice.gateway.cluster.TokenIssuer;
+import dev.coppice.gateway.cluster.Write;
 import dev.coppice.geometry.Distance;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;

@@ -24,7 +24,6 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.MapSynchronizer;
-import dev.coppice.protocol.rpc.PauseDetector;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -181,10 +180,6 @@ public final class Node {
     return clusterId;
   }
 
-  PauseDetector getPauseDetector() {
-    return rpc.getPauseDetector();
-  }
-
   /** Returns the counters of a node that is ready. */
   public NodeStats getStats() {
     if (services == null) {
@@ -236,9 +231,6 @@ public final class Node {
     ClusterJoiner.deleteMarkers(disk);
     revokeFoundingPermission();
     LOGGER.info("The cluster has id {} and {}", Ids.formatClusterId(clusterId), map.getSettings());
-    if (map.getSettings().isLeaseEnabled() && !config.settings().isLeaseEnabled()) {
-      getPauseDetector().disableLeases();
-    }
     map.setLocalNode(self);
     var synchronizer = new MapSynchronizer(rpc, map, config.seeds());
     var newContext =

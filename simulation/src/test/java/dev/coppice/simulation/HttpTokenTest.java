@@ -54,8 +54,8 @@ final class HttpTokenTest {
       cluster.await(() -> client.delete(IDS, null));
       long offsetNanos =
           areClocksStopped ? startNanos - cluster.events.getNowNanos() : HOURS.toNanos(1);
-      servers.forEach(server -> server.process.advanceMonotonicClock(offsetNanos));
-      cluster.clientProcess.advanceMonotonicClock(offsetNanos);
+      servers.forEach(server -> server.process.getClock().advanceMonotonicClock(offsetNanos));
+      cluster.clientProcess.getClock().advanceMonotonicClock(offsetNanos);
 
       for (SimulatedGateway gateway : gateways) {
         assertStale(() -> cluster.await(() -> gateway.write(IDS, new float[] {1}, token)));

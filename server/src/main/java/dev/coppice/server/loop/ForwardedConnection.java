@@ -33,7 +33,7 @@ record ForwardedConnection(Connection socket, Consumer<Envelope> sender) impleme
   }
 
   @Override
-  public Object getOrigin() {
-    return socket.getOrigin();
+  public String toString() {
+    return socket.toString();
   }
 }

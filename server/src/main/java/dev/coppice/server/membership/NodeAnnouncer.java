@@ -88,8 +88,6 @@ public final class NodeAnnouncer {
       loggedFeatureLevel = map.getFeatureLevel();
       LOGGER.info("The upgrade has taken effect, with featureLevel={}", loggedFeatureLevel);
     }
-    rpc.getPauseDetector()
-        .setHasOtherMachines(map.getNodes().stream().anyMatch(this::mayBeOnOtherMachine));
     NodeRecord known = map.getNode(self.nodeId());
     if (known == null || known.address().equals(self.address())) {
       updateRecord();
@@ -113,12 +111,6 @@ public final class NodeAnnouncer {
           updateRecord();
           onDone.run();
         });
-  }
-
-  private boolean mayBeOnOtherMachine(NodeRecord node) {
-    return node.nodeId() != self.nodeId()
-        && node.state() != NodeState.REPLACED
-        && (node.machineId().isEmpty() || !node.machineId().equals(self.machineId()));
   }
 
   private void updateRecord() {

@@ -1,0 +1,165 @@
+package dev.coppice.client.write;
+
+import dev.coppice.client.rpc.Replies;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.WriteMessage.WriteReply;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.message.WritePrecondition;
+import dev.coppice.protocol.message.WriteToken;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a write that concerns one ID shard. If the shard finds its token stale, the request
+ * is repeated with the token of that reply, for as long as the caller waits. It is also repeated if
+ * the shard defers it.
+ */
+public final class ShardWrite {
+  /**
+   * The ids that are not acknowledged.
+   *
+   * @param error null if there are none
+   * @param isStale some of them may have had a later write
+   */
+  public record Result(
+      long[] refusedIds,
+      long[] unknownIds,
+      @Nullable ErrorReply error,
+      boolean isStale,
+      boolean hasShardReply) {}
+
+  /** What the parts of a write have in common. */
+  public record Context(
+      Scheduler scheduler,
+      GroupCaller groupCaller,
+      LatestTokens tokens,
+      WriteCaller caller,
+      boolean hasCallerIdentity,
+      long deadlineNanos,
+      Consumer<Result> onDone) {}
+
+  private static final long[] NO_IDS = {};
+
+  private final Context context;
+  private final int shardIndex;
+  private final long startNanos;
+  private final Function<WritePrecondition, WriteRequest> createRequest;
+
+  /** The ids that no reply has acknowledged. */
+  private long[] pendingIds;
+
+  /** The ids that a deferral has reported as unknown, which no later reply can refuse. */
+  private long[] uncertainIds = NO_IDS;
+
+  private boolean hasUnansweredAttempt;
+  private boolean hasShardReply;
+
+  public ShardWrite(
+      Context context,
+      int shardIndex,
+      long[] ids,
+      Function<WritePrecondition, WriteRequest> createRequest) {
+    this.context = context;
+    this.shardIndex = shardIndex;
+    this.createRequest = createRequest;
+    pendingIds = ids;
+    startNanos = context.scheduler().nanoTime();
+  }
+
+  public void start() {
+    sendRequest(WriteToken.NONE);
+  }
+
+  private void sendRequest(WriteToken previousToken) {
+    // Only this thread receives tokens, so all that it has precede a wait that it observes now.
+    WriteToken finalToken = context.caller().getFinalToken(shardIndex);
+    var precondition =
+        WritePrecondition.create(
+            finalToken == null ? context.tokens().getSnapshot().get(shardIndex) : finalToken,
+            previousToken,
+            /* isFinal= */ finalToken != null,
+            context.hasCallerIdentity(),
+            context.caller().forbidsOverwrite(),
+            context.caller().getTurnKey());
+    context
+        .groupCaller()
+        .callLeader(
+            Ids.getShardGroupId(shardIndex),
+            () -> createRequest.apply(precondition),
+            startNanos,
+            context.deadlineNanos(),
+            context.caller()::isAbandoned,
+            outcome -> handleOutcome(precondition, outcome));
+  }
+
+  private void handleOutcome(WritePrecondition precondition, GroupCaller.Outcome outcome) {
+    hasUnansweredAttempt |= outcome.hasUnansweredAttempt();
+    if (!(outcome.reply() instanceof WriteReply reply)) {
+      finishWrite(pendingIds, NO_IDS, Replies.toError(outcome.reply()), /* isStale= */ false);
+      return;
+    }
+    hasShardReply = true;
+    long[] refusedIds = retainPendingIds(reply.refusedIds());
+    long[] unknownIds = retainPendingIds(reply.unknownIds());
+    WriteToken token = reply.token();
+    if (token != null) {
+      context.tokens().recordToken(shardIndex, token);
+      context.caller().recordToken(shardIndex, token);
+      if ((reply.isDeferred()
+              || (reply.isStale() && !precondition.isFinal() && unknownIds.length == 0))
+          && context.scheduler().nanoTime() < context.deadlineNanos()) {
+        pendingIds = concatenateIds(refusedIds, unknownIds);
+        uncertainIds = concatenateIds(uncertainIds, unknownIds);
+        sendRequest(token);
+        return;
+      }
+    }
+    finishWrite(
+        refusedIds,
+        unknownIds,
+        new ErrorReply(
+            reply.isConflict() ? ErrorCode.INVALID_ARGUMENT : ErrorCode.UNAVAILABLE,
+            reply.reason()),
+        reply.isStale());
+  }
+
+  private static long[] concatenateIds(long[] firstIds, long[] secondIds) {
+    return LongStream.concat(Arrays.stream(firstIds), Arrays.stream(secondIds)).toArray();
+  }
+
+  private long[] retainPendingIds(long[] ids) {
+    return ids.length == 0
+        ? ids
+        : Arrays.stream(ids).filter(new LongOpenHashSet(pendingIds)::contains).toArray();
+  }
+
+  private void finishWrite(long[] deniedIds, long[] unknownIds, ErrorReply error, boolean isStale) {
+    Result result;
+    if (deniedIds.length + unknownIds.length == 0) {
+      result = new Result(NO_IDS, NO_IDS, null, /* isStale= */ false, hasShardReply);
+    } else if (hasUnansweredAttempt) {
+      // A delayed earlier attempt may still apply what this one refused.
+      result =
+          new Result(NO_IDS, concatenateIds(deniedIds, unknownIds), error, isStale, hasShardReply);
+    } else {
+      LongPredicate isUncertain = new LongOpenHashSet(uncertainIds)::contains;
+      result =
+          new Result(
+              Arrays.stream(deniedIds).filter(isUncertain.negate()).toArray(),
+              concatenateIds(Arrays.stream(deniedIds).filter(isUncertain).toArray(), unknownIds),
+              error,
+              isStale,
+              hasShardReply);
+    }
+    context.onDone().accept(result);
+  }
+}
