@@ -61,13 +61,25 @@ def count_leaderships(cluster: Cluster, index: int) -> int:
     return sum(node["leader_count"] or 0 for node in status["nodes"] if node["address"] == cluster.get_address(index))
 
 
+def find_top_leader(cluster: Cluster, indexes: Sequence[int]) -> tuple[int, int]:
+    """Returns the most leaderships that one of the nodes has, and the index of that node."""
+    return max((count_leaderships(cluster, index), index) for index in indexes)
+
+
 def interrupt_leader(cluster: Cluster, release: Release, fault: str) -> None:
     """Kills or pauses the node of `release` that leads the most groups, and waits until it has recovered."""
     candidates = [index for index in cluster.node_indexes if cluster.releases[index] == release]
-    index = max(candidates, key=lambda candidate: count_leaderships(cluster, candidate))
-    print_step(
-        f"{fault} node {index}, which runs the {release.name} release and leads {count_leaderships(cluster, index)}"
-    )
+
+    def has_leader() -> bool:
+        if find_top_leader(cluster, candidates)[0] > 0:
+            return True
+        # A node that stops hands its leaderships to the others.
+        cluster.restart_node(find_top_leader(cluster, cluster.node_indexes)[1], lambda _: None)
+        return False
+
+    wait_until(has_leader, f"a node of the {release.name} release leads a group")
+    leader_count, index = find_top_leader(cluster, candidates)
+    print_step(f"{fault} node {index}, which runs the {release.name} release and leads {leader_count} groups")
     if fault == "kill":
         cluster.stop_node(index, signal.SIGKILL)
         cluster.start_node(index)
