@@ -16,4 +16,9 @@ record ForwardedConnection(Connection socket, Consumer<Envelope> sender) impleme
   public Role getRole() {
     return socket.getRole();
   }
+
+  @Override
+  public String toString() {
+    return socket.toString();
+  }
 }
