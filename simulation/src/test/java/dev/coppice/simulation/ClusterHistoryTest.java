@@ -6,24 +6,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
+import dev.coppice.client.RecoveryOptions;
 import dev.coppice.client.SearchResult;
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.AdminMessage.StatusReply;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.LookupMessage.GetReply;
+import dev.coppice.protocol.message.LookupMessage.GetRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.rpc.StatusReplies;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.message.RecoveryCall;
+import dev.coppice.server.message.RecoveryCall.InspectNode;
 import dev.coppice.server.message.RecoveryCall.PrepareHistory;
 import dev.coppice.server.message.RecoveryCall.SwitchHistory;
+import dev.coppice.server.message.RecoveryResult.NodeInspection;
+import dev.coppice.server.message.RecoveryResult.ReplicaState;
 import dev.coppice.server.message.RepairMessage.RecoveryReply;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -33,8 +49,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each eviction starts a history, whose nodes and clients refuse those of any other. */
@@ -252,6 +270,83 @@ final class ClusterHistoryTest {
     var result =
         (SearchResult.Exact) cluster.await(() -> client.search(Query.create(new float[1], 1000)));
     assertThat(result.neighbors()).map(SearchResult.Neighbor::id).containsExactly(1L, 300L);
+  }
+
+  /**
+   * A stub at the absent node's address reports a replica that is no voter, like a read replica.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 1, TRUST_DISKS", "1000, 1, REBUILD", "1, 1000, REBUILD"})
+  void cellIsNotReleasedBesideANewerReplica(long term, long index, Action expectedAction) {
+    List<Server> founders = foundCluster();
+    founders.forEach(Server::kill);
+    Server rebooted = cluster.startCopies(founders.subList(0, 2), SEEDS).getFirst();
+    String address = SEEDS.getLast();
+    var replica =
+        new ReplicaState(Ids.FIRST_LABEL, index, false, false, null, null, false, term, index);
+    var inspection =
+        new NodeInspection(
+            new NodeRecord(1, 1, address, "", "", NodeState.UP),
+            getMap(rebooted).createDelta(0),
+            List.of(replica),
+            false,
+            List.of());
+    Transport transport =
+        cluster.network.createTransport(address, cluster.clientProcess, Role.NODE);
+    new Rpc(cluster.clientProcess, transport, address)
+        .setRequestHandler(
+            request -> {
+              if (request.getMessage() instanceof RecoveryRequest) {
+                request.reply(new RecoveryReply(inspection));
+              }
+            });
+
+    ClientCore client = cluster.connect(List.of(rebooted.address));
+    var dryRun = new RecoveryOptions(true, false, false);
+    RecoveryReport plan = cluster.await(() -> client.recoverGroups(dryRun, _ -> {}));
+
+    assertThat(plan.groups())
+        .filteredOn(group -> Ids.isCell(group.groupId()))
+        .map(UnavailableGroup::action)
+        .containsExactly(expectedAction);
+    assertThat(plan.isDataAtRisk()).isEqualTo(expectedAction == Action.REBUILD);
+  }
+
+  /** That release sends its wall-clock time in place of a history id. */
+  @Test
+  void clientOfRelease060IsServedButItsNodeIsRefused() {
+    List<Server> servers = foundCluster();
+    rebuildShard(servers);
+    Server server = servers.getFirst();
+    long sendMillis = 1_800_000_000_000L;
+
+    assertThat(sendEnvelope(server, sendMillis, new GetRequest(1))).isInstanceOf(GetReply.class);
+    var inspect = new RecoveryRequest(0, 0, new InspectNode(0, new long[0]));
+    assertThat(sendEnvelope(server, sendMillis, inspect)).isInstanceOf(RedirectReply.class);
+    assertThat(sendEnvelope(server, getHistoryId(server), inspect))
+        .isInstanceOf(RecoveryReply.class);
+    assertThat(sendEnvelope(server, -1, new GetRequest(1))).isInstanceOf(RedirectReply.class);
+  }
+
+  private Message sendEnvelope(Server server, long historyIdOrMillis, Message request) {
+    var reply = new CompletableFuture<Message>();
+    Transport transport =
+        cluster.network.createTransport("client", cluster.clientProcess, Role.NODE);
+    transport.setListener(
+        new Transport.Listener() {
+          @Override
+          public void onEnvelope(Connection connection, Envelope envelope) {
+            reply.complete(envelope.message());
+          }
+
+          @Override
+          public void onDisconnect(Connection connection, @Nullable ErrorReply rejection) {}
+        });
+    long clusterId = server.node.getClusterId();
+    transport
+        .getConnection(server.address)
+        .send(new Envelope(1, false, clusterId, Envelope.REQUEST_LOAD, historyIdOrMillis, request));
+    return cluster.await(() -> reply);
   }
 
   private List<Server> foundCluster() {

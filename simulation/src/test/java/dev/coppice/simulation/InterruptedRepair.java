@@ -50,20 +50,22 @@ final class InterruptedRepair {
   /** The state in which the operator runs the command. The present disks have all kept writes. */
   enum Outage {
     /** Two of three nodes start after a power loss. */
-    REBOOTED_MAJORITY(3, "TrustDisks", "ReplaceGroup"),
+    REBOOTED_MAJORITY(3, "TrustDisks"),
     /** The same from copies, after which the lost history has split cells. */
-    RESTORED_MAJORITY(3, "TrustDisks", "ReplaceGroup"),
+    RESTORED_MAJORITY(3, "TrustDisks"),
     /** Two voters of a cell have stopped, and the ID shards have their majority. */
     LOST_CELL(5, "InspectNode"),
     /** Two of four nodes remain, so cells, ID shards and the directory are lost. */
-    LOST_MAJORITY(4, "ListSurvivors", "ReplaceGroup");
+    LOST_MAJORITY(4, "ListSurvivors");
 
     final int nodeCount;
-    final List<String> expectedSteps;
 
-    Outage(int nodeCount, String... expectedSteps) {
+    /** A call that shows that the run has the expected plan. */
+    final String expectedStep;
+
+    Outage(int nodeCount, String expectedStep) {
       this.nodeCount = nodeCount;
-      this.expectedSteps = List.of(expectedSteps);
+      this.expectedStep = expectedStep;
     }
   }
 

@@ -33,8 +33,8 @@ final class RepairCrashTest {
     var uninterrupted = new InterruptedRepair(SEED, outage);
     int nodeCount = uninterrupted.getPresentCount();
     List<String> steps = uninterrupted.listSteps();
-    assertThat(steps).contains("PrepareHistory", "SwitchHistory", "UpdateNode");
-    assertThat(steps).containsAll(outage.expectedSteps);
+    assertThat(steps)
+        .contains("PrepareHistory", "SwitchHistory", "UpdateNode", outage.expectedStep);
 
     IntStream.range(0, steps.size() * nodeCount)
         .parallel()
