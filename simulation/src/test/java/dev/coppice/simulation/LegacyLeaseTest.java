@@ -8,6 +8,7 @@ import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
@@ -70,32 +71,22 @@ final class LegacyLeaseTest {
 
   private long measureFailoverMillis() {
     Server leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL);
-    leader.kill(); /*D*/
-    for (int i = 0; i < 15; i++) {
-      int j = i;
-      cluster.events.schedule(
-          i * 200_000_000L,
-          () ->
-              servers.stream()
-                  .filter(s -> s != leader)
-                  .forEach(
-                      s ->
-                          ReplicaFinder.findReplica(s, 1)
-                              .ifPresent(
-                                  r ->
-                                      System.out.println(
-                                          "DBG "
-                                              + j
-                                              + " "
-                                              + s.address
-                                              + " "
-                                              + r
-                                              + " "
-                                              + (r.getLeaderRole() != null)))));
-    } /*E*/
+    leader.kill();
     long startNanos = cluster.events.getNowNanos();
-    cluster.await(() -> client.upsert(new long[] {7}, new float[] {1}, null));
+    // The write makes the other voters elect a leader.
+    cluster.clientProcess.execute(
+        () -> {
+          var _ = client.upsert(new long[] {7}, new float[] {1}, null);
+        });
+    cluster.waitUntil(
+        () -> servers.stream().anyMatch(server -> server != leader && takesWrites(server)));
     return NANOSECONDS.toMillis(cluster.events.getNowNanos() - startNanos);
+  }
+
+  private static boolean takesWrites(Server server) {
+    return ReplicaFinder.findReplica(server, Ids.FIRST_LABEL)
+        .map(Replica::getLeaderRole)
+        .isPresent();
   }
 
   private long countProbes() {

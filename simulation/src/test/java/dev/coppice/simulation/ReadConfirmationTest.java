@@ -10,6 +10,9 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.server.message.ScanMessage.CellOutcome;
+import dev.coppice.server.message.ScanMessage.ScanReply;
+import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -106,29 +109,47 @@ final class ReadConfirmationTest {
   }
 
   @Test
-  void answerToAnEarlierProbeConfirmsNoLaterSearch() {
-    // The reader learns that its rounds are slow, so that it does not give up on them.
+  void answerToAnEarlierProbeConfirmsNoLaterScan() {
     cluster.network.addRule(
         (_, destination, type) ->
-            destination.equals(reader.address) && type.equals("ReadProbeReply")
-                ? MILLISECONDS.toNanos(200)
-                : 0,
-        SECONDS.toNanos(600));
-    cluster.network.addRule(
-        (_, destination, type) ->
-            destination.equals(reader.address) && type.equals("RaftBatch") ? Rule.DROP : 0,
-        SECONDS.toNanos(600));
-    for (int round = 0; round < 300; round++) {
-      cluster.await(this::startSearch);
-    }
-    CompletableFuture<Message> earlier = startSearch();
+            switch (destination.equals(reader.address) ? type : "") {
+              case "ReadProbeReply" -> MILLISECONDS.toNanos(300);
+              case "RaftBatch" -> Rule.DROP;
+              default -> 0;
+            },
+        SECONDS.toNanos(10));
+    CompletableFuture<Message> earlier = startRetriedScan();
+    cluster.events.runFor(MILLISECONDS.toNanos(100));
     writePoint(2);
     assertThat(earlier).isNotDone();
 
-    Message later = cluster.await(this::startSearch);
+    Message later = cluster.await(this::startRetriedScan);
 
-    assertThat(earlier.join()).isInstanceOf(SearchReply.class);
-    assertThat(later).isNotInstanceOf(SearchReply.class);
+    assertThat(((ScanReply) earlier.join()).squaredDistances()).containsExactly(1);
+    assertThat(((ScanReply) later).ids()).isEmpty();
+    assertThat(((ScanReply) later).cells())
+        .singleElement()
+        .extracting(CellOutcome::failure)
+        .isNotNull();
+  }
+
+  /** Unlike a first attempt, such a scan waits for a slow confirmation. */
+  private CompletableFuture<Message> startRetriedScan() {
+    var request =
+        new ScanRequest(
+            new long[] {Ids.FIRST_LABEL},
+            new double[1],
+            new float[1],
+            /* k= */ 1,
+            Double.POSITIVE_INFINITY,
+            /* lookbackNanos= */ 0,
+            SECONDS.toNanos(5),
+            /* costClass= */ 0,
+            /* demandCount= */ 0,
+            /* isRetry= */ true,
+            /* isLeaseForbidden= */ true,
+            /* window= */ null);
+    return cluster.call(searchRpc, reader.address, request);
   }
 
   /** The entry reaches the reader 10 ms after this method has returned. */
