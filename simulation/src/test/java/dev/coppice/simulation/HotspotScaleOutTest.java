@@ -33,14 +33,7 @@ class HotspotScaleOutTest {
     List<Second> seconds = Stream.generate(simulation::runSecond).limit(14).toList();
 
     assertThat(before.readReplicaCount()).isZero();
-    Runnable checkEarlyReplicas =
-        () -> assertThat(seconds.get(2).readReplicaCount()).isGreaterThanOrEqualTo(6);
-    if (seed == 3 && warmUpSeconds == 12) {
-      // It has 4; see journal/new-client-reads-expired-lease.md.
-      KnownIssue.expectFailure(checkEarlyReplicas);
-    } else {
-      checkEarlyReplicas.run();
-    }
+    assertThat(seconds.get(2).readReplicaCount()).isGreaterThanOrEqualTo(6);
     assertThat(seconds.getLast().readReplicaCount()).isLessThan(24);
     assertThat(seconds.subList(12, 14))
         .allMatch(

@@ -15,10 +15,10 @@ public record OwnerReadBarriers(ReplicaSet replicas) implements ReadBarriers {
   }
 
   @Override
-  public void awaitCommittedIndex(long label, long term, long index, Runnable onApplied) {
+  public void awaitAppliedIndex(long label, long term, long index, Runnable onApplied) {
     Replica replica = replicas.find(label);
     if (replica != null) {
-      replica.awaitCommittedIndex(term, index, onApplied);
+      replica.awaitAppliedIndex(term, index, onApplied);
     }
   }
 

@@ -14,11 +14,11 @@ import java.util.ArrayList;
 
 /**
  * Answers the probes that one event loop reads, and tells read replicas how often to probe. That
- * bounds the work of a hot cell's leader, however many read replicas the cell has.
+ * bounds the work of a hot cell's voters, however many read replicas the cell has.
  */
 public final class ProbeResponder {
   /** The interval is adjusted so that probes take at most this share of the loop's time. */
-  private static final double MAX_SHARE = 0.15;
+  private static final double MAX_SHARE = 0.2;
 
   /** Bounds the work that is attributed to the few probes of a loop that does something else. */
   private static final long MAX_PROBE_NANOS = MILLISECONDS.toNanos(1);

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 public interface ReadBarriers {
   ProbeStates getProbeStates();
 
-  /** See {@link dev.coppice.server.replica.Replica#awaitCommittedIndex}. */
-  void awaitCommittedIndex(long label, long term, long index, Runnable onApplied);
+  /** See {@link dev.coppice.server.replica.Replica#awaitAppliedIndex}. */
+  void awaitAppliedIndex(long label, long term, long index, Runnable onApplied);
 
   /** Runs a ReadIndex round. {@code onDone} receives its failure, or null. */
   void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone);

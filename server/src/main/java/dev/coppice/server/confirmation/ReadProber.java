@@ -2,6 +2,7 @@ package dev.coppice.server.confirmation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
@@ -83,21 +84,24 @@ final class ReadProber {
   }
 
   /**
-   * Returns the earliest start of a round. Only read replicas obey the interval of their leader,
+   * Returns the earliest start of a round. Only read replicas obey the intervals of the voters,
    * because only their number has no bound.
    */
   long getNextProbeNanos(ProbeState reader, long nowNanos) {
-    Peer leader = peersByNodeId.get(Ids.getNodeId(reader.leaderId()));
-    if (leader == null
-        || leader.intervalNanos == 0
-        || reader.configuration().isVoter(reader.answer().memberId())) {
-      return 0;
+    long nextNanos = 0;
+    if (!reader.configuration().isVoter(reader.answer().memberId())) {
+      for (long voterId : reader.configuration().voters()) {
+        Peer peer = peersByNodeId.get(Ids.getNodeId(voterId));
+        if (peer != null && nowNanos < peer.lastSendNanos + peer.intervalNanos) {
+          nextNanos = Math.max(nextNanos, peer.lastSendNanos + peer.intervalNanos);
+          if (peer.intervalNanos >= getImposedIntervalNanos(nowNanos)) {
+            imposedIntervalNanos = peer.intervalNanos;
+            imposedUntilNanos = nowNanos + 3 * imposedIntervalNanos;
+          }
+        }
+      }
     }
-    if (leader.intervalNanos >= getImposedIntervalNanos(nowNanos)) {
-      imposedIntervalNanos = leader.intervalNanos;
-      imposedUntilNanos = nowNanos + 3 * imposedIntervalNanos;
-    }
-    return leader.lastSendNanos + leader.intervalNanos;
+    return nextNanos;
   }
 
   /** Queues probes for as few voters as complete a majority. */
@@ -149,7 +153,7 @@ final class ReadProber {
 
   /**
    * Prefers a voter that answers in time; then the leader, because the index of another voter may
-   * be uncommitted; then a node that gets a message anyway.
+   * be uncommitted, unless {@link #sparesLeader}; then a node that gets a message anyway.
    */
   private boolean askBestVoter(CellProbe probe, long nowNanos) {
     long[] voters = probe.reader.configuration().voters();
@@ -163,7 +167,7 @@ final class ReadProber {
       if (peer != null) {
         int rank =
             (nowNanos - peer.unansweredSinceNanos < getHedgeDelayNanos(nowNanos) ? 4 : 0)
-                + (voters[index] == probe.reader.leaderId() ? 2 : 0)
+                + ((voters[index] == probe.reader.leaderId()) != sparesLeader(probe.reader) ? 2 : 0)
                 + (peer.unsentProbes.isEmpty() ? 0 : 1);
         if (best == null || rank > bestRank) {
           best = peer;
@@ -181,6 +185,12 @@ final class ReadProber {
     }
     best.unsentProbes.add(probe);
     return true;
+  }
+
+  /** The leader of many read replicas needs its time to send them its entries. */
+  static boolean sparesLeader(ProbeState reader) {
+    return reader.configuration().learners().length >= Placement.MIN_LEARNERS_FOR_IDLE_VOTERS
+        && !reader.configuration().isVoter(reader.answer().memberId());
   }
 
   private @Nullable Peer findResponsivePeer(long nodeId, long nowNanos) {

@@ -80,7 +80,7 @@ public final class ScanConfirmer {
     return cell != null && cell.isStalled;
   }
 
-  /** Returns the longest time that a cell's leader has lately asked to leave between two rounds. */
+  /** Returns the longest time that a voter has lately asked to leave between two rounds. */
   public long getImposedIntervalNanos(long nowNanos) {
     return prober.getImposedIntervalNanos(nowNanos);
   }
@@ -170,6 +170,7 @@ public final class ScanConfirmer {
 
     private long startNanos;
     private @Nullable CellProbe probe;
+    private boolean sparesLeader;
     private boolean hasReadIndex;
     private boolean isDone;
 
@@ -185,6 +186,7 @@ public final class ScanConfirmer {
       if (state == null || answers == null) {
         startReadIndex();
       } else {
+        sparesLeader = ReadProber.sparesLeader(state);
         probe = new CellProbe(cell.label, state, answers, this);
         prober.askMajority(probe, nowNanos);
       }
@@ -199,8 +201,9 @@ public final class ScanConfirmer {
       // If the reads have different replicas, all but the last are closed and their reads fail.
       if (!reads.isEmpty() && reads.getLast().getAppliedIndex() >= answers.getTargetIndex()) {
         confirmReads(answers.getTargetIndex());
-      } else if (answers.getCommitTerm() != 0) {
-        barriers.awaitCommittedIndex(
+      } else if (answers.getCommitTerm() != 0 || sparesLeader) {
+        // An index that is never committed leads to ReadIndex when the round is overdue.
+        barriers.awaitAppliedIndex(
             cell.label,
             answers.getCommitTerm(),
             answers.getTargetIndex(),

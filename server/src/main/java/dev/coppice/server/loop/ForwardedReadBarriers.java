@@ -14,10 +14,10 @@ record ForwardedReadBarriers(QueryLoop queryLoop, ReadBarriers owner) implements
   }
 
   @Override
-  public void awaitCommittedIndex(long label, long term, long index, Runnable onApplied) {
+  public void awaitAppliedIndex(long label, long term, long index, Runnable onApplied) {
     queryLoop.submitToOwner(
         () ->
-            owner.awaitCommittedIndex(
+            owner.awaitAppliedIndex(
                 label, term, index, () -> queryLoop.submitFromOwner(onApplied)));
   }
 

@@ -56,10 +56,14 @@ final class ReadBarrier {
     scheduleCheck();
   }
 
-  /** Each index is committed, so a waiter is not held for long behind one with a higher index. */
   void completeAppliedIndexes() {
-    while (!indexWaiters.isEmpty() && indexWaiters.element().index() <= raft.getAppliedIndex()) {
-      indexWaiters.remove().onApplied().run();
+    for (int count = indexWaiters.size(); count > 0; count--) {
+      IndexWaiter waiter = indexWaiters.remove();
+      if (waiter.index() <= raft.getAppliedIndex()) {
+        waiter.onApplied().run();
+      } else {
+        indexWaiters.add(waiter);
+      }
     }
   }
 

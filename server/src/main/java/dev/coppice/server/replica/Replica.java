@@ -219,10 +219,12 @@ public final class Replica {
   }
 
   /**
-   * Runs {@code onApplied} once {@code index} is applied, which the leader of {@code term} has
-   * committed. If that takes as long as a {@link #read} may, it never runs.
+   * Runs {@code onApplied} once {@code index} is applied. If that takes as long as a {@link #read}
+   * may, it never runs.
+   *
+   * @param term that of a leader which has committed {@code index}, or 0
    */
-  public void awaitCommittedIndex(long term, long index, Runnable onApplied) {
+  public void awaitAppliedIndex(long term, long index, Runnable onApplied) {
     readBarrier.awaitAppliedIndex(index, onApplied);
     updateRaft(node -> node.learnCommit(term, index));
   }
