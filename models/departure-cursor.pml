@@ -23,6 +23,7 @@
  * check: fail -DMUTANT=HANDOFF_WITHOUT_HORIZON
  * check: fail -DMUTANT=IGNORED_DONOR_HORIZON
  * check: fail -DMUTANT=EARLY_CONFIRMATION
+ * check: fail -DMUTANT=IGNORED_HISTORY_CURSOR
  */
 
 #define NONE 0
@@ -36,6 +37,7 @@
 #define HANDOFF_WITHOUT_HORIZON 8    /* The recipient claims the departures from before Stage. */
 #define IGNORED_DONOR_HORIZON 9      /* The donor claims records that it has dropped. */
 #define EARLY_CONFIRMATION 10        /* A scan that follows a departure reuses the first round. */
+#define IGNORED_HISTORY_CURSOR 11    /* A history covers queries from before its cursor. */
 #ifndef MUTANT
 #define MUTANT NONE
 #endif
@@ -58,10 +60,14 @@ typedef Cell {
 };
 
 Cell cells[2];
-bool isInNewCell, isRemoved, isStageSent, isFrozen, isReleased, hasQueryStarted, hasScannedOld;
+bool isInNewCell, isRemoved, isDonorLogComplete, isFrozen, isReleased, hasQueryStarted, hasScannedOld;
 
-/* The donor leader's record of a removal after it has sent Stage, and the content of Activate. */
+/* The donor leader's record of a removal after its horizon, and the content of Activate. */
 bool donorHasRecord, donorHasDroppedRecord, activateHasPoint, activateHasRecord, activateIsComplete;
+byte activateDirectoryValue = UNKNOWN;
+
+/* The recipient's horizon for the leaf, unless a query has at least this value of the directory. */
+byte handoffHorizon, handoffDirectoryValue = UNKNOWN;
 
 /* The node. Its counter was at reportValue before the directory issued reportDirectoryValue. */
 byte runId, counter, stageValue, reportValue, reportDirectoryValue = UNKNOWN;
@@ -89,12 +95,11 @@ inline applyEntry(cell) {
   :: cells[cell].entries[cells[cell].appliedIndex] == ACTIVATE ->
      cells[cell].ownsLeaf = true;
      cells[cell].hasPoint = activateHasPoint;
-     if
-     :: MUTANT == HANDOFF_WITHOUT_HORIZON -> skip
-     :: else ->
-        counter++;
-        cells[cell].horizon = MAX(cells[cell].horizon, (activateIsComplete -> stageValue : counter))
-     fi;
+     cells[cell].horizon = 0; /* The recipient had no leaf. */
+     counter++;
+     handoffHorizon =
+         (MUTANT == HANDOFF_WITHOUT_HORIZON -> 0 : (activateIsComplete -> stageValue : counter));
+     handoffDirectoryValue = (activateIsComplete -> activateDirectoryValue : UNKNOWN);
      if
      :: activateHasRecord -> recordDeparture(cell)
      :: else -> skip
@@ -116,14 +121,17 @@ inline installCopy(cell) {
   counter++;
   cells[cell].pointRecord = 0;
   cells[cell].horizon = (MUTANT == COPY_WITHOUT_HORIZON -> 0 : counter);
-  stageValue = (cell == RECIPIENT -> counter : stageValue)
+  if
+  :: cell == RECIPIENT -> stageValue = counter; handoffHorizon = 0; handoffDirectoryValue = UNKNOWN
+  :: else -> skip
+  fi
 }
 
 proctype movePoint() provided (!hasScannedOld) {
   isInNewCell = true;
   atomic {
     if
-    :: !isFrozen -> commitEntry(DONOR, REMOVAL); donorHasRecord = isStageSent
+    :: !isFrozen -> commitEntry(DONOR, REMOVAL); donorHasRecord = isDonorLogComplete
     :: isReleased -> commitEntry(RECIPIENT, REMOVAL)
     fi;
     isRemoved = true
@@ -131,7 +139,11 @@ proctype movePoint() provided (!hasScannedOld) {
 }
 
 proctype transferLeaf() provided (!hasScannedOld) {
-  isStageSent = true;
+  isDonorLogComplete = true;
+  if /* The donor's leader may report to the directory before it sends Stage. */
+  :: d_step { directoryCounter++; activateDirectoryValue = directoryCounter }
+  :: skip
+  fi;
   d_step { commitEntry(RECIPIENT, STAGE) };
   atomic {
     isFrozen = true;
@@ -207,7 +219,7 @@ inline scanOldLeaf(cell) {
   if
   :: cursorRunId == runId || (MUTANT == IGNORED_RUN_ID && cursorRunId != UNKNOWN) ->
      sinceValue = cursorValue
-  :: else -> sinceValue = 0 /* Below every horizon. */
+  :: else -> sinceValue = 0 /* No cursor. */
   fi;
   sinceValue = MAX(sinceValue, (reportDirectoryValue <= directoryValue -> reportValue : 0));
   if
@@ -215,7 +227,9 @@ inline scanOldLeaf(cell) {
      hasScannedOld = true;
      isFound = isFound || cells[cell].hasPoint;
      hasDeparture = cells[cell].pointRecord > sinceValue;
-     hasGap = cells[cell].horizon > sinceValue
+     hasGap = (sinceValue == 0 || cells[cell].horizon > sinceValue
+         || (cell == RECIPIENT && handoffHorizon > sinceValue
+             && directoryValue < handoffDirectoryValue && MUTANT != IGNORED_HISTORY_CURSOR))
   :: else -> skip
   fi;
   sinceValue = 0

@@ -453,7 +453,7 @@ public final class Cell implements StateMachine {
         new IncomingHandoff(activate.attempt(), activate.chunkCount(), readOnlyLeafIds), points)) {
       return handoffs.rejectAttempt(activate.attempt());
     }
-    departures.importHistory(activate.departures());
+    departures.importHistory(activate.departures(), regions.leafIds().length > 0);
     watermarks.merge(transfer.watermarks());
     changeRegions(
         transfer.getPaths(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());

@@ -3,6 +3,7 @@ package dev.coppice.server.departure;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.DepartureCursor;
 import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.runtime.CacheBudget;
 import dev.coppice.server.runtime.DepartureCounter;
@@ -10,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +39,20 @@ public final class DepartureLog {
   /** A departure, and the value of the node's counter with which this replica applied it. */
   public record NumberedDeparture(long value, Departure departure) {}
 
+  /**
+   * The horizon of the leaves of the last handoff. It does not apply to a query that started with
+   * {@code directoryCursor} or a later one, because the donor's history reached back that far.
+   */
+  private record HandoffHorizon(long value, @Nullable DepartureCursor directoryCursor) {}
+
   private final DepartureCounter counter;
   private final CacheBudget budget;
   private final Deque<NumberedDeparture> records = new ArrayDeque<>();
+
+  /** The horizon that this copy's creation and its dropped records set. */
   private volatile long horizon;
+
+  private volatile HandoffHorizon handoffHorizon = new HandoffHorizon(0, null);
 
   /** Lets most reads skip the lock. */
   private volatile long lastRecordValue;
@@ -79,29 +89,45 @@ public final class DepartureLog {
 
   private synchronized void dropRecordsUntil(long maxValue) {
     while (!records.isEmpty() && records.element().value() <= maxValue) {
-      advanceHorizon(records.remove().value());
+      horizon = Math.max(horizon, records.remove().value());
     }
   }
 
-  private synchronized void advanceHorizon(long value) {
-    horizon = Math.max(horizon, value);
+  /**
+   * Returns the newest departures for a handoff's recipient, or an empty history if they do not
+   * reach back to {@code stageSentValue}, the value of the counter before the donor sent {@code
+   * Stage}.
+   */
+  public synchronized DepartureHistory createHistory(long stageSentValue) {
+    var departures = new ArrayList<Departure>();
+    long historyHorizon = horizon;
+    long byteCount = 0;
+    for (NumberedDeparture numbered : records.reversed()) {
+      byteCount += numbered.departure().getBytes();
+      if (byteCount > MAX_HISTORY_BYTES) {
+        historyHorizon = Math.max(historyHorizon, numbered.value());
+        break;
+      }
+      departures.add(numbered.departure());
+    }
+    return Math.max(historyHorizon, handoffHorizon.value()) <= stageSentValue
+        ? DepartureHistory.createComplete(
+            List.copyOf(departures.reversed()), findDirectoryCursor(historyHorizon))
+        : DepartureHistory.createEmpty();
   }
 
   /**
-   * Returns the departures above {@code sinceValue} for a handoff's recipient, or an empty history
-   * if some were dropped or they are too many.
-   *
-   * @param sinceValue the value of the counter before the donor sent {@code Stage}
+   * Returns a cursor of the directory that follows {@code value} and the last handoff's horizon.
    */
-  public synchronized DepartureHistory createHistory(long sinceValue) {
-    List<Departure> departures =
-        filterRecords(sinceValue, _ -> true).reversed().stream()
-            .map(NumberedDeparture::departure)
-            .toList();
-    return horizon <= sinceValue
-            && departures.stream().mapToLong(Departure::getBytes).sum() <= MAX_HISTORY_BYTES
-        ? DepartureHistory.createComplete(departures)
-        : DepartureHistory.createEmpty();
+  private @Nullable DepartureCursor findDirectoryCursor(long value) {
+    DepartureCursor ownCursor = counter.findDirectoryCursorAfter(value);
+    DepartureCursor inheritedCursor = handoffHorizon.directoryCursor();
+    if (ownCursor != null
+        && inheritedCursor != null
+        && ownCursor.runId() == inheritedCursor.runId()) {
+      return ownCursor.isAtLeast(inheritedCursor) ? ownCursor : inheritedCursor;
+    }
+    return counter.findDirectoryCursorAfter(Math.max(value, handoffHorizon.value()));
   }
 
   /** Notes that this replica has applied a {@code Stage} entry. */
@@ -115,36 +141,43 @@ public final class DepartureLog {
    * applied {@code Stage} follows the donor's sending of it, so a complete history contains it.
    *
    * @param history null in a log entry of release 0.1.0
+   * @param hadLeaves whether the cell's earlier horizons still apply
    */
-  public void importHistory(@Nullable DepartureHistory history) {
+  public void importHistory(@Nullable DepartureHistory history, boolean hadLeaves) {
+    horizon = hadLeaves ? Math.max(horizon, handoffHorizon.value()) : 0;
     if (history != null && history.isCompleteSinceStage()) {
-      advanceHorizon(stageValue);
+      handoffHorizon = new HandoffHorizon(stageValue, history.directoryCursor());
       history.departures().forEach(this::addDeparture);
     } else {
-      advanceHorizon(counter.advanceCursor().value());
+      handoffHorizon = new HandoffHorizon(counter.advanceCursor().value(), null);
     }
   }
 
-  public long getHorizon() {
-    return horizon;
+  /** Returns the horizon for a query that started with {@code directoryCursor}. */
+  public long getHorizon(@Nullable DepartureCursor directoryCursor) {
+    // An import folds this into the other horizon before it replaces it, so it is read first.
+    HandoffHorizon handoff = handoffHorizon;
+    DepartureCursor minCursor = handoff.directoryCursor();
+    return directoryCursor != null && minCursor != null && directoryCursor.isAtLeast(minCursor)
+        ? horizon
+        : Math.max(horizon, handoff.value());
   }
 
   /** Returns the departures above {@code sinceValue} whose two vectors lie in the closed ball. */
   public List<NumberedDeparture> findInBall(long sinceValue, float[] center, double squaredRadius) {
     return lastRecordValue <= sinceValue
         ? List.of()
-        : filterRecords(sinceValue, departure -> departure.isInBall(center, squaredRadius));
+        : filterRecords(sinceValue, center, squaredRadius);
   }
 
-  /** Returns the matching records above {@code sinceValue}, newest first. */
   private synchronized List<NumberedDeparture> filterRecords(
-      long sinceValue, Predicate<Departure> isMatch) {
+      long sinceValue, float[] center, double squaredRadius) {
     var matches = new ArrayList<NumberedDeparture>();
     for (NumberedDeparture numbered : records.reversed()) {
       if (numbered.value() <= sinceValue) {
         break;
       }
-      if (isMatch.test(numbered.departure())) {
+      if (numbered.departure().isInBall(center, squaredRadius)) {
         matches.add(numbered);
       }
     }

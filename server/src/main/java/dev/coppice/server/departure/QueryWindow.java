@@ -46,9 +46,11 @@ public final class QueryWindow {
 
   /** Returns the cursors for a scan on the node at {@code address}. */
   public DepartureWindow getCursors(String address) {
-    return context.rpc().isLocal(address)
-        ? new DepartureWindow(localCursor, null)
-        : new DepartureWindow(peerCursors.findCursor(address, startReceivedCount), directoryCursor);
+    return new DepartureWindow(
+        context.rpc().isLocal(address)
+            ? localCursor
+            : peerCursors.findCursor(address, startReceivedCount),
+        directoryCursor);
   }
 
   /** Returns what a node of release 0.6.0 reads instead of the cursors. */

@@ -2,6 +2,7 @@ package dev.coppice.server.departure;
 
 import dev.coppice.server.departure.DepartureLog.NumberedDeparture;
 import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.DepartureCursor;
 import dev.coppice.server.message.DepartureWindow;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.NodeContext;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The departures that one scan reply reports, and whether they reach back to the query's start. */
 public final class ReplyDepartures {
@@ -22,12 +24,14 @@ public final class ReplyDepartures {
 
   private final List<NumberedDeparture> records = new ArrayList<>(0);
   private final long startValue;
+  private final @Nullable DepartureCursor directoryCursor;
 
   /** The reply has every departure in the ball above this value. */
   private long horizon;
 
   /** {@code startValue} is a value of the node's counter that precedes the query, if known. */
-  ReplyDepartures(OptionalLong startValue) {
+  ReplyDepartures(OptionalLong startValue, @Nullable DepartureCursor directoryCursor) {
+    this.directoryCursor = directoryCursor;
     this.startValue = startValue.orElse(UNKNOWN_VALUE);
     horizon = this.startValue;
   }
@@ -36,17 +40,18 @@ public final class ReplyDepartures {
   public static ReplyDepartures create(
       NodeContext context, ScanRequest request, long arrivalNanos) {
     DepartureWindow window = request.window();
-    return new ReplyDepartures(
-        window == null
-            ? TimedDepartureWindow.findStartValue(context.map(), request, arrivalNanos)
-            : context.caches().departureCounter().findValueBefore(window));
+    return window == null
+        ? new ReplyDepartures(
+            TimedDepartureWindow.findStartValue(context.map(), request, arrivalNanos), null)
+        : new ReplyDepartures(
+            context.caches().departureCounter().findValueBefore(window), window.directoryCursor());
   }
 
   /** Adds the departures of a cell. Call it after the cell's scan. */
   public void addFromLog(DepartureLog log, float[] center, double squaredRadius) {
     records.addAll(log.findInBall(horizon, center, squaredRadius));
     // The horizon is read last, because the owner thread may drop records at any time.
-    horizon = Math.max(horizon, log.getHorizon());
+    horizon = Math.max(horizon, log.getHorizon(directoryCursor));
     int maxCount = records.isEmpty() ? 0 : MAX_BYTES / records.getFirst().departure().getBytes();
     if (records.size() > maxCount) {
       records.sort(Comparator.comparingLong(NumberedDeparture::value).reversed());

@@ -6,4 +6,9 @@ package dev.coppice.server.message;
  *
  * @param runId identifies the counter, whose values restart with the node
  */
-public record DepartureCursor(long runId, long value) {}
+public record DepartureCursor(long runId, long value) {
+  /** Returns whether the same counter issued this cursor no earlier than {@code other}. */
+  public boolean isAtLeast(DepartureCursor other) {
+    return runId == other.runId && value >= other.value;
+  }
+}

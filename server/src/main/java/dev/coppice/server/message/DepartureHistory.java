@@ -2,6 +2,7 @@ package dev.coppice.server.message;
 
 import dev.coppice.protocol.codec.Added;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A donor's recent departures, which move with its leaves.
@@ -10,21 +11,25 @@ import java.util.List;
  * @param coveredNanos read only by release 0.6.0; 0 starts its horizon at the activation
  * @param isCompleteSinceStage {@code departures} has all that the donor applied after it sent
  *     {@code Stage}; false below feature level 4
+ * @param directoryCursor if not null, {@code departures} also has all that were committed after the
+ *     directory's leader issued this cursor
  */
 public record DepartureHistory(
     List<Departure> departures,
     long[] ageNanos,
     long coveredNanos,
-    @Added boolean isCompleteSinceStage) {
+    @Added boolean isCompleteSinceStage,
+    @Added @Nullable DepartureCursor directoryCursor) {
   /** Returns a history that covers nothing before the activation. Every release can read it. */
   public static DepartureHistory createEmpty() {
-    return new DepartureHistory(List.of(), new long[0], 0, false);
+    return new DepartureHistory(List.of(), new long[0], 0, false, null);
   }
 
   /**
    * Returns the history of all {@code departures} since {@code Stage}. It needs feature level 4.
    */
-  public static DepartureHistory createComplete(List<Departure> departures) {
-    return new DepartureHistory(departures, new long[0], 0, true);
+  public static DepartureHistory createComplete(
+      List<Departure> departures, @Nullable DepartureCursor directoryCursor) {
+    return new DepartureHistory(departures, new long[0], 0, true, directoryCursor);
   }
 }

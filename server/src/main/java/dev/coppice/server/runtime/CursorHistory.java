@@ -1,7 +1,10 @@
 package dev.coppice.server.runtime;
 
 import dev.coppice.server.message.DepartureCursor;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,5 +54,15 @@ public final class CursorHistory {
       }
     }
     return best == null ? null : best.cursor();
+  }
+
+  /** Returns the first logical time of a retained cursor with at least {@code minValue}. */
+  OptionalLong findLogicalTime(long minValue) {
+    return IntStream.range(0, SLOT_COUNT)
+        .mapToObj(slots::get)
+        .filter(Objects::nonNull)
+        .filter(entry -> entry.cursor().value() >= minValue)
+        .mapToLong(Entry::logicalTime)
+        .min();
   }
 }

@@ -74,6 +74,18 @@ public final class DepartureCounter {
     return value < 0 ? OptionalLong.empty() : OptionalLong.of(value);
   }
 
+  /** Returns an early cursor that the directory's leader issued after {@code value}, if any. */
+  public @Nullable DepartureCursor findDirectoryCursorAfter(long value) {
+    Reports current = reports;
+    if (current == null) {
+      return null;
+    }
+    OptionalLong directoryValue = current.localCursors().findLogicalTime(value);
+    return directoryValue.isEmpty()
+        ? null
+        : new DepartureCursor(current.latestCursor().runId(), directoryValue.getAsLong());
+  }
+
   /** Returns -1 unless {@code candidate} is a cursor of this counter. */
   private long getValue(@Nullable DepartureCursor candidate) {
     return candidate != null && candidate.runId() == cursor.runId() ? candidate.value() : -1;

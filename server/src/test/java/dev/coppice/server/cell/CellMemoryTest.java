@@ -33,7 +33,7 @@ final class CellMemoryTest {
     for (Cell cell : cells) {
       DepartureLog log = cell.getDepartures();
       int count = log.findInBall(0, VECTOR, 1).size();
-      assertThat(log.getHorizon() > startValue).isEqualTo(count < 200);
+      assertThat(log.getHorizon(null) > startValue).isEqualTo(count < 200);
       totalCount += count;
     }
     assertThat(totalCount * 2 * VECTOR.length * Float.BYTES).isBetween(limitBytes / 4, limitBytes);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.DepartureCursor;
 import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.runtime.CacheBudget;
 import dev.coppice.server.runtime.DepartureCounter;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 final class DepartureLogTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final DepartureCounter counter = new DepartureCounter(scheduler);
+  private final DepartureCounter directory = new DepartureCounter(scheduler);
   private final DepartureLog log = createLog();
 
   @Test
@@ -33,7 +35,7 @@ final class DepartureLogTest {
     scheduler.advanceMillis(6000);
     log.addDeparture(createDeparture(2, 1));
 
-    assertThat(log.getHorizon()).isEqualTo(evictedValue);
+    assertThat(log.getHorizon(null)).isEqualTo(evictedValue);
     assertThat(findIds(0)).containsExactly(2L);
   }
 
@@ -41,7 +43,7 @@ final class DepartureLogTest {
   void newCopyStartsAHorizonAboveEveryEarlierCursor() {
     long value = getValue();
 
-    assertThat(createLog().getHorizon()).isGreaterThan(value).isEqualTo(getValue());
+    assertThat(createLog().getHorizon(null)).isGreaterThan(value).isEqualTo(getValue());
   }
 
   @Test
@@ -52,9 +54,11 @@ final class DepartureLogTest {
     log.addDeparture(createDeparture(1, 1));
     long valueBeforeActivation = getValue();
 
-    log.importHistory(DepartureHistory.createComplete(List.of(createDeparture(2, 1))));
+    log.importHistory(
+        DepartureHistory.createComplete(List.of(createDeparture(2, 1)), null),
+        /* hadLeaves= */ true);
 
-    assertThat(log.getHorizon()).isGreaterThan(valueBeforeStage).isEqualTo(valueAfterStage);
+    assertThat(log.getHorizon(null)).isGreaterThan(valueBeforeStage).isEqualTo(valueAfterStage);
     assertThat(findIds(valueAfterStage)).containsExactly(2L, 1L);
     assertThat(findIds(valueBeforeActivation)).containsExactly(2L);
   }
@@ -65,21 +69,43 @@ final class DepartureLogTest {
     log.addDeparture(createDeparture(1, 1));
     log.dropAllRecords();
 
-    log.importHistory(DepartureHistory.createComplete(List.of()));
+    log.importHistory(DepartureHistory.createComplete(List.of(), null), /* hadLeaves= */ true);
 
-    assertThat(log.getHorizon()).isEqualTo(getValue());
+    assertThat(log.getHorizon(null)).isEqualTo(getValue());
   }
 
   @Test
-  void historyHasTheDeparturesSinceStage() {
+  void historyReachesBackToTheFirstReportAfterTheDonorsHorizon() {
+    DepartureCursor beforeHorizon = sendReport();
     log.addDeparture(createDeparture(1, 1));
-    long stageValue = getValue();
+    log.dropAllRecords();
+    DepartureCursor afterHorizon = sendReport();
     log.addDeparture(createDeparture(2, 1));
+    sendReport();
 
-    DepartureHistory history = log.createHistory(stageValue);
+    DepartureLog recipient = transferLeaves(transferLeaves(log));
 
-    assertThat(history.isCompleteSinceStage()).isTrue();
-    assertThat(history.departures()).extracting(Departure::id).containsExactly(2L);
+    assertThat(recipient.findInBall(0, new float[1], 1))
+        .extracting(numbered -> numbered.departure().id())
+        .containsExactly(2L);
+    assertThat(recipient.getHorizon(afterHorizon)).isZero();
+    assertThat(recipient.getHorizon(beforeHorizon)).isPositive();
+    assertThat(recipient.getHorizon(new DepartureCursor(afterHorizon.runId() + 1, Long.MAX_VALUE)))
+        .isPositive();
+  }
+
+  @Test
+  void laterHandoffKeepsTheHorizonOfAnEarlierOne() {
+    DepartureCursor directoryCursor = sendReport();
+    log.importHistory(DepartureHistory.createEmpty(), /* hadLeaves= */ false);
+    long activationValue = getValue();
+    assertThat(log.createHistory(activationValue).directoryCursor()).isNull();
+
+    log.recordStage();
+    log.importHistory(
+        DepartureHistory.createComplete(List.of(), directoryCursor), /* hadLeaves= */ true);
+
+    assertThat(log.getHorizon(directoryCursor)).isEqualTo(activationValue);
   }
 
   @Test
@@ -97,15 +123,30 @@ final class DepartureLogTest {
 
   @Test
   void activationWithoutACompleteHistoryCoversNothing() {
-    var timedHistory = new DepartureHistory(List.of(), new long[0], Long.MAX_VALUE, false);
+    var timedHistory = new DepartureHistory(List.of(), new long[0], Long.MAX_VALUE, false, null);
     for (DepartureHistory history : new DepartureHistory[] {null, timedHistory}) {
       log.recordStage();
       long value = getValue();
 
-      log.importHistory(history);
+      log.importHistory(history, /* hadLeaves= */ false);
 
-      assertThat(log.getHorizon()).isGreaterThan(value);
+      assertThat(log.getHorizon(null)).isGreaterThan(value);
     }
+  }
+
+  /** Returns the directory's cursor in the reply. */
+  private DepartureCursor sendReport() {
+    counter.recordReport(counter.getCursor(), directory.advanceCursor());
+    return directory.getCursor();
+  }
+
+  /** Returns the log of a new cell that has taken over from {@code donor}. */
+  private DepartureLog transferLeaves(DepartureLog donor) {
+    DepartureHistory history = donor.createHistory(getValue());
+    DepartureLog recipient = createLog();
+    recipient.recordStage();
+    recipient.importHistory(history, /* hadLeaves= */ false);
+    return recipient;
   }
 
   private DepartureLog createLog() {

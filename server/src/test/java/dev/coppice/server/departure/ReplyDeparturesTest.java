@@ -66,7 +66,7 @@ final class ReplyDeparturesTest {
   }
 
   private ReplyDepartures createReply(OptionalLong value) {
-    var reply = new ReplyDepartures(value);
+    var reply = new ReplyDepartures(value, null);
     logs.forEach(log -> reply.addFromLog(log, VECTOR, 1));
     return reply;
   }
