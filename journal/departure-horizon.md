@@ -27,3 +27,4 @@ Such moves are now always recorded, and `MOVING_POINTS` aims at this race.
 
 **Costs.** `Activate` carries up to 256 KiB of vectors. A query that always outlasts the horizon fails at its deadline.
 Comparing durations across nodes assumes clock rates within 5%.
+[Cursors](departure-cursors.md) have since replaced the durations.
