@@ -1,6 +1,5 @@
 package dev.coppice.repair;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.ClusterHistory;
@@ -20,9 +19,7 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +30,7 @@ final class RepairRun {
 
   private static final int MAX_LEASE_WAIT_COUNT = 3;
   private static final int POLL_TIMEOUT_SECONDS = 5;
+  private static final long SWITCH_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private final RepairCaller caller;
   private final AbsenceMonitor absences;
@@ -234,14 +232,19 @@ final class RepairRun {
     }
   }
 
-  /** The coordinator goes last, so that its crash leaves no switch unknown to the running nodes. */
+  /**
+   * The coordinator switches after one attempt on each other node, whatever its result. No single
+   * crash then leaves the switch known only to a stopped node, while the others go on with the
+   * absent ones.
+   */
   private CompletableFuture<Void> switchHistory(Survey survey, SwitchHistory call) {
-    Map<Boolean, List<NodeRecord>> nodesByIsLocal =
+    List<NodeRecord> otherNodes =
         survey.getPresentNodes().stream()
-            .collect(Collectors.partitioningBy(node -> node.nodeId() == caller.context.nodeId()));
+            .filter(node -> node.nodeId() != caller.context.nodeId())
+            .toList();
     return caller
-        .applyOnNodes(requireNonNull(nodesByIsLocal.get(false)), call)
-        .thenCompose(_ -> caller.applyOnNodes(requireNonNull(nodesByIsLocal.get(true)), call));
+        .forEach(otherNodes, node -> caller.callOnce(node.address(), 0, call, SWITCH_TIMEOUT_NANOS))
+        .thenCompose(_ -> caller.applyOnNodes(survey.getPresentNodes(), call));
   }
 
   private CompletableFuture<Void> resumeGroups(Survey survey) {

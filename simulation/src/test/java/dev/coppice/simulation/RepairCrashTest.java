@@ -23,8 +23,8 @@ final class RepairCrashTest {
         ? Stream.of(Outage.values())
             .flatMap(outage -> Stream.of(Crash.values()).map(crash -> Arguments.of(outage, crash)))
         : Stream.of(
-            Arguments.of(Outage.RESTORED_MAJORITY, Crash.POWER_LOSS),
-            Arguments.of(Outage.LOST_CELL, Crash.POWER_LOSS_AND_RETURN));
+            Arguments.of(Outage.RESTORED_MAJORITY, Crash.POWER_LOSS_AND_RETURN),
+            Arguments.of(Outage.LOST_CELL, Crash.POWER_LOSS));
   }
 
   @ParameterizedTest
