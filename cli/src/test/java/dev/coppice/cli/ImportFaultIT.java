@@ -110,7 +110,11 @@ class ImportFaultIT {
   /** The interrupted run may have stored rows beyond its checkpoint. */
   @Test
   void checkpointIsValidIfLaterRowsRepeatItsIds() throws Exception {
-    var rows = new StringBuilder();
+    var rows = new StringBuilder("id");
+    for (int component = 0; component < DIMENSION; component++) {
+      rows.append(",v").append(component);
+    }
+    rows.append('\n');
     for (int row = 0; row < ROW_COUNT; row++) {
       rows.append(row % 100).append(',').append(row).append(",0.5".repeat(DIMENSION - 1));
       rows.append('\n');
