@@ -1,5 +1,7 @@
 # A write that is delayed before a node reads it
 
+The [redirect of writes without a token](http-write-redirect.md) has replaced the timing rules of this entry.
+
 **Found** by a model tester of 0.5.0. A proxy held an HTTP write until its caller had timed out and a later write of the id was
 acknowledged. The first write then won: without `client_id` over the same caller's write (`delayed_plain_write`), and with it over
 another client's delete (`unknown_write_overwrites`).
