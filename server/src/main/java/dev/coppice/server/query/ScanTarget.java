@@ -16,10 +16,13 @@ interface ScanTarget {
   /** Returns an index that every later view has applied. */
   long getAppliedIndex();
 
+  /** Returns whether the replica can no longer be read. That is permanent. */
+  boolean isClosed();
+
   /** Returns the outcome of a scan for which {@link #acquireView} has returned null. */
   ClientMessage createReadFailure();
 
-  /** Passes a confirmed scan to {@code scheduler}. */
+  /** Passes a scan to {@code scheduler}. */
   default void enqueueScan(ScanScheduler scheduler, QueuedScan scan) {
     scheduler.add(this, scan);
   }
