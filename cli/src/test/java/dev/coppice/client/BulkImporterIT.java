@@ -39,7 +39,7 @@ class BulkImporterIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    var settings = new ClusterSettings(DIMENSION, 2, 150, true, true);
+    var settings = new ClusterSettings(DIMENSION, 2, 150, true);
     cluster =
         new TemporaryCluster(LocalClusterOptions.create(1, Ports.findFreeBasePort(1), settings));
     cluster.getCluster().start();

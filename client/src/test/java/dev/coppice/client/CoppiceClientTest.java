@@ -51,7 +51,7 @@ final class CoppiceClientTest {
   private static final Duration TEST_TIMEOUT = Duration.ofSeconds(20);
 
   private final EventLoop loop = new EventLoop("node", _ -> {});
-  private final ClusterMap map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+  private final ClusterMap map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));
   private final CompletableFuture<Integer> firstWriteRowCount = new CompletableFuture<>();
   private final NettyTransport firstNode = createNode();
   private final CoppiceClient client = connectClient();

@@ -18,7 +18,7 @@ final class ShardBatcherTest {
     List<Integer> shardIndexes = new ArrayList<>();
     var batcher =
         new ShardBatcher(
-            new ClusterSettings(1, 5, 1000, true, true),
+            new ClusterSettings(1, 5, 1000, true),
             3,
             () -> 1000,
             (_, shardIndex) -> shardIndexes.add(shardIndex));
@@ -33,7 +33,7 @@ final class ShardBatcherTest {
     Map<Long, List<Float>> actual = new HashMap<>();
     var batcher =
         new ShardBatcher(
-            new ClusterSettings(2, 5, 1000, true, true),
+            new ClusterSettings(2, 5, 1000, true),
             0,
             () -> 50,
             (batch, shardIndex) -> {

@@ -44,7 +44,7 @@ import org.junit.jupiter.api.Timeout;
 /** The test plays the one node that leads both ID shards. Vectors have one component. */
 @Timeout(60)
 final class WriteSenderTest implements Transport, Connection {
-  private static final ClusterSettings SETTINGS = new ClusterSettings(1, 2, 1000, true, true);
+  private static final ClusterSettings SETTINGS = new ClusterSettings(1, 2, 1000, true);
   private static final String ADDRESS = "node:1";
   private static final long[] NO_IDS = {};
   private static final WriteReply ACKNOWLEDGED = new WriteReply(NO_IDS, NO_IDS, "");

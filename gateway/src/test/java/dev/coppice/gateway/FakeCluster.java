@@ -166,7 +166,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   public CompletableFuture<ClusterStatus> getStatus(boolean isSummary) {
     return completedFuture(
         new ClusterStatus(
-            new ClusterSettings(DIMENSION, 1, 1000, true, true),
+            new ClusterSettings(DIMENSION, 1, 1000, true),
             health,
             new ClusterStatus.CellCounts(1, 1, 1, points.size(), true),
             0,

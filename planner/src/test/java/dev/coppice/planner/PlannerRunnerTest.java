@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 final class PlannerRunnerTest {
   private static final long FIRST_LABEL = 50;
-  private static final ClusterSettings SETTINGS = new ClusterSettings(1, 1, 1000, true, true);
+  private static final ClusterSettings SETTINGS = new ClusterSettings(1, 1, 1000, true);
 
   private final ManualScheduler workers = new ManualScheduler();
   private final ClusterMap map = new ClusterMap(1, SETTINGS);

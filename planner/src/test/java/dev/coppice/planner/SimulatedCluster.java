@@ -128,7 +128,7 @@ final class SimulatedCluster implements ClusterView {
 
   /** Starts a new planner, as a new directory leader does. */
   void replacePlanner(boolean isBalancerEnabled, PlannerOptions options) {
-    var settings = new ClusterSettings(1, SHARD_COUNT, MAX_CELL_SIZE, isBalancerEnabled, true);
+    var settings = new ClusterSettings(1, SHARD_COUNT, MAX_CELL_SIZE, isBalancerEnabled);
     planner = new Planner(settings, options, new SplittableRandom(random.nextLong()));
   }
 

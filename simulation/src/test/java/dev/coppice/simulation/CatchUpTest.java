@@ -121,7 +121,7 @@ final class CatchUpTest {
 
   private Server restartAfterWrites(int shardCount, long writeMemoryBytes) {
     NodeTuning defaults = NodeTuning.createDefault();
-    cluster.settings = new ClusterSettings(1, shardCount, 2 * POINT_COUNT, true, true);
+    cluster.settings = new ClusterSettings(1, shardCount, 2 * POINT_COUNT, true);
     cluster.tuning = createTuning(defaults, defaults.writeMemoryBytes());
     Server absent = cluster.foundCluster(SEEDS, SEEDS.size()).getLast();
     absent.kill();

@@ -30,7 +30,7 @@ final class CutOffCellLeaderTest {
   @ValueSource(longs = {0, 1, 2, 3, 4, 5})
   void writesReachTheNextLeader(long seed) {
     var cluster = new ManualCluster(seed);
-    cluster.settings = new ClusterSettings(1, 8, 1000, true, false);
+    cluster.settings = new ClusterSettings(1, 8, 1000, true);
     List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     ClientCore client = cluster.connect(ADDRESSES);
     String leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL).address;

@@ -25,7 +25,7 @@ final class DepartureHorizonTest {
 
   @Test
   void slowQuerySucceedsWhilePointsMove() {
-    cluster.settings = new ClusterSettings(DIMENSION, 1, 30, false, true);
+    cluster.settings = new ClusterSettings(DIMENSION, 1, 30, false);
     cluster.limitWriteMemory(128 << 10);
     List<String> addresses =
         IntStream.range(0, 7).mapToObj(index -> "server" + index + ":1").toList();

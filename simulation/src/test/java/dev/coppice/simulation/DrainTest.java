@@ -24,7 +24,7 @@ final class DrainTest {
   @Test
   void statusListsAStoppedNodeUntilItsLastGroupHasRemovedIt() {
     var cluster = new ManualCluster(1);
-    cluster.settings = new ClusterSettings(1, 128, 1000, true, true);
+    cluster.settings = new ClusterSettings(1, 128, 1000, true);
     List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d", "e", "f"), 1);
     long nodeId = servers.getLast().getNodeId();
     servers.getLast().kill();
@@ -53,7 +53,7 @@ final class DrainTest {
   @Test
   void drainOfAStoppedNodeCanBeRepeatedUntilItsLastGroupHasRemovedIt() {
     var cluster = new ManualCluster(1);
-    cluster.settings = new ClusterSettings(1, 128, 1000, true, true);
+    cluster.settings = new ClusterSettings(1, 128, 1000, true);
     List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d", "e", "f"), 1);
     ClusterMap map = servers.getFirst().node.getContext().map();
     long nodeId = servers.getLast().getNodeId();

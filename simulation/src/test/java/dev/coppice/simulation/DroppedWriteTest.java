@@ -33,7 +33,7 @@ final class DroppedWriteTest {
 
   @BeforeEach
   void startCluster() {
-    cluster.settings = new ClusterSettings(1, 1, 100_000, true, true);
+    cluster.settings = new ClusterSettings(1, 1, 100_000, true);
     cluster.limitWriteMemory(128 << 10);
     gateway = new SimulatedGateway(cluster, cluster.foundCluster(ADDRESSES, 3).getFirst());
     other = cluster.connect(ADDRESSES);

@@ -64,7 +64,7 @@ final class FullDiskHandoffTest {
   }
 
   private void fillCell(int maxCellSize) {
-    cluster.settings = new ClusterSettings(DIMENSION, 1, maxCellSize, true, true);
+    cluster.settings = new ClusterSettings(DIMENSION, 1, maxCellSize, true);
     NodeTuning defaults = cluster.tuning;
     cluster.tuning =
         new NodeTuning(

@@ -305,7 +305,7 @@ final class FullDiskTest {
   /** The reserve is 128 KiB. */
   private void startClusterWithSmallReserves(int shardCount, long writeMemoryBytes) {
     cluster = new ManualCluster(0);
-    cluster.settings = new ClusterSettings(DIMENSION, shardCount, 100_000, true, true);
+    cluster.settings = new ClusterSettings(DIMENSION, shardCount, 100_000, true);
     NodeTuning defaults = cluster.tuning;
     cluster.tuning =
         new NodeTuning(
@@ -363,7 +363,7 @@ final class FullDiskTest {
 
   private void startCluster(int seed, int nodeCount) {
     cluster = new ManualCluster(seed);
-    cluster.settings = new ClusterSettings(DIMENSION, 1, 100_000, true, true);
+    cluster.settings = new ClusterSettings(DIMENSION, 1, 100_000, true);
     cluster.limitWriteMemory(1 << 20);
     startServers(nodeCount);
   }

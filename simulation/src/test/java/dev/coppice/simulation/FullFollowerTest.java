@@ -63,7 +63,7 @@ final class FullFollowerTest {
 
   private List<Server> startCluster(int seed, int shardCount, long writeMemoryBytes) {
     cluster = new ManualCluster(seed);
-    cluster.settings = new ClusterSettings(DIMENSION, shardCount, 100, true, true);
+    cluster.settings = new ClusterSettings(DIMENSION, shardCount, 100, true);
     NodeTuning defaults = cluster.tuning;
     cluster.tuning =
         new NodeTuning(

@@ -30,7 +30,7 @@ final class HandoffPurgeTest {
 
   @Test
   void mergeIntoPurgedNodesLeavesNoOverwrittenVector() {
-    cluster.settings = new ClusterSettings(2, 1, 250, /* isBalancerEnabled= */ false, true);
+    cluster.settings = new ClusterSettings(2, 1, 250, /* isBalancerEnabled= */ false);
     List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d", "e", "f"), 1);
     ClientCore client = cluster.connect(List.of("a"));
     for (int id = 0; id < POINT_COUNT; id++) {
@@ -70,7 +70,7 @@ final class HandoffPurgeTest {
 
   @Test
   void nodeThatHasMissedAPurgeRunsItWithinAnHourOfItsStart() {
-    cluster.settings = new ClusterSettings(2, 1, 250, /* isBalancerEnabled= */ false, true);
+    cluster.settings = new ClusterSettings(2, 1, 250, /* isBalancerEnabled= */ false);
     Server server = cluster.foundCluster(List.of("a"), 1).getFirst();
     purgeNodes(List.of(server));
     ClientCore client = cluster.connect(List.of("a"));
@@ -91,7 +91,7 @@ final class HandoffPurgeTest {
   /** See journal/purge-waits-for-splits.md. */
   @Test
   void purgeEndsWhileCellsKeepSplitting() {
-    cluster.settings = new ClusterSettings(1, 1, 100, true, true);
+    cluster.settings = new ClusterSettings(1, 1, 100, true);
     List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d"), 1);
     ClientCore client = cluster.connect(List.of("a"));
 

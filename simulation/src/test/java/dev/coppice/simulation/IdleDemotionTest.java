@@ -21,7 +21,7 @@ final class IdleDemotionTest {
   @ValueSource(booleans = {false, true})
   void idleGroupsDemoteAbsentVotersWithoutTheDirectory(boolean isPowerLoss) {
     var cluster = new ManualCluster(1);
-    cluster.settings = new ClusterSettings(1, 16, 1000, true, true);
+    cluster.settings = new ClusterSettings(1, 16, 1000, true);
     List<Server> servers =
         cluster.foundCluster(IntStream.range(0, 7).mapToObj("a%d:1"::formatted).toList(), 3);
     cluster.runSeconds(60);

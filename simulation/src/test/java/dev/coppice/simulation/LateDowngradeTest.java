@@ -60,7 +60,7 @@ final class LateDowngradeTest {
   /** The first node has not reported since its upgrade, so it may run 0.6.0 again. */
   @Test
   void levelWaitsForANodeThatIsDown() {
-    var directoryMap = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+    var directoryMap = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));
     directoryMap.publishFacts(
         List.of(
             createNode(1, 1, "a:1", NEW_LEVEL).withState(NodeState.DOWN),

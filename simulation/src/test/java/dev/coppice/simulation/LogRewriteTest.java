@@ -94,7 +94,7 @@ final class LogRewriteTest {
 
   /** The first node has released its reserve, and its log holds the rows. */
   private List<Server> startCluster() {
-    cluster.settings = new ClusterSettings(DIMENSION, 1, 100_000, true, true);
+    cluster.settings = new ClusterSettings(DIMENSION, 1, 100_000, true);
     NodeTuning defaults = cluster.tuning;
     cluster.tuning =
         new NodeTuning(

@@ -111,7 +111,7 @@ final class ManualCluster {
   }
 
   static ClusterSettings createSettings(int shardCount) {
-    return new ClusterSettings(1, shardCount, 1000, true, true);
+    return new ClusterSettings(1, shardCount, 1000, true);
   }
 
   static InMemoryDisk createFoundingDisk() {

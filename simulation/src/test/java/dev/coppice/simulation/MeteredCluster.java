@@ -180,7 +180,7 @@ final class MeteredCluster {
         Duration.ofSeconds(10),
         0.0005,
         0,
-        new ClusterSettings(DIMENSION, SHARD_COUNT, CLUSTER_SIZE * 3 / 2, isBalancerEnabled, true),
+        new ClusterSettings(DIMENSION, SHARD_COUNT, CLUSTER_SIZE * 3 / 2, isBalancerEnabled),
         new NodeTuning(
             defaults.raft(),
             new StoreOptions(512, 4096),

@@ -43,7 +43,7 @@ final class MovingPointTest {
   private final Server coordinator;
 
   MovingPointTest() {
-    cluster.settings = new ClusterSettings(1, 1, POINT_COUNT - 5, false, false, false);
+    cluster.settings = new ClusterSettings(1, 1, POINT_COUNT - 5, false);
     servers = cluster.foundCluster(ADDRESSES, 3);
     client = cluster.connect(ADDRESSES);
     LongStream.range(0, POINT_COUNT).forEach(id -> writePoint(id, (float) id));

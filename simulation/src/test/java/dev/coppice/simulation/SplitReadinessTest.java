@@ -15,7 +15,7 @@ final class SplitReadinessTest {
   @Test
   void nodesStayReadyWhileCellsSplitOnASlowNetwork() {
     var cluster = new ManualCluster(1);
-    cluster.settings = new ClusterSettings(1, 1, 100, true, true);
+    cluster.settings = new ClusterSettings(1, 1, 100, true);
     List<Server> servers = cluster.foundCluster(List.of("a", "b", "c"), 1);
     ClientCore client = cluster.connect(List.of("a"));
     var random = new SplittableRandom(1);

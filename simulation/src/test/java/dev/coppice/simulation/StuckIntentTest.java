@@ -28,7 +28,7 @@ final class StuckIntentTest {
 
   @Test
   void writeThatNeedsNoLostCellSucceeds() {
-    cluster.settings = new ClusterSettings(DIMENSION, 1, 100_000, true, true);
+    cluster.settings = new ClusterSettings(DIMENSION, 1, 100_000, true);
     cluster.limitWriteMemory(WRITE_MEMORY_BYTES);
     List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     ClientCore client = cluster.connect(ADDRESSES);

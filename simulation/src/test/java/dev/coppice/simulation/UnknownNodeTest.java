@@ -168,7 +168,7 @@ final class UnknownNodeTest {
   }
 
   private List<Server> foundCluster() {
-    cluster.settings = new ClusterSettings(1, 1, 100, true, true);
+    cluster.settings = new ClusterSettings(1, 1, 100, true);
     cluster.network.addRule(
         (source, destination, _) ->
             isPartitioned

@@ -22,7 +22,7 @@ final class WalLengthTest {
   void walStaysShortBetweenTwoTicks() {
     var cluster = new ManualCluster(1);
     NodeTuning defaults = NodeTuning.createDefault();
-    cluster.settings = new ClusterSettings(DIMENSION, 1, 1000, true, true);
+    cluster.settings = new ClusterSettings(DIMENSION, 1, 1000, true);
     cluster.tuning =
         new NodeTuning(
             defaults.raft(),

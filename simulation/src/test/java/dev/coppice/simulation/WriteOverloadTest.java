@@ -46,7 +46,7 @@ final class WriteOverloadTest {
 
   @BeforeEach
   void startCluster() {
-    cluster.settings = new ClusterSettings(DIMENSION, 1, 1_000_000, true, true);
+    cluster.settings = new ClusterSettings(DIMENSION, 1, 1_000_000, true);
     cluster.limitWriteMemory(256 << 20);
     servers = cluster.foundCluster(ADDRESSES, 3);
     Transport transport =

@@ -58,8 +58,7 @@ class DiskFaultIT {
 
   @BeforeAll
   static void startClusterAndLoad() throws Exception {
-    fixture =
-        new FaultTestCluster(directory, 3, new ClusterSettings(DIMENSION, 2, 10_000, false, true));
+    fixture = new FaultTestCluster(directory, 3, new ClusterSettings(DIMENSION, 2, 10_000, false));
     damagedNode = fixture.cluster.getNode(0);
     load =
         new RecordedLoad(

@@ -58,7 +58,7 @@ class LostMajorityIT {
         new FaultTestCluster(
             directory,
             CLUSTER_SIZE,
-            new ClusterSettings(DIMENSION, SHARD_COUNT, MAX_CELL_SIZE, false, true));
+            new ClusterSettings(DIMENSION, SHARD_COUNT, MAX_CELL_SIZE, false));
     var random = new SplittableRandom(1);
     for (int index = 0; index < VECTORS.length; index++) {
       VECTORS[index] = random.nextFloat();

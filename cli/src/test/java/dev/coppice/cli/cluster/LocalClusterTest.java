@@ -42,7 +42,7 @@ class LocalClusterTest {
     LocalClusterOptions options = OPTIONS.withChurn(true).withPinning(1, 2);
     ClusterFiles.writeFiles(directory, options, List.of());
     assertThat(LocalCluster.readOptions(directory)).contains(options);
-    var otherSettings = new ClusterSettings(8, 64, 130_000, true, true);
+    var otherSettings = new ClusterSettings(8, 64, 130_000, true);
     assertThatIllegalArgumentException()
         .isThrownBy(
             () -> LocalCluster.open(directory, LocalClusterOptions.create(2, 9000, otherSettings)))

@@ -37,7 +37,7 @@ class StatusBuilderTest {
   private static final long FREE_BYTES = 100L << 30;
   private static final NodeLoad LOAD = new NodeLoad(4, 0.25, 1000, 0, 0, 1, 4, 0, 8L << 30, 2);
 
-  private final ClusterMap map = new ClusterMap(1, new ClusterSettings(3, 1, 1000, true, true));
+  private final ClusterMap map = new ClusterMap(1, new ClusterSettings(3, 1, 1000, true));
   private final Observations observations =
       new Observations(new Long2ObjectOpenHashMap<>(), new LongOpenHashSet(), NOW_MILLIS);
   private GroupLoad groupLoad = new GroupLoad(3, 10, 1, 0, 0, 0);

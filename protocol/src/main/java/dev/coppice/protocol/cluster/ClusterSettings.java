@@ -33,13 +33,4 @@ public record ClusterSettings(
       int dimension, int shardCount, int maxCellSize, boolean isBalancerEnabled) {
     this(dimension, shardCount, maxCellSize, isBalancerEnabled, false, false);
   }
-
-  public ClusterSettings(
-      int dimension,
-      int shardCount,
-      int maxCellSize,
-      boolean isBalancerEnabled,
-      boolean isLeaseEnabled) {
-    this(dimension, shardCount, maxCellSize, isBalancerEnabled, isLeaseEnabled, false);
-  }
 }

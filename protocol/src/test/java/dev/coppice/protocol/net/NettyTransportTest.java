@@ -173,7 +173,7 @@ class NettyTransportTest {
   void deliversAMapThatExceedsAFrameAndLetsOtherMessagesPass() throws Exception {
     long[] versions = new Random(1).longs(400_000).toArray();
     List<Fact> facts = Collections.nCopies(versions.length, Fact.Placement.createRetired(2));
-    var delta = new MapDelta(1, new ClusterSettings(1, 1, 1000, true, true), 1, facts, versions);
+    var delta = new MapDelta(1, new ClusterSettings(1, 1, 1000, true), 1, facts, versions);
     send(new SyncReply(delta, MapCursor.NONE));
     send(new OkReply());
 

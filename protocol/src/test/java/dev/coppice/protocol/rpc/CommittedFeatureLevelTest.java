@@ -13,8 +13,7 @@ final class CommittedFeatureLevelTest {
   private static final int OLD_LEVEL = FeatureLevel.MIN_SUPPORTED;
   private static final int NEW_LEVEL = FeatureLevel.CURRENT;
 
-  private final ClusterMap directoryMap =
-      new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+  private final ClusterMap directoryMap = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));
 
   @Test
   void staleRecordOfADowngradedNodeDoesNotRaiseTheLevel() {

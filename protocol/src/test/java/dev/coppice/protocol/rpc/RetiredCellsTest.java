@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class RetiredCellsTest {
-  private static final ClusterSettings SETTINGS = new ClusterSettings(2, 1, 1000, true, true);
+  private static final ClusterSettings SETTINGS = new ClusterSettings(2, 1, 1000, true);
 
   private final ClusterMap directoryMap = new ClusterMap(1, SETTINGS);
 

@@ -64,7 +64,7 @@ final class SlowLinkTest {
     new Rpc(loop, serverTransport, null).setRequestHandler(this::answerRequest);
 
     String address = "127.0.0.1:" + link.getLocalPort();
-    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));
     map.publishFacts(
         List.of(
             new NodeRecord(1, 1, address, "", "", NodeState.UP),

@@ -22,7 +22,7 @@ final class SyntheticMap {
 
   static ClusterMap create(String address, int nodeCount, int rootChildCount, int leavesPerChild) {
     var random = new SplittableRandom(1);
-    var map = new ClusterMap(1, new ClusterSettings(DIMENSION, 1, 130_000, true, true));
+    var map = new ClusterMap(1, new ClusterSettings(DIMENSION, 1, 130_000, true));
     for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
       map.publishFacts(List.of(new NodeRecord(nodeId, 1, address, "", "", NodeState.UP)));
     }

@@ -62,7 +62,7 @@ public final class CellFixture implements Transport {
   private long lastIndex;
 
   public CellFixture() {
-    var map = new ClusterMap(1, new ClusterSettings(1, 1, MAX_CELL_SIZE, true, true));
+    var map = new ClusterMap(1, new ClusterSettings(1, 1, MAX_CELL_SIZE, true));
     map.publishFacts(
         LongStream.rangeClosed(1, 20)
             .mapToObj(id -> new NodeRecord(id, 1, String.valueOf(id), "", "", NodeState.UP))

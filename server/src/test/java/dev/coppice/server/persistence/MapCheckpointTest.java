@@ -26,7 +26,7 @@ final class MapCheckpointTest {
     var scheduler = new ManualScheduler();
     var disk = new InMemoryDisk();
     NodeStore store = openStore(disk, scheduler);
-    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));
     map.publishFacts(
         LongStream.rangeClosed(1, CELL_COUNT)
             .mapToObj(label -> new Placement(label, 1, new long[] {1, 2, 3}, new long[0]))
@@ -63,7 +63,7 @@ final class MapCheckpointTest {
     var scheduler = new ManualScheduler();
     var disk = new InMemoryDisk();
     NodeStore store = openStore(disk, scheduler);
-    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));
     map.learnFacts(List.of(new NodeRecord(1, 1, "a:1", "", "", NodeState.UP)));
     store.setMap(map);
     scheduler.advanceMillis(200);
@@ -81,7 +81,7 @@ final class MapCheckpointTest {
   void committedFeatureLevelIsDurableOnlyWithTheRecordsThatShowIt() {
     var scheduler = new ManualScheduler();
     NodeStore store = openStore(new InMemoryDisk(), scheduler);
-    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));
     map.publishFacts(List.of(new NodeRecord(1, 1, "a:1", "", "", NodeState.UP)));
     map.learnFacts(
         List.of(new NodeRecord(1, 2, "a:1", "", "", NodeState.UP, "", FeatureLevel.MIN_SUPPORTED)));

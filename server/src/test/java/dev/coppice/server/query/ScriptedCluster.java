@@ -56,7 +56,7 @@ final class ScriptedCluster implements Transport {
   static final int CONNECT_MILLIS = 8;
 
   final ManualScheduler scheduler = new ManualScheduler();
-  final ClusterMap map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+  final ClusterMap map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));
   final List<ScriptedNode> nodes = new ArrayList<>();
   boolean isQueryWide;
 
