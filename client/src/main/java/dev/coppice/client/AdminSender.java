@@ -67,9 +67,6 @@ final class AdminSender {
   /** The caller waits for a release, and the cursor expires without one. */
   private static final long CURSOR_RELEASE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  /** A coordinator below this level evicts nodes without starting a new history. */
-  private static final int COORDINATOR_FEATURE_LEVEL = FeatureLevel.CLOCK_FREE;
-
   private final Rpc rpc;
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
@@ -332,7 +329,8 @@ final class AdminSender {
   }
 
   /**
-   * Yields {@code readyAddress}, unless it runs an earlier release and an upgraded node answers.
+   * Yields {@code readyAddress}, unless it runs 0.6.0 and an upgraded node answers. A coordinator
+   * of 0.6.0 evicts nodes without starting a new history.
    */
   private CompletableFuture<String> chooseCoordinator(String readyAddress) {
     var upgradedAddress = new CompletableFuture<Optional<String>>();
@@ -346,12 +344,12 @@ final class AdminSender {
             .filter(node -> node.state() != NodeState.REPLACED)
             // One that is down but answers may be cut off from the seed, which it would evict.
             .filter(node -> node.state() != NodeState.DOWN || node.address().equals(readyAddress))
-            .filter(node -> node.featureLevel() >= COORDINATOR_FEATURE_LEVEL)
+            .filter(node -> node.featureLevel() >= FeatureLevel.CLOCK_FREE)
             .map(NodeRecord::address)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     // A seed's address can be an alias, which no record has.
     if (addresses.contains(readyAddress)
-        || FeatureLevel.getClusterLevel(map.getNodes()) >= COORDINATOR_FEATURE_LEVEL) {
+        || FeatureLevel.getClusterLevel(map.getNodes()) >= FeatureLevel.CLOCK_FREE) {
       future.complete(Optional.of(readyAddress));
       return;
     }

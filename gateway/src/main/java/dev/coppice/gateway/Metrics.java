@@ -116,8 +116,6 @@ final class Metrics {
     var counts = new EnumMap<ClusterHealth.Kind, Long>(ClusterHealth.Kind.class);
     if (health.isComplete()) {
       Arrays.stream(ClusterHealth.Kind.values()).forEach(kind -> counts.put(kind, 0L));
-      counts.remove(ClusterHealth.Kind.DIVERGED_DATA);
-      counts.remove(ClusterHealth.Kind.SPLIT_HISTORY);
     }
     health.problems().forEach(problem -> counts.put(problem.kind(), problem.count()));
     GaugeSnapshot.Builder builder =

@@ -1,6 +1,6 @@
 package dev.coppice.raft;
 
-/** Counts the infrequent events of one node, for metrics and for simulation coverage. */
+/** Counts the infrequent events of one member, by which tests prove that they have reached them. */
 public final class RaftCounters {
   /** The counted events. */
   public enum Event {

@@ -104,9 +104,9 @@ final class NewGroupTest {
         .isInstanceOf(ErrorReply.class);
   }
 
-  /** Release 0.4.0 has feature level 1, and cannot answer the inquiry. */
+  /** A node of 0.4.0 that was down during a full-stop upgrade keeps its record of level 1. */
   @Test
-  void newCellToleratesALostDiskWhileANodeRunsAnOldRelease() {
+  void newCellToleratesALostDiskWhileTheMapListsAnOldNode() {
     List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     Placement placement = createPlacement(servers);
     NodeContext context = servers.getFirst().node.getContext();
@@ -127,7 +127,7 @@ final class NewGroupTest {
     cluster.runSeconds(8);
     Replica replica = findReplica(servers.getFirst()).orElseThrow();
 
-    KnownIssue.expectFailure(() -> assertThat(replica.isRecovering()).isFalse());
+    assertThat(replica.isRecovering()).isFalse();
   }
 
   @Test

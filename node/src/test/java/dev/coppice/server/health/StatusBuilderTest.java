@@ -175,18 +175,32 @@ class StatusBuilderTest {
   }
 
   @Test
-  void reportsDivergedDataOutsideTheEncodedStatus() {
-    byte[] plainStatus = StatusReplies.encode(buildStatus(true)).encodedStatus();
+  void reportsDivergedData() {
     createObservation(
         2, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, true, List.of()));
+
+    assertThat(StatusReplies.decode(StatusReplies.encode(buildStatus(true))).health().problems())
+        .singleElement()
+        .matches(problem -> problem.kind() == Kind.DIVERGED_DATA)
+        .matches(problem -> problem.message().contains("db2"));
+  }
+
+  /** A client of 0.6.0 could not decode the problem or its cause. */
+  @Test
+  void reportsSplitHistoryOutsideTheEncodedStatus() {
+    byte[] plainStatus = StatusReplies.encode(buildStatus(true)).encodedStatus();
+    createObservation(
+        2,
+        new NodeHealth(
+            FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, false, List.of("db9")));
 
     StatusReply reply = StatusReplies.encode(buildStatus(true));
 
     assertThat(reply.encodedStatus()).isEqualTo(plainStatus);
     assertThat(StatusReplies.decode(reply).health().problems())
         .singleElement()
-        .matches(problem -> problem.kind() == Kind.DIVERGED_DATA)
-        .matches(problem -> problem.message().contains("db2"));
+        .matches(problem -> problem.kind() == Kind.SPLIT_HISTORY)
+        .matches(problem -> problem.message().contains("db9"));
   }
 
   private void createObservation(long nodeId, NodeHealth health) {

@@ -11,47 +11,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Converts between a status and its reply, on any thread. */
+/**
+ * Converts between a status and its reply, on any thread. A client of 0.6.0 skips what it does not
+ * know in the reply, but nothing within the encoded status, so all that is newer stays outside.
+ */
 public final class StatusReplies {
   private static final RecordCodec<ClusterStatus> CODEC = RecordCodec.of(ClusterStatus.class);
-  private static final Kind FIRST_ADDED_KIND = Kind.SHARDS_READ_ONLY;
+  private static final Kind FIRST_ADDED_KIND = Kind.SPLIT_HISTORY;
 
   private StatusReplies() {}
 
-  /** A client of 0.5.0 skips an unknown component of the reply, but nothing within the status. */
   public static StatusReply encode(ClusterStatus status) {
     var knownProblems = new ArrayList<Problem>();
     var addedProblems = new ArrayList<Problem>();
     for (Problem problem : status.health().problems()) {
       (problem.kind().compareTo(FIRST_ADDED_KIND) < 0 ? knownProblems : addedProblems).add(problem);
-    }
-    List<String> divergedAddresses =
-        status.nodes().stream()
-            .filter(NodeStatus::hasDivergedData)
-            .map(NodeStatus::address)
-            .toList();
-    if (!divergedAddresses.isEmpty()) {
-      addedProblems.add(
-          new Problem(
-              Kind.DIVERGED_DATA,
-              divergedAddresses.size(),
-              "store.diverged-* on %s may hold acknowledged writes that the cluster lacks"
-                  .formatted(String.join(", ", divergedAddresses))));
-    }
-    List<String> siblingAddresses =
-        status.nodes().stream()
-            .flatMap(node -> Stream.ofNullable(node.health()))
-            .flatMap(health -> health.siblingAddresses().stream())
-            .distinct()
-            .sorted()
-            .toList();
-    if (!siblingAddresses.isEmpty()) {
-      addedProblems.add(
-          new Problem(
-              Kind.SPLIT_HISTORY,
-              siblingAddresses.size(),
-              "a separate `coppice recover` has made %s a second cluster with the same id"
-                  .formatted(String.join(", ", siblingAddresses))));
     }
     ClusterStatus knownStatus =
         status.withHealth(

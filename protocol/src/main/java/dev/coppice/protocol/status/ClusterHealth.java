@@ -29,9 +29,7 @@ public record ClusterHealth(List<Problem> problems, boolean isComplete) {
     DISK_LOW(Level.DEGRADED),
     CERTIFICATE_EXPIRING(Level.DEGRADED),
     SHARDS_READ_ONLY(Level.DEGRADED),
-    /** Only a status reply has it; see {@code StatusReplies}. */
     DIVERGED_DATA(Level.DEGRADED),
-    /** Only a status reply has it. */
     SPLIT_HISTORY(Level.DEGRADED);
 
     private final Level level;

@@ -53,7 +53,7 @@ public record NodeHealth(
         List.of());
   }
 
-  /** Returns the part that 0.5.0 can decode within a status. */
+  /** Returns the part that 0.6.0 can decode within a status. */
   public NodeHealth withoutAddedComponents() {
     return new NodeHealth(
         freeDiskBytes,
@@ -63,7 +63,10 @@ public record NodeHealth(
         congestedRate,
         failedRate,
         httpFailedRate,
-        outages);
+        outages,
+        isDiskStalled,
+        hasDivergedData,
+        List.of());
   }
 
   /** A group that waits for the replicas on {@code awaitedNodeIds}. */

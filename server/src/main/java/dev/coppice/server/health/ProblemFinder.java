@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Derives the cluster's traffic figures, and the problems of nodes and requests. */
 final class ProblemFinder {
@@ -102,10 +103,39 @@ final class ProblemFinder {
                 health.freeDiskBytes()
                     < Math.max(MIN_FREE_BYTES, MIN_FREE_SHARE_OF_STORED * load.storedBytes())));
     addCertificateProblem(problems, nodes, sample.timeMillis());
+    addHistoryProblems(problems, nodes);
     return problems;
   }
 
-  /** A stalled disk has no kind of its own, which earlier clients could not decode. */
+  private static void addHistoryProblems(List<Problem> problems, List<NodeStatus> nodes) {
+    List<String> divergedAddresses =
+        nodes.stream().filter(NodeStatus::hasDivergedData).map(NodeStatus::address).toList();
+    if (!divergedAddresses.isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.DIVERGED_DATA,
+              divergedAddresses.size(),
+              "store.diverged-* on %s may hold acknowledged writes that the cluster lacks"
+                  .formatted(String.join(", ", divergedAddresses))));
+    }
+    List<String> siblingAddresses =
+        nodes.stream()
+            .flatMap(node -> Stream.ofNullable(node.health()))
+            .flatMap(health -> health.siblingAddresses().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    if (!siblingAddresses.isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.SPLIT_HISTORY,
+              siblingAddresses.size(),
+              "a separate `coppice recover` has made %s a second cluster with the same id"
+                  .formatted(String.join(", ", siblingAddresses))));
+    }
+  }
+
+  /** A stalled disk has no kind of its own, which would change the alerts that operators have. */
   private static void addDownProblem(List<Problem> problems, List<NodeStatus> nodes) {
     var parts = new ArrayList<Problem>();
     addNodeProblem(

@@ -1,6 +1,5 @@
 package dev.coppice.server.message;
 
-
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.codec.Added;
@@ -32,7 +31,7 @@ public sealed interface ReplicationMessage extends NodeMessage {
    * The Raft messages of one turn, for all groups.
    *
    * @param socketId identifies the sender's listening socket; 0 if it is unknown
-   * @param stamp null from release 0.5.0
+   * @param stamp null in a batch that a node forwards for another
    */
   record RaftBatch(
       List<RaftPacket> packets, @Added long socketId, @Added @Nullable BatchStamp stamp)

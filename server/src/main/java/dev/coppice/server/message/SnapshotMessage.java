@@ -1,6 +1,5 @@
 package dev.coppice.server.message;
 
-
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.raft.SnapshotMetadata;
 
@@ -20,7 +19,7 @@ public sealed interface SnapshotMessage extends NodeMessage {
    * Asks a replica to pin a snapshot whose index is at least {@code minIndex}.
    *
    * @param allowsRelay whether a replica that is still copying may offer what it receives
-   * @param nodeId the receiver; 0 from release 0.5.0
+   * @param nodeId the receiver
    */
   record SnapshotRequest(long groupId, long minIndex, boolean allowsRelay, @Added long nodeId)
       implements SnapshotMessage {}

@@ -3,10 +3,7 @@ package dev.coppice.server.replica.restart;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.AdminMessage.StatsReply;
-import dev.coppice.protocol.message.AdminMessage.StatsRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
@@ -29,7 +26,6 @@ import java.util.function.Consumer;
  * memory, and so ends with the process.
  */
 public final class GroupFounder {
-  private static final int MIN_FEATURE_LEVEL = 2;
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /** Bounds the proofs of groups that were never created. The oldest one is dropped. */
@@ -46,15 +42,11 @@ public final class GroupFounder {
 
   /**
    * Passes true to {@code onDone} if all voters have the proof. No node may learn {@code placement}
-   * before that. During an upgrade from 0.4.0 it only checks that they are running, and the group's
-   * first election needs them all.
+   * before that.
    */
   public static void prepareVoters(
       NodeContext context, Placement placement, Consumer<Boolean> onDone) {
-    boolean isSupported =
-        FeatureLevel.getClusterLevel(context.map().getNodes()) >= MIN_FEATURE_LEVEL;
-    Message request = isSupported ? new PrepareGroup(placement) : new StatsRequest();
-    callNodes(context, placement.voterNodeIds(), request, onDone);
+    callNodes(context, placement.voterNodeIds(), new PrepareGroup(placement), onDone);
   }
 
   /** Returns the member id of a voter in the first placement of a Raft group. */
@@ -141,16 +133,10 @@ public final class GroupFounder {
                 address,
                 request,
                 TIMEOUT_NANOS,
-                reply -> replies.accept(getAgreeingNodeId(reply) == nodeId));
+                reply ->
+                    replies.accept(
+                        reply instanceof FounderReply founder && founder.nodeId() == nodeId));
       }
     }
-  }
-
-  private static long getAgreeingNodeId(Message reply) {
-    return switch (reply) {
-      case FounderReply founder -> founder.nodeId();
-      case StatsReply stats -> stats.stats().nodeId();
-      default -> 0;
-    };
   }
 }

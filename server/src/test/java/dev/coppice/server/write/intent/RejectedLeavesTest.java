@@ -8,7 +8,7 @@ import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import org.junit.jupiter.api.Test;
 
-/** A leader of release 0.5.0 lists no read-only leaves, so only its rejections reveal them. */
+/** A cell rejects the writes of a leaf, whether or not it lists that leaf as read-only. */
 final class RejectedLeavesTest {
   private static final TreeNode LEAF = TreeNode.createLeaf(TreeNode.ROOT_ID, 1);
 
