@@ -199,7 +199,7 @@ final class Leader {
       replication.offerRecoveryPoint(appendFence(replication.streamUnprovenMembers()));
     }
     advanceCommitIndex();
-    if (transfereeId == 0 && areFencesEnabled()) {
+    if (transfereeId == 0) {
       appendRequestedFences();
     }
     replication.releaseErasedVoters(termStartIndex);
@@ -223,9 +223,7 @@ final class Leader {
    */
   private long appendFence(LongStream unprovenMembers) {
     long[] fencedIds =
-        areFencesEnabled()
-            ? LongStream.concat(unprovenMembers, streamUnfencedVoters()).distinct().toArray()
-            : new long[0];
+        LongStream.concat(unprovenMembers, streamUnfencedVoters()).distinct().toArray();
     long index = replica.log.getLastIndex() + 1;
     List<RunFence> fences =
         Arrays.stream(fencedIds).mapToObj(id -> new RunFence(id, index, index)).toList();
@@ -247,14 +245,9 @@ final class Leader {
     }
   }
 
-  /** Once a log has a fence, intact indexes count, so no later leader may omit one. */
-  private boolean areFencesEnabled() {
-    return replica.areFencesEnabled || !replica.log.fences.isEmpty();
-  }
-
   private boolean hasUnfencedVoter() {
     long version = replica.getConfiguration().version();
-    if (version == fencedVersion || !areFencesEnabled()) {
+    if (version == fencedVersion) {
       return false;
     }
     if (streamUnfencedVoters().findAny().isPresent()) {

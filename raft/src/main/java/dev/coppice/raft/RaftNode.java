@@ -233,14 +233,6 @@ public final class RaftNode {
     replica.restoreIntactIndex(intactIndex);
   }
 
-  /**
-   * Lets this member append {@link RunFence}s as the leader, without which no member is intact.
-   * Call it once every member can store them.
-   */
-  public void enableRunFences() {
-    replica.areFencesEnabled = true;
-  }
-
   /** Returns whether the log ends before the position of {@link #restoreCommitPosition}. */
   public boolean lacksEarlierCommit() {
     return replica.lacksEarlierCommit();

@@ -28,9 +28,6 @@ final class Replica {
   /** See {@link RaftNode#restoreCommitPosition}. */
   LogPosition earlierCommit = LogPosition.NONE;
 
-  /** See {@link RaftNode#enableRunFences}. */
-  boolean areFencesEnabled;
-
   /** The earliest timer that the components registered during the latest pass of a flush. */
   long nextDeadlineNanos = NO_DEADLINE;
 

@@ -10,10 +10,6 @@ final class RunFences {
   /** Ordered by index. */
   private final List<RunFence> fences = new ArrayList<>();
 
-  boolean isEmpty() {
-    return fences.isEmpty();
-  }
-
   /** Returns the {@code minIntactIndex} of the member's last fence, or 0. */
   long findIndex(long memberId) {
     for (RunFence fence : fences.reversed()) {

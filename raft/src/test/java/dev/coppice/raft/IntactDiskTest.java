@@ -49,15 +49,23 @@ final class IntactDiskTest {
     checkWaitForMemberOne();
   }
 
-  /** An earlier release could not store a fence, nor would it append one. */
+  /** The logs of releases before 0.6.0 have no fence, which would void an older intact index. */
   @Test
-  void noVoterIsFencedOrIntactUntilFencesAreEnabled() {
-    group = SimulatedGroup.createIdle(1, 3, 0);
-    assertThat(group.getNode(1).getPersistentState().snapshot().fences()).isEmpty();
-    group.getMember(1).crash();
-    group.getMember(2).keepsIntactIndex = true;
-    group.getMember(2).crash();
+  void noVoterIsIntactInALogWithoutFences() {
+    createGroup(3);
+    group.getMembers().forEach(SimulatedMember::writeCheckpoint);
+    group.waitUntilIdle();
+    for (SimulatedMember member : group.getMembers()) {
+      member.crash();
+      member.disk.removeFences();
+    }
     group.getMember(2).restart();
+    group.getMember(3).restart();
+    long term = group.getNode(2).getTerm();
+
+    group.scheduler.runFor(5 * SECOND);
+
+    assertThat(group.getNode(2).getTerm()).isEqualTo(term);
     checkWaitForMemberOne();
   }
 

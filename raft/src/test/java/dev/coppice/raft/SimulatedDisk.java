@@ -76,6 +76,19 @@ final class SimulatedDisk {
     };
   }
 
+  /** Gives a crashed disk the checkpoint that a release before 0.6.0 would have stored. */
+  void removeFences() {
+    PersistentState state = getDurableState();
+    SnapshotMetadata snapshot = state.snapshot();
+    var unfenced =
+        new PersistentState(
+            state.hardState(),
+            new SnapshotMetadata(snapshot.index(), snapshot.term(), snapshot.configuration()),
+            state.entries());
+    durableWrites.add(() -> durableState = new PersistentState.Replayer(unfenced));
+    durableWrites.getLast().run();
+  }
+
   /** Empties a crashed disk. */
   void erase() {
     durableWrites.add(

@@ -130,9 +130,6 @@ final class SimulatedMember implements RaftHost {
         node.restoreCommitPosition(commitPosition);
         node.restoreIntactIndex(intactIndex);
       }
-      if (keepsIntactIndex) {
-        node.enableRunFences();
-      }
       isRunning = true;
       submit(_ -> {});
     }
@@ -150,7 +147,6 @@ final class SimulatedMember implements RaftHost {
   /** From now on, a crash is no reboot. */
   void keepIntactIndex() {
     keepsIntactIndex = true;
-    submit(RaftNode::enableRunFences);
   }
 
   void reboot() {

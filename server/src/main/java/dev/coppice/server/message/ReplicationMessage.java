@@ -31,7 +31,7 @@ public sealed interface ReplicationMessage extends NodeMessage {
    * The Raft messages of one turn, for all groups.
    *
    * @param socketId identifies the sender's listening socket; 0 if it is unknown
-   * @param stamp null in a batch that a node forwards for another
+   * @param stamp null in the ping by which a node asks for a {@link ReplacementNotice}
    */
   record RaftBatch(
       List<RaftPacket> packets, @Added long socketId, @Added @Nullable BatchStamp stamp)

@@ -79,7 +79,6 @@ public final class Replica {
       raft.restoreCommitPosition(positions.findPosition(groupId, memberId));
       raft.restoreIntactIndex(positions.findIntactIndex(groupId, memberId));
     }
-    raft.enableRunFences();
     readBarrier = new ReadBarrier(context, raft, this::scheduleFlush);
     proposals = new ProposalQueue(context.scheduler(), raft);
     leadership = new Leadership(owner, this, proposals, readBarrier);
