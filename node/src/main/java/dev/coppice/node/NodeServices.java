@@ -30,9 +30,13 @@ import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.NodeStats;
-import dev.coppice.repair.RecoveryService;
+import dev.coppice.repair.RepairService;
+import dev.coppice.repair.eviction.EvictionService;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
+import dev.coppice.server.confirmation.OwnerReadBarriers;
+import dev.coppice.server.confirmation.ProbeResponder;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.directory.Directory;
 import dev.coppice.server.directory.DirectoryLeader;
 import dev.coppice.server.handoff.HandoffLeader;
@@ -69,7 +73,6 @@ import dev.coppice.server.message.TokenMessage.TokenLookup;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.Admission;
 import dev.coppice.server.query.CellPublisher;
-import dev.coppice.server.query.OwnerReadBarriers;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.query.ScanScheduler;
 import dev.coppice.server.query.ScanService;
@@ -115,11 +118,13 @@ final class NodeServices implements GroupFactory {
   private final Admission admission;
   private final ScanService scanService;
   private final QueryCoordinator coordinator;
+  private final ProbeResponder probeResponder;
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
   private final MapServer mapServer;
   private final Purger purger;
-  final RecoveryService recovery;
+  final EvictionService eviction;
+  private final RepairService repair;
   private @Nullable QueryLoops queryLoops;
 
   NodeServices(
@@ -150,19 +155,24 @@ final class NodeServices implements GroupFactory {
             context.caches().recentWrites());
     cellWriter = new CellWriter(context, replicas.getContacts());
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
-    var scanScheduler = new ScanScheduler(context, replicas.getScrubber()::removeUsers);
+    var scanScheduler =
+        new ScanScheduler(
+            context,
+            new ScanConfirmer(context, new OwnerReadBarriers(replicas)),
+            replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
     coordinator = new QueryCoordinator(context, scanService, admission);
+    probeResponder = new ProbeResponder(context, replicas.getProbeStates());
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     purger = new Purger(replicas);
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
-    recovery =
-        new RecoveryService(context, store, self, replicas, this::dispatchRequest, onEvicted);
-    health.setSiblingAddressSupplier(recovery::getSiblingAddresses);
+    eviction = new EvictionService(context, store, replicas, this::dispatchRequest, onEvicted);
+    repair = new RepairService(context, store, self, replicas, eviction);
+    health.setSiblingAddressSupplier(eviction::getSiblingAddresses);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(this::getLoad);
     replicas.getWriteAdmission().setQueryDelaySupplier(this::getLoad);
@@ -171,14 +181,14 @@ final class NodeServices implements GroupFactory {
         .map()
         .setChangeListener(
             facts -> {
-              recovery.checkEviction();
+              eviction.checkEviction();
               for (Fact fact : facts) {
                 if (fact instanceof Placement placement) {
                   replicas.onPlacementChanged(placement);
                 }
               }
               // An operator can then start a node on the data that is set aside, to export it.
-              if (!recovery.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
+              if (!eviction.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
                 store.saveMapChange(facts);
               }
             });
@@ -188,7 +198,8 @@ final class NodeServices implements GroupFactory {
   void start() {
     replicas.getMembershipLease().start();
     health.start();
-    recovery.tick();
+    eviction.tick();
+    repair.tick();
     for (Placement placement : context.map().getActivePlacements()) {
       if (placement.groupId() <= Ids.FIRST_LABEL) {
         replicas.bootstrapGroup(placement);
@@ -206,7 +217,7 @@ final class NodeServices implements GroupFactory {
         new CellPublisher(
             context.scheduler(),
             replicas,
-            label -> recovery.mayBeEvicted() || context.map().getRecovery().isUnreconciled(label),
+            label -> eviction.mayBeEvicted() || context.map().getRecovery().isUnreconciled(label),
             loops.getLoopCount());
     scanService.setScanListener(publisher::recordScan);
     loops.start(
@@ -251,13 +262,13 @@ final class NodeServices implements GroupFactory {
   }
 
   void dispatchRequest(Request request) {
-    if (recovery.interceptRequest(request)) {
+    if (eviction.interceptRequest(request) || repair.interceptRequest(request)) {
       return;
     }
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
       case ScanRequest scan -> scanService.handleScanRequest(scan, request);
-      case ReadProbe probe -> request.reply(replicas.getProbeStates().answerProbe(probe));
+      case ReadProbe probe -> request.reply(probeResponder.answerProbe(probe));
       case RaftBatch batch -> {
         replicas.getContacts().checkInstance(batch, store.getCommitPositions());
         replicas.getErasureRule().recordSender(batch);
@@ -342,7 +353,8 @@ final class NodeServices implements GroupFactory {
   private void tick() {
     store.saveFeatureLevel();
     tokenIssuer.checkFeatureLevel();
-    recovery.tick();
+    eviction.tick();
+    repair.tick();
     replicas.getSoleVoterCheck().tick();
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());
     replicas.tick();

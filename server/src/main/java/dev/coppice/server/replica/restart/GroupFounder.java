@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /**
  * Proves that the first voters of a group have lost no state in it, so that they start as recovered
- * and the group tolerates a fault from its creation on. See journal/restart-rule.md.
+ * and the group tolerates a fault from its creation on.
  *
  * <p>A node that finds no trace of a group may have been restored to a time before it. A vote or
  * acknowledgment that it has forgotten went to another voter, which then knows the group. So the
@@ -26,6 +26,7 @@ import java.util.function.Consumer;
  * memory, and so ends with the process.
  */
 public final class GroupFounder {
+
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /** Bounds the proofs of groups that were never created. The oldest one is dropped. */
@@ -133,10 +134,12 @@ public final class GroupFounder {
                 address,
                 request,
                 TIMEOUT_NANOS,
-                reply ->
-                    replies.accept(
-                        reply instanceof FounderReply founder && founder.nodeId() == nodeId));
+                reply -> replies.accept(getAgreeingNodeId(reply) == nodeId));
       }
     }
+  }
+
+  private static long getAgreeingNodeId(Message reply) {
+    return reply instanceof FounderReply founder ? founder.nodeId() : 0;
   }
 }
