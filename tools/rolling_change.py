@@ -26,7 +26,7 @@ CHANGES = ("addresses", "names", "certificates", "upgrade")
 FAULTS = ("kill", "pause")
 FAILED_OUTCOMES = "failed|partial|refused|unknown"
 JAVA_REQUEST_RATE = 200
-# Exceeds an election timeout and a read lease, so that a paused leader wakes up deposed.
+# Exceeds an election timeout , so that a paused leader wakes up deposed.
 PAUSE_S = 3
 # The time for which each combination of releases serves the load, and the planner spreads the leaders again.
 STEP_S = 5

@@ -21,10 +21,10 @@ final class FailoverTest {
   private static final long MAX_READ_MILLIS = 1000;
   private static final long MAX_WRITE_MILLIS = 1500;
 
-  /** Without leases a write waits for one detection of the failure, not for one per group. */
+  /** A write waits for one detection of the failure, not for one per group. */
   private static final long MAX_IDLE_WRITE_MILLIS = 1100;
 
-  /** Below every timeout and lease. */
+  /** Below every timeout. */
   private static final long MAX_UNDISTURBED_MILLIS = 300;
 
   /** The writes to one of at least 24 ids then do not overlap. */
@@ -52,9 +52,7 @@ final class FailoverTest {
                                 .map(isIdle -> Arguments.of(fault, isIdle, seed))));
   }
 
-  /**
-   * An idle cluster has no leases and no timers, so that each group has yet to find the failure.
-   */
+  /** An idle cluster has no timers, so that each group has yet to find the failure. */
   @ParameterizedTest
   @MethodSource("listCases")
   void requestsResumeAfterFailureOfLeader(Fault fault, boolean isIdle, int seed) {

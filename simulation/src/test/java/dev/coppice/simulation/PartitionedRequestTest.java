@@ -109,12 +109,7 @@ final class PartitionedRequestTest {
   void searchSucceedsWhileReadReplicasAreIsolated(long seed) {
     searchWhileReadReplicasAreIsolated(seed, Duration.ofSeconds(10));
 
-    if (seed == 2) {
-      // See journal/new-client-reads-expired-lease.md.
-      expectFailure(() -> assertThat(violations).isEmpty());
-    } else {
-      assertThat(violations).isEmpty();
-    }
+    assertThat(violations).isEmpty();
   }
 
   /** The client probes the read replicas for 4 s before it uses the voters again. */

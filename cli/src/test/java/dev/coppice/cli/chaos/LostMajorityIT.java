@@ -14,7 +14,6 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -41,9 +40,6 @@ class LostMajorityIT {
   private static final int SHARD_COUNT = 7;
   private static final int POINT_COUNT = 300;
   private static final int MAX_CELL_SIZE = 64;
-
-  /** Longer than a read lease, under which a replica still answers without its majority. */
-  private static final Duration LEASE_EXPIRY_TIME = Duration.ofSeconds(2);
 
   private static final float[] VECTORS = new float[POINT_COUNT * DIMENSION];
 
@@ -92,7 +88,7 @@ class LostMajorityIT {
       throws Exception {
     Repair restart = fixture.injector.startFault(FaultKind.KILL, nodes);
     try {
-      Thread.sleep(LEASE_EXPIRY_TIME);
+
       checkOutage(status, nodes);
     } finally {
       restart.run();

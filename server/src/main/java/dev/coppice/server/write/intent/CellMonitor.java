@@ -18,9 +18,9 @@ import java.util.function.Consumer;
  * <p>A cell is available to a write only if it has confirmed its quorum for a message that was sent
  * after the write arrived, because an intent cannot be aborted.
  *
- * <p>A slow cell is not an unavailable one: elections, lease expiries and handoffs can add up to
- * several seconds. A failed probe therefore counts as an outage only if the nodes of a majority are
- * unresponsive too, or if probes have failed for as long as a request waits by default.
+ * <p>A slow cell is not an unavailable one: elections and handoffs can add up to several seconds. A
+ * failed probe therefore counts as an outage only if the nodes of a majority are unresponsive too,
+ * or if probes have failed for as long as a request waits by default.
  */
 public final class CellMonitor {
   /** Whether a cell can take a write. */
