@@ -14,6 +14,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,9 @@ class LostMajorityIT {
   private static final int SHARD_COUNT = 7;
   private static final int POINT_COUNT = 300;
   private static final int MAX_CELL_SIZE = 64;
+
+  /** The groups that keep their majority elect their leaders within this time. */
+  private static final Duration ELECTION_TIME = Duration.ofSeconds(2);
 
   private static final float[] VECTORS = new float[POINT_COUNT * DIMENSION];
 
@@ -88,7 +92,7 @@ class LostMajorityIT {
       throws Exception {
     Repair restart = fixture.injector.startFault(FaultKind.KILL, nodes);
     try {
-
+      Thread.sleep(ELECTION_TIME);
       checkOutage(status, nodes);
     } finally {
       restart.run();
