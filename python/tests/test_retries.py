@@ -58,7 +58,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         self.server.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
-        self.server.received_tokens.append(self.headers["Coppice-Write-Token"])
+        self.server.received_tokens.append(self.headers.get("Coppice-Write-Token", ""))
         if self.server.delay_s:
             time.sleep(self.server.delay_s)
         replies = self.server.replies
@@ -187,6 +187,15 @@ def test_retry_has_the_token_of_a_refusal_for_a_lost_cell(server: ScriptedServer
     server.replies = [create_write_error([1, 2], []), OK]
     server.connect_client().delete([1, 2])
     assert server.received_tokens == [format_token(0), format_token(1)]
+
+
+def test_write_has_the_token_of_the_last_write_and_not_of_a_later_search(server: ScriptedServer) -> None:
+    server.replies = [OK, create_results([[1]], []), OK]
+    client = server.connect_client()
+    client.delete(1)
+    client.search([0.0])
+    client.delete(1)
+    assert server.received_tokens == [format_token(0), "", format_token(1)]
 
 
 def test_rows_after_a_lost_cell_are_sent(server: ScriptedServer) -> None:
