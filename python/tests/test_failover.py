@@ -47,6 +47,12 @@ class FakeHandler(BaseHTTPRequestHandler):
         return super().parse_request()
 
     def do_POST(self) -> None:
+        if self.path == "/v1/points/upsert":
+            self.answer_upsert()
+        else:
+            self.answer_search()
+
+    def answer_search(self) -> None:
         """Answers a search by id, or a binary batch of one search."""
         self.rfile.read(int(self.headers["Content-Length"]))
         partial = {"missing_cells": ["7"], "exact_within_distance": 0} if self.server.is_isolated else {}
@@ -65,7 +71,7 @@ class FakeHandler(BaseHTTPRequestHandler):
         nodes = [{"http_url": url, "state": "UP"} for url in self.server.listed_urls]
         self.send_reply({"settings": {"dimension": 1024}, "nodes": nodes})
 
-    def do_PUT(self) -> None:
+    def answer_upsert(self) -> None:
         time.sleep(self.server.read_delay_s)
         self.rfile.read(int(self.headers["Content-Length"]))
         self.server.write_count += self.is_own_cluster()
