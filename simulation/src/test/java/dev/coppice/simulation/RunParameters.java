@@ -57,7 +57,10 @@ record RunParameters(
             random.nextInt(10) == 0 ? random.nextInt(5, 20) : random.nextInt(1, 5),
             isLarge ? LARGE_SHARD_COUNT : random.nextInt(1, 4),
             isLarge ? 12 : Math.max(12, idCount / random.nextInt(1, 6)),
-            true);
+            true,
+            // Clusters of earlier releases have stored either value, which must have no effect.
+            /* isLeaseEnabled= */ random.nextBoolean(),
+            /* isDiskTrusted= */ false);
     boolean hasChurn =
         !scenario.hasRequirement(Requirement.NO_PLANNER_CHURN) && random.nextInt(3) == 0;
     boolean mayFail = !scenario.hasRequirement(Requirement.AVAILABILITY);
