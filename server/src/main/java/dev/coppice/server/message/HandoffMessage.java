@@ -1,6 +1,5 @@
 package dev.coppice.server.message;
 
-
 import dev.coppice.geometry.partition.BallOverlap;
 import dev.coppice.geometry.partition.QueryBall;
 import dev.coppice.geometry.partition.SubtreeSample;

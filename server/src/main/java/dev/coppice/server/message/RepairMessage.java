@@ -1,6 +1,5 @@
 package dev.coppice.server.message;
 
-
 import dev.coppice.protocol.cluster.Fact;
 
 /** The steps of {@code coppice recover}, which its coordinator sends to the other nodes. */
