@@ -80,13 +80,18 @@ final class Rebuild {
   /** The cells that this run and the interrupted ones before it have filled from survivors. */
   private final NavigableSet<Long> unreconciledLabels = new TreeSet<>();
 
-  Rebuild(RepairCaller caller, Survey survey, EvictionNotifier notifier, Consumer<String> onStep) {
+  Rebuild(
+      RepairCaller caller,
+      Survey survey,
+      List<NodeRecord> members,
+      EvictionNotifier notifier,
+      Consumer<String> onStep) {
     this.notifier = notifier;
     this.caller = caller;
     this.survey = survey;
     this.onStep = onStep;
     map = caller.context.map();
-    nodes = new ArrayList<>(survey.getPresentNodes());
+    nodes = new ArrayList<>(members);
     voterSelector = new VoterSelector(survey.getPresentNodes(), map);
     lostIds = survey.getGroupIds(Action.REBUILD);
     lostShardIds = Arrays.stream(lostIds).filter(Ids::isShard).toArray();
@@ -186,18 +191,10 @@ final class Rebuild {
    * true if it has extended the fence to nodes that have joined since the survey.
    */
   private CompletableFuture<Boolean> mergeMaps() {
-    return caller
-        .forEach(nodes, node -> caller.inspectNode(node, new long[0]))
-        .thenCompose(_ -> fenceNewNodes());
+    return survey.findJoinedNodes(nodes).thenCompose(this::fenceNewNodes);
   }
 
-  private CompletableFuture<Boolean> fenceNewNodes() {
-    survey.checkVotersAreKnown();
-    Set<Long> nodeIds = nodes.stream().map(NodeRecord::nodeId).collect(Collectors.toSet());
-    List<NodeRecord> newNodes =
-        map.getNodes().stream()
-            .filter(node -> node.state() != NodeState.REPLACED && !nodeIds.contains(node.nodeId()))
-            .toList();
+  private CompletableFuture<Boolean> fenceNewNodes(List<NodeRecord> newNodes) {
     if (newNodes.isEmpty()) {
       return completedFuture(false);
     }

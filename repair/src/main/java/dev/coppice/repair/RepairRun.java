@@ -2,7 +2,6 @@ package dev.coppice.repair;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -12,9 +11,7 @@ import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.repair.eviction.EvictionNotifier;
-import dev.coppice.server.message.RecoveryCall.PrepareHistory;
 import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
-import dev.coppice.server.message.RecoveryCall.SwitchHistory;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -30,7 +27,6 @@ final class RepairRun {
 
   private static final int MAX_LEASE_WAIT_COUNT = 3;
   private static final int POLL_TIMEOUT_SECONDS = 5;
-  private static final long SWITCH_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private final RepairCaller caller;
   private final AbsenceMonitor absences;
@@ -211,40 +207,10 @@ final class RepairRun {
   }
 
   private CompletableFuture<Void> evictAndRebuild(Survey survey) {
-    boolean trustsDisks = survey.getGroupIds(Action.TRUST_DISKS).length > 0;
-    ClusterHistory history =
-        ClusterHistory.createDescendant(
-            survey.getHistories(), trustsDisks, caller.scheduler.getRandom());
-    checkAbsentNodes(survey);
-    return caller
-        .applyOnNodes(survey.getPresentNodes(), new PrepareHistory(history))
-        .thenRun(() -> checkAbsentNodes(survey))
-        .thenCompose(_ -> switchHistory(survey, new SwitchHistory(history.getId())))
-        .thenCompose(_ -> new Rebuild(caller, survey, notifier, this::recordStep).run());
-  }
-
-  /** The earlier steps wait for quorums and nodes, during which an absent node can return. */
-  private void checkAbsentNodes(Survey survey) {
-    survey.checkVotersAreKnown();
-    if (!absences.areLeasesExpired(survey.getAbsentNodes())) {
-      throw RepairCaller.createFailure(
-          "an absent node may have returned, so no node was evicted and no group was rebuilt");
-    }
-  }
-
-  /**
-   * The coordinator switches after one attempt on each other node, whatever its result. No single
-   * crash then leaves the switch known only to a stopped node, while the others go on with the
-   * absent ones.
-   */
-  private CompletableFuture<Void> switchHistory(Survey survey, SwitchHistory call) {
-    List<NodeRecord> otherNodes =
-        survey.getPresentNodes().stream()
-            .filter(node -> node.nodeId() != caller.context.nodeId())
-            .toList();
-    return caller
-        .forEach(otherNodes, node -> caller.callOnce(node.address(), 0, call, SWITCH_TIMEOUT_NANOS))
-        .thenCompose(_ -> caller.applyOnNodes(survey.getPresentNodes(), call));
+    return new HistoryStarter(caller, survey, absences)
+        .run()
+        .thenCompose(
+            members -> new Rebuild(caller, survey, members, notifier, this::recordStep).run());
   }
 
   private CompletableFuture<Void> resumeGroups(Survey survey) {

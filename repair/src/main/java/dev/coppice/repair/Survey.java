@@ -274,6 +274,27 @@ final class Survey {
     }
   }
 
+  /**
+   * Merges the maps of {@code members}, and yields the other nodes that have joined since the
+   * survey.
+   */
+  CompletableFuture<List<NodeRecord>> findJoinedNodes(List<NodeRecord> members) {
+    Set<Long> knownIds =
+        Stream.concat(members.stream(), absentNodes.stream())
+            .map(NodeRecord::nodeId)
+            .collect(Collectors.toSet());
+    return caller
+        .forEach(members, node -> caller.inspectNode(node, new long[0]))
+        .thenApply(
+            _ -> {
+              checkVotersAreKnown();
+              return map.getNodes().stream()
+                  .filter(node -> node.state() != NodeState.REPLACED)
+                  .filter(node -> !knownIds.contains(node.nodeId()))
+                  .toList();
+            });
+  }
+
   /** Asks the nodes that have not been asked. Yields true if their maps may name others. */
   private CompletableFuture<Boolean> findNodes() {
     var addresses = new TreeSet<>(Set.of(requireNonNull(caller.context.rpc().getLocalAddress())));

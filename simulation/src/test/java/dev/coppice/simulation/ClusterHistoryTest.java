@@ -42,6 +42,7 @@ import dev.coppice.server.message.RecoveryResult.NodeInspection;
 import dev.coppice.server.message.RecoveryResult.ReplicaState;
 import dev.coppice.server.message.RepairMessage.RecoveryReply;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
+import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
@@ -146,6 +147,21 @@ final class ClusterHistoryTest {
     assertThat(restarted.isEvicted).isFalse();
     assertThat(servers.getLast().isEvicted).isTrue();
     assertThat(getHistoryId(restartServer(restarted))).isEqualTo(history.getId());
+  }
+
+  @Test
+  void nodeThatJoinsAfterTheSurveyIsNotEvicted() {
+    List<Server> servers = foundCluster();
+    haltShard(servers);
+    cluster.startRecovery(SEEDS.getFirst(), new RecoverRequest(1, false, false, false));
+    // The survey has listed the nodes, and probes the halted group for 3 s.
+    cluster.events.runFor(MILLISECONDS.toNanos(200));
+
+    Server joined = cluster.start("b0:1", SEEDS, new InMemoryDisk());
+    cluster.runSeconds(15);
+
+    assertThat(joined.isEvicted).isFalse();
+    assertThat(getHistoryId(joined)).isNegative().isEqualTo(getHistoryId(servers.getFirst()));
   }
 
   @Test
