@@ -41,6 +41,10 @@ final class NodeScan {
     final int cellIndex;
     boolean isConfirmed;
     long targetIndex;
+
+    /** The replica has stalled, so that a scan before the confirmation would probably be wasted. */
+    boolean isPostponed;
+
     @Nullable ClientMessage failure;
 
     /** The changes after the view of the latest scan, if that has preceded the confirmation. */
@@ -80,9 +84,15 @@ final class NodeScan {
       endConfirmation();
     }
 
+    void enqueueScan(long nowNanos) {
+      target.enqueueScan(scheduler, new QueuedScan(NodeScan.this, cellIndex, nowNanos));
+    }
+
     private void endConfirmation() {
       unconfirmedCount--;
-      if (laterChanges != null) {
+      if (isPostponed) {
+        enqueueScan(context.nanoTime());
+      } else if (laterChanges != null) {
         provisionalCount--;
         finishIfDone();
       }
@@ -143,18 +153,22 @@ final class NodeScan {
   void startCell(int cellIndex, ScanTarget target) {
     ScanConfirmer confirmer = scheduler.getConfirmer();
     long label = request.labels()[cellIndex];
-    if (!request.isRetry() && confirmer.isStalled(label)) {
+    boolean isStalled = confirmer.isStalled(label);
+    if (isStalled && !request.isRetry()) {
       refuseCell(cellIndex, confirmer.createRedirect(label));
       return;
     }
     var cell = new CellScan(target, cellIndex);
     cells[cellIndex] = cell;
+    cell.isPostponed = isStalled;
     if (provisionalReply != null && provisionalReply.hasConfirmed(target)) {
       cell.onConfirmed(Long.MAX_VALUE);
     } else {
       confirmer.addRead(label, cell);
     }
-    target.enqueueScan(scheduler, new QueuedScan(this, cellIndex, arrivalNanos));
+    if (!isStalled) {
+      cell.enqueueScan(arrivalNanos);
+    }
   }
 
   /** Ends a cell instead of starting it. The reply never comes within this method. */
@@ -279,7 +293,7 @@ final class NodeScan {
       if (cell != null) {
         remainingCount++;
         cell.laterChanges = null;
-        cell.target.enqueueScan(scheduler, new QueuedScan(this, cell.cellIndex, nowNanos));
+        cell.enqueueScan(nowNanos);
       }
     }
   }
