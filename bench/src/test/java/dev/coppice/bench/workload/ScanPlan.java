@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * is what a node has waiting for all of its cells, so a pass takes only some of it.
  */
 final class ScanPlan {
-  private static final int CHECKED_QUERY_COUNT = 256;
+  private static final int CHECKED_QUERY_COUNT = Integer.getInteger("checkedQueries", 64);
 
   private record Pass(int cell, List<float[]> queries, double[] squaredRadii, int answerHash) {}
 

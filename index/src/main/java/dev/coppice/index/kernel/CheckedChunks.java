@@ -1,6 +1,7 @@
 package dev.coppice.index.kernel;
 
 import static dev.coppice.index.kernel.ScoreKernels.INTS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
@@ -28,6 +29,11 @@ public final class CheckedChunks {
 
   private static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
   private static final long LOW_WORD_MASK = 0xFFFF_FFFFL;
+  private static final int VECTOR_BYTES = INTS.vectorByteSize();
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The loaded lines of so many chunks stay in the L1 cache until they are hashed. */
+  private static final int LOADED_CHUNK_COUNT = 48;
 
   /**
    * By index in a chunk. The largest chunk is a block of 8-bit codes of 4,096 dimensions. With the
@@ -62,10 +68,85 @@ public final class CheckedChunks {
   /** Returns whether {@code chunks[from..to)} match their checksums, and leaves them cached. */
   public boolean areIntact(int[] chunks, int from, int to) {
     long difference = 0;
-    for (int position = from; position < to; position++) {
-      difference |= computeChecksum(chunks[position]) ^ checksums[chunks[position]];
+    for (int start = from; start < to; start += LOADED_CHUNK_COUNT) {
+      int end = Math.min(to, start + LOADED_CHUNK_COUNT);
+      // The sum is never negative. Using it keeps the compiler from removing the loads.
+      difference |= loadChunks(chunks, start, end) >>> 63;
+      difference |= computeChecksumDifference(chunks, start, end);
     }
     return difference == 0;
+  }
+
+  /**
+   * Reads the checksum and the first five cache lines of each chunk, and returns a meaningless sum.
+   * Java has no prefetch instruction, but so short a loop keeps many cache misses in flight.
+   */
+  private long loadChunks(int[] chunks, int from, int to) {
+    MemorySegment bytes = data;
+    long stride = Math.min(CACHE_LINE_BYTES, (chunkBytes - 1) / 4);
+    long sum = 0;
+    for (int position = from; position < to; position++) {
+      long offset = (long) chunks[position] * chunkBytes;
+      int value =
+          (int) checksums[chunks[position]]
+              + bytes.get(JAVA_BYTE, offset)
+              + bytes.get(JAVA_BYTE, offset + stride)
+              + bytes.get(JAVA_BYTE, offset + 2 * stride)
+              + bytes.get(JAVA_BYTE, offset + 3 * stride)
+              + bytes.get(JAVA_BYTE, offset + 4 * stride);
+      sum += Integer.toUnsignedLong(value);
+    }
+    return sum;
+  }
+
+  /** Returns 0 if all checksums match. Two chunks at a time share the loop and the salts. */
+  private long computeChecksumDifference(int[] chunks, int from, int to) {
+    long difference = 0;
+    if (chunkBytes % VECTOR_BYTES != 0) {
+      for (int position = from; position < to; position++) {
+        difference |= computeChecksum(chunks[position]) ^ checksums[chunks[position]];
+      }
+      return difference;
+    }
+    MemorySegment bytes = data;
+    int size = chunkBytes;
+    for (int position = from; position < to; position += 2) {
+      int first = chunks[position];
+      int second = chunks[Math.min(position + 1, to - 1)];
+      long firstOffset = (long) first * size;
+      long secondOffset = (long) second * size;
+      LongVector firstSums = LongVector.zero(LONGS);
+      LongVector secondSums = firstSums;
+      long step = 0;
+      // Not a counted loop: C2 would split that in three, which costs more than it saves here.
+      do {
+        IntVector salts = IntVector.fromArray(INTS, WORD_SALTS, (int) (step >>> 2));
+        LongVector pairs =
+            IntVector.fromMemorySegment(INTS, bytes, firstOffset + step, LITTLE_ENDIAN)
+                .add(salts)
+                .reinterpretAsLongs();
+        firstSums =
+            pairs
+                .and(LOW_WORD_MASK)
+                .mul(pairs.lanewise(LSHR, Integer.SIZE))
+                .add(pairs)
+                .add(firstSums);
+        pairs =
+            IntVector.fromMemorySegment(INTS, bytes, secondOffset + step, LITTLE_ENDIAN)
+                .add(salts)
+                .reinterpretAsLongs();
+        secondSums =
+            pairs
+                .and(LOW_WORD_MASK)
+                .mul(pairs.lanewise(LSHR, Integer.SIZE))
+                .add(pairs)
+                .add(secondSums);
+        step += VECTOR_BYTES;
+      } while ((step ^ size) != 0);
+      difference |= firstSums.reduceLanes(ADD) ^ checksums[first];
+      difference |= secondSums.reduceLanes(ADD) ^ checksums[second];
+    }
+    return difference;
   }
 
   private long computeChecksum(int chunk) {

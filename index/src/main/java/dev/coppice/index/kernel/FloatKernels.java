@@ -1,6 +1,5 @@
 package dev.coppice.index.kernel;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
@@ -21,7 +20,6 @@ public final class FloatKernels {
   /** A matrix for {@link #combineRows} is fastest if its column count is a multiple of this. */
   public static final int COLUMN_ALIGNMENT = 16;
 
-  private static final int CACHE_LINE_BYTES = 64;
   private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_PREFERRED;
   private static final int LANES = SPECIES.length();
   private static final VectorShuffle<Float> SWAP_1 = createSwap(1);
@@ -162,8 +160,7 @@ public final class FloatKernels {
 
   /**
    * Writes the float32 squared distances from {@code query} to {@code rows[from..to)} of a
-   * row-major matrix to {@code estimates[0..to-from)}. The first four cache lines of all those rows
-   * should fit in the L1 cache.
+   * row-major matrix to {@code estimates[0..to-from)}. Those rows should fit in the L2 cache.
    *
    * @param vectors one chunk per row
    * @return whether the rows match their checksums
@@ -172,18 +169,7 @@ public final class FloatKernels {
       float[] query, CheckedChunks vectors, int[] rows, int from, int to, float[] estimates) {
     MemorySegment matrix = vectors.data;
     long rowBytes = (long) query.length * Float.BYTES;
-    long lineStride = Math.min(CACHE_LINE_BYTES, rowBytes / 4);
-    // Java has no prefetch instruction. So short a loop keeps dozens of cache misses in flight, and
-    // storing the sum keeps the compiler from removing it.
-    for (int position = from; position < to; position++) {
-      long offset = rows[position] * rowBytes;
-      estimates[position - from] =
-          (float)
-              (matrix.get(JAVA_BYTE, offset)
-                  + matrix.get(JAVA_BYTE, offset + lineStride)
-                  + matrix.get(JAVA_BYTE, offset + 2 * lineStride)
-                  + matrix.get(JAVA_BYTE, offset + 3 * lineStride));
-    }
+    boolean isIntact = vectors.areIntact(rows, from, to);
     for (int position = from; position < to; position++) {
       long offset = rows[position] * rowBytes;
       FloatVector sums = FloatVector.zero(SPECIES);
@@ -203,7 +189,7 @@ public final class FloatKernels {
       }
       estimates[position - from] = sum;
     }
-    return vectors.areIntact(rows, from, to);
+    return isIntact;
   }
 
   /** Returns an upper bound on the squared distance of which {@code estimate} is the estimate. */
