@@ -1,9 +1,9 @@
 package dev.coppice.index;
 
-import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.index.kernel.PartKernels;
+import dev.coppice.index.part.PartBounds;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
@@ -16,14 +16,11 @@ final class PartQueue {
   /** The result of {@link #findNearestPart} when no part remains. */
   static final int NO_PART = -1;
 
-  /** Covers float64 rounding in the ball bound and in the definition of distance. */
-  private static final double BOUND_FACTOR = 1 - 0x1p-30;
-
   /** A part whose squared centroid distance is within this factor of the nearest is as good. */
   private static final float NEAR_FACTOR = 1.3f;
 
-  /** By part: a lower bound on its squared distances, or NaN once it is taken. */
-  private double[] lowerBounds = DoubleArrays.EMPTY_ARRAY;
+  /** By part: its bound from {@link PartBounds}, or NaN once it is taken. */
+  private float[] lowerBounds = FloatArrays.EMPTY_ARRAY;
 
   private float[] centroidDistances = FloatArrays.EMPTY_ARRAY;
   private int[] remainingParts = IntArrays.EMPTY_ARRAY;
@@ -44,30 +41,30 @@ final class PartQueue {
   }
 
   private void addParts(Segment segment, float[] query) {
-    int capacity = remainingCount + segment.getPartCount();
-    lowerBounds = DoubleArrays.grow(lowerBounds, capacity);
+    int capacity = remainingCount + PartKernels.padCount(segment.getPartCount());
+    lowerBounds = FloatArrays.grow(lowerBounds, capacity);
     centroidDistances = FloatArrays.grow(centroidDistances, capacity);
     remainingParts = IntArrays.grow(remainingParts, capacity);
-    for (int index = 0; index < segment.getPartCount(); index++) {
-      float estimate =
-          FloatKernels.estimateSquaredDistance(query, segment.getCentroids(), index * query.length);
-      double distance = Math.sqrt(Math.max(0, FloatKernels.getLowerBound(estimate, query.length)));
-      double gap = Math.max(0, distance * BOUND_FACTOR - segment.getRadius(index));
-      int part = remainingCount++;
-      lowerBounds[part] = gap * gap;
-      centroidDistances[part] = estimate;
+    float minDistance =
+        segment
+            .getPartBounds()
+            .computeBounds(query, centroidDistances, lowerBounds, remainingCount);
+    minCentroidDistance = Math.min(minCentroidDistance, minDistance);
+    int end = remainingCount + segment.getPartCount();
+    for (int part = remainingCount; part < end; part++) {
       remainingParts[part] = part;
-      minCentroidDistance = Math.min(minCentroidDistance, estimate);
     }
+    remainingCount = end;
   }
 
   /** Returns the remaining part with the nearest centroid among those that meet the ball. */
   int findNearestPart(double squaredRadius) {
+    float maxBound = PartBounds.getMaxBound(squaredRadius);
     int nearest = NO_PART;
     int count = 0;
     for (int index = 0; index < remainingCount; index++) {
       int part = remainingParts[index];
-      if (lowerBounds[part] <= squaredRadius) {
+      if (lowerBounds[part] <= maxBound) {
         remainingParts[count++] = part;
         if (nearest == NO_PART || centroidDistances[part] < centroidDistances[nearest]) {
           nearest = part;
@@ -90,8 +87,8 @@ final class PartQueue {
 
   /** Removes a part; returns false if it was removed before or does not meet the ball. */
   boolean takePart(int part, double squaredRadius) {
-    boolean isNeeded = lowerBounds[part] <= squaredRadius;
-    lowerBounds[part] = Double.NaN;
+    boolean isNeeded = lowerBounds[part] <= PartBounds.getMaxBound(squaredRadius);
+    lowerBounds[part] = Float.NaN;
     takenCount += isNeeded ? 1 : 0;
     return isNeeded;
   }

@@ -132,6 +132,7 @@ public final class SegmentCatalog {
       Segment.checkFile(file);
       return new Segment(fileId, file);
     } catch (IllegalArgumentException
+        | IllegalStateException
         | IndexOutOfBoundsException
         | BufferUnderflowException cause) {
       throw new CorruptSegmentException(fileId, cause);

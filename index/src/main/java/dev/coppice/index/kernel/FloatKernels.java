@@ -1,6 +1,5 @@
 package dev.coppice.index.kernel;
 
-
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.FloatVector;

@@ -56,6 +56,8 @@ public final class KernelWarmUp {
   private final float[] matrix;
   private final float[] results = new float[MAX_COLUMN_COUNT];
   private final int[] terms = new int[MAX_WORD_COUNT * TERM_STRIDE];
+  private final float[] partRadii = new float[PartKernels.padCount(33)];
+  private final int[] supports = new int[partRadii.length];
   private final int[] blocks = new int[BLOCK_COUNT];
   private final int[] positions = new int[BLOCK_COUNT];
   private final long[] masks = new long[BLOCK_COUNT];
@@ -122,6 +124,10 @@ public final class KernelWarmUp {
                 FloatKernels.estimateSquaredDistances(
                     query, vectors, blocks, 0, drawCount() / 2, results),
             () -> FloatKernels.estimateSquaredDistance(query, matrix, 0),
+            () -> PartKernels.estimateRowDistances(query, matrix, 0, drawCount(), results, 0),
+            () ->
+                PartKernels.estimateBounds(
+                    results, 0, query.length, partRadii, supports, 0, 0, results),
             () -> ByteCodes.estimateRows(paddedQuery, byteCodeWords, random.nextInt(-1, 1)),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +46,9 @@ public final class PartEncoder {
   }
 
   /**
-   * Divides the first {@code rowCount} rows of {@code source} into parts and encodes them. The rows
-   * of a part that {@link PartModel#hasIdenticalRows} are in ascending order of unsigned id.
+   * Divides the first {@code rowCount} rows of {@code source} into parts and encodes them, largest
+   * first. The rows of a part that {@link PartModel#hasIdenticalRows} are in ascending order of
+   * unsigned id.
    */
   public static List<EncodedPart> encodeRows(
       VectorSource source, IntToLongFunction getId, int rowCount, int dimension) {
@@ -72,6 +74,7 @@ public final class PartEncoder {
                 Long.compareUnsigned(getId.applyAsLong(first), getId.applyAsLong(second)));
       }
     }
+    parts.sort(Comparator.comparingInt(part -> -part.rows().length));
     return parts;
   }
 

@@ -15,7 +15,9 @@ enum SectionType {
   /** See {@link PartSections}. */
   PART_MODELS(5, true),
   BOXES(6, true),
-  CODES(7, true);
+  CODES(7, true),
+  /** The int32 words of a {@link dev.coppice.index.part.SupportTable}. */
+  SUPPORTS(8, false);
 
   final int code;
 

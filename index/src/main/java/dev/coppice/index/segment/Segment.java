@@ -1,7 +1,7 @@
 package dev.coppice.index.segment;
 
 import dev.coppice.index.kernel.CheckedChunks;
-import dev.coppice.index.part.PartModel;
+import dev.coppice.index.part.PartBounds;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
@@ -15,14 +15,12 @@ public final class Segment implements RowSource {
   private final int checksum;
   private final int dimension;
   private final int rowCount;
+  private final int partCount;
   private final VectorSection vectors;
   private final KeySection keys;
   private final IdIndex idIndex;
   private final List<Part> parts;
-
-  // The balls of all parts, contiguous because a query that misses the segment reads only these.
-  private final float[] centroids;
-  private final double[] radii;
+  private final PartBounds partBounds;
 
   /** Parses a file that passed {@link #checkFile}, or that this process just wrote. */
   public Segment(long fileId, MemorySegment file) {
@@ -44,13 +42,12 @@ public final class Segment implements RowSource {
             : new KeySection(table, vectors, rowCount);
     idIndex = new IdIndex(table, header.ids(), rowCount);
     parts = (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
-    centroids = new float[parts.size() * dimension];
-    radii = new double[parts.size()];
-    for (int index = 0; index < parts.size(); index++) {
-      PartModel model = parts.get(index).model();
-      System.arraycopy(model.featureMap().centroid(), 0, centroids, index * dimension, dimension);
-      radii[index] = model.radius();
-    }
+    int[] supports =
+        table.hasSection(SectionType.SUPPORTS)
+            ? table.getSection(SectionType.SUPPORTS).toArray(FileLayouts.INT)
+            : new int[0];
+    partBounds = new PartBounds(parts.stream().map(Part::model).toList(), dimension, supports);
+    partCount = parts.size();
   }
 
   /**
@@ -97,7 +94,7 @@ public final class Segment implements RowSource {
 
   @Override
   public int getPartCount() {
-    return radii.length;
+    return partCount;
   }
 
   /** Returns one part. */
@@ -105,14 +102,9 @@ public final class Segment implements RowSource {
     return parts.get(index);
   }
 
-  /** Returns the row-major centroids of the parts. The caller must not modify them. */
-  public float[] getCentroids() {
-    return centroids;
-  }
-
-  /** Returns at least the distance from a part's centroid to any of its rows. */
-  public double getRadius(int partIndex) {
-    return radii[partIndex];
+  /** Returns the bounds of all parts. A query that misses the segment reads only these. */
+  public PartBounds getPartBounds() {
+    return partBounds;
   }
 
   @Override

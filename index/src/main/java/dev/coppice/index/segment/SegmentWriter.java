@@ -2,6 +2,7 @@ package dev.coppice.index.segment;
 
 import dev.coppice.index.part.PartEncoder;
 import dev.coppice.index.part.PartEncoder.EncodedPart;
+import dev.coppice.index.part.SupportTable;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -51,6 +52,11 @@ public final class SegmentWriter {
     List<EncodedPart> parts = hasCodes ? encodeParts() : List.of();
     Map<SectionType, Long> sizes = new EnumMap<>(getRowSectionSizes(dimension, order.length));
     sizes.putAll(PartSections.getSizes(parts));
+    int[] supports =
+        hasSectionTable ? SupportTable.computeWords(this::copyVector, parts) : new int[0];
+    if (supports.length > 0) {
+      sizes.put(SectionType.SUPPORTS, (long) supports.length * Integer.BYTES);
+    }
     long fileBytes =
         hasSectionTable ? SectionTable.getFileBytes(sizes) : SectionTable.getEndOffset(sizes);
     MemorySegment file = arena.allocate(fileBytes, FileLayouts.LINE_BYTES);
@@ -61,6 +67,10 @@ public final class SegmentWriter {
             : LegacyFormat.divideFile(file, version, dimension, order.length);
     IdIndex.Parameters ids = IdIndex.write(table, writeRows(table));
     (hasSectionTable ? PartSections.open(table) : LegacyFormat.openParts(table)).writeParts(parts);
+    if (supports.length > 0) {
+      MemorySegment.copy(
+          supports, 0, table.getSection(SectionType.SUPPORTS), FileLayouts.INT, 0, supports.length);
+    }
     int sectionCount = hasSectionTable ? table.write() : 0;
     new SegmentHeader(version, dimension, order.length, parts.size(), ids, sectionCount)
         .write(file);

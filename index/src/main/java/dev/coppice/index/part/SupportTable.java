@@ -1,0 +1,108 @@
+package dev.coppice.index.part;
+
+import dev.coppice.geometry.Distance;
+import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.index.kernel.PartKernels;
+import dev.coppice.index.part.PartEncoder.EncodedPart;
+import java.util.List;
+
+/**
+ * Measures how far the rows of each part extend toward the centroid of each pivot. The pivots are
+ * the first parts of a segment. In many dimensions that extent is a small fraction of the radius.
+ *
+ * <p>The word of a pivot and a part holds an offset and a positive slope, each as the high half of
+ * a float32. If a query has the squared distances {@code P} from the pivot's centroid and {@code D}
+ * from the part's, no row of the part is nearer than {@code (D - P + offset) * slope}.
+ */
+public final class SupportTable {
+  /** The offset is negative infinity. */
+  static final int NO_BOUND = packWord(Double.NEGATIVE_INFINITY, 1);
+
+  /** Each pivot costs the build a dot product per row. */
+  private static final int MAX_PIVOT_COUNT = 256;
+
+  /** Limits the table to 8 bytes per row. */
+  private static final int MAX_WORDS_PER_ROW = 2;
+
+  /** With lengths between this and its inverse, no float32 product overflows. */
+  private static final double MAX_LENGTH = 0x1p50;
+
+  private SupportTable() {}
+
+  /** Returns the words by pivot and part, for parts whose rows are in {@code source}. */
+  public static int[] computeWords(VectorSource source, List<EncodedPart> parts) {
+    int partCount = parts.size();
+    if (partCount < 2) {
+      return new int[0];
+    }
+    int rowCount = parts.stream().mapToInt(part -> part.rows().length).sum();
+    int pivotCount =
+        Math.min(Math.min(partCount, MAX_PIVOT_COUNT), MAX_WORDS_PER_ROW * rowCount / partCount);
+    List<float[]> pivots =
+        parts.stream().limit(pivotCount).map(part -> part.model().featureMap().centroid()).toList();
+    int[] words = new int[pivotCount * partCount];
+    for (int part = 0; part < partCount; part++) {
+      float[] maxDots = findMaxDots(source, parts.get(part), pivots);
+      for (int pivot = 0; pivot < pivotCount; pivot++) {
+        words[pivot * partCount + part] =
+            computeWord(parts.get(part).model(), pivots.get(pivot), maxDots[pivot]);
+      }
+    }
+    return words;
+  }
+
+  /**
+   * Returns by pivot the largest float32 product of a row and the pivot, both less the centroid.
+   */
+  private static float[] findMaxDots(VectorSource source, EncodedPart part, List<float[]> pivots) {
+    float[] centroid = part.model().featureMap().centroid();
+    int dimension = centroid.length;
+    int stride = Matrices.padColumnCount(pivots.size());
+    float[] columns = new float[dimension * stride];
+    for (int pivot = 0; pivot < pivots.size(); pivot++) {
+      float[] pivotCentroid = pivots.get(pivot);
+      for (int index = 0; index < dimension; index++) {
+        columns[index * stride + pivot] = pivotCentroid[index] - centroid[index];
+      }
+    }
+    float[] vector = new float[dimension];
+    float[] dots = new float[stride];
+    float[] maxDots = new float[stride];
+    for (int row : part.rows()) {
+      source.copyVector(row, vector, 0);
+      for (int index = 0; index < dimension; index++) {
+        vector[index] -= centroid[index];
+      }
+      FloatKernels.combineRows(columns, dimension, stride, vector, 0, dots, 0);
+      for (int pivot = 0; pivot < stride; pivot++) {
+        maxDots[pivot] = Math.max(maxDots[pivot], dots[pivot]);
+      }
+    }
+    return maxDots;
+  }
+
+  private static int computeWord(PartModel model, float[] pivot, float maxDot) {
+    double squaredSeparation =
+        Distance.computeSquaredDistance(pivot, model.featureMap().centroid());
+    double separation = Math.sqrt(squaredSeparation);
+    if (separation < 1 / MAX_LENGTH || separation > MAX_LENGTH || model.radius() > MAX_LENGTH) {
+      return NO_BOUND;
+    }
+    double dotError =
+        FloatKernels.getRelativeError(pivot.length) * model.radius() * separation
+            + Float.MIN_NORMAL;
+    double offset = squaredSeparation * (1 - 0x1p-30) - 2 * (maxDot + dotError);
+    return packWord(offset, (1 - 0x1p-30) / (2 * separation));
+  }
+
+  private static int packWord(double offset, double slope) {
+    return roundDown(offset) | roundDown(slope) >>> Short.SIZE;
+  }
+
+  /** Returns the bits of a float32 that is at most {@code value} and whose low half is 0. */
+  private static int roundDown(double value) {
+    int bits = Float.floatToIntBits(Math.nextDown((float) value));
+    // Dropping bits rounds toward 0, so the magnitude of a negative value is raised first.
+    return (bits < 0 ? bits + ~PartKernels.HIGH_HALF_MASK : bits) & PartKernels.HIGH_HALF_MASK;
+  }
+}
