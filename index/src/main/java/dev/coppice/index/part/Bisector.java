@@ -13,16 +13,7 @@ record Bisector(float[] center, float[] direction, float boundary) {
 
   /** Returns the attempt with the emptiest gap. Centers the row-major {@code sample} in place. */
   static Bisector fit(float[] sample, int dimension) {
-    int sampleCount = sample.length / dimension;
-    float[] center = new float[dimension];
-    float[] weights = new float[sampleCount];
-    Arrays.fill(weights, 1f / sampleCount);
-    FloatKernels.combineRows(sample, sampleCount, dimension, weights, 0, center, 0);
-    for (int offset = 0; offset < sample.length; offset += dimension) {
-      for (int column = 0; column < dimension; column++) {
-        sample[offset + column] -= center[column];
-      }
-    }
+    float[] center = Matrices.centerRows(sample, dimension);
     Bisector best = runAttempt(sample, center, 0);
     double bestFraction = best.measureGapFraction(sample);
     for (int attempt = 1; attempt < ATTEMPT_COUNT && bestFraction > 0; attempt++) {

@@ -1,6 +1,7 @@
 package dev.coppice.index.part;
 
 import dev.coppice.index.kernel.FloatKernels;
+import java.util.Arrays;
 
 /** Helpers for row-major float32 matrices. */
 final class Matrices {
@@ -32,6 +33,21 @@ final class Matrices {
       System.arraycopy(matrix, row * columnCount, sample, index * columnCount, columnCount);
     }
     return sample;
+  }
+
+  /** Subtracts the mean of the rows from each, and returns it. */
+  static float[] centerRows(float[] matrix, int columnCount) {
+    int rowCount = matrix.length / columnCount;
+    float[] mean = new float[columnCount];
+    float[] weights = new float[rowCount];
+    Arrays.fill(weights, 1f / rowCount);
+    FloatKernels.combineRows(matrix, rowCount, columnCount, weights, 0, mean, 0);
+    for (int offset = 0; offset < matrix.length; offset += columnCount) {
+      for (int column = 0; column < columnCount; column++) {
+        matrix[offset + column] -= mean[column];
+      }
+    }
+    return mean;
   }
 
   /** Returns the mean of the squares of each column. */

@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
- * Groups rows into parts recursively. A group is divided where balls or a 2-means hyperplane
- * separate its clusters, and while it is too large. Outliers are pooled and grouped again, because
- * one distant row would coarsen the codes of its whole part.
+ * Groups rows into parts recursively. A group is divided where balls, a neighbor graph or a 2-means
+ * hyperplane separate its clusters, and while it is too large. Outliers are pooled and grouped
+ * again, because one distant row would coarsen the codes of its whole part.
  *
  * <p>The grouping affects only speed, so overflow and NaN need only leave it terminating.
  */
@@ -21,6 +23,17 @@ final class Partitioner {
   private static final int MIN_PART_ROW_COUNT = 96;
   private static final int SAMPLE_COUNT = 256;
   private static final int BALL_SAMPLE_COUNT = 1024;
+
+  /** A cluster below {@link #MIN_PART_ROW_COUNT} is cheaper as a part than in the pool. */
+  private static final int MIN_CLUSTER_ROW_COUNT = 12;
+
+  /** The time for the neighbor graph grows with the square of its sample. */
+  private static final int ROWS_PER_GRAPH_SAMPLE = 20;
+
+  private static final int MAX_GRAPH_SAMPLE_COUNT = 6400;
+
+  /** Each round on the pool of outliers starts this much deeper. */
+  private static final int DEPTH_PER_ROUND = 3;
 
   /** Below this depth only median splits follow, which bounds the build time for any input. */
   private static final int MAX_DEPTH = 24;
@@ -63,7 +76,7 @@ final class Partitioner {
   static List<int[]> partitionRows(
       VectorSource source, int[] rows, int dimension, int round, IntArrayList outliers) {
     var partitioner = new Partitioner(source, dimension, outliers);
-    partitioner.divideRows(rows, round * MAX_DEPTH / 3);
+    partitioner.divideRows(rows, round * DEPTH_PER_ROUND);
     return partitioner.parts;
   }
 
@@ -73,7 +86,7 @@ final class Partitioner {
       parts.add(rows);
       return;
     }
-    if (depth < MAX_DEPTH && tryDivideByBalls(rows, depth)) {
+    if (depth < MAX_DEPTH && (tryDivideByBalls(rows, depth) || tryDivideByClusters(rows, depth))) {
       return;
     }
     if (isTooLarge || rows.length >= 4 * MIN_PART_ROW_COUNT) {
@@ -98,16 +111,45 @@ final class Partitioner {
     if (balls.getCount() == 0) {
       return false;
     }
-    var groups = new IntArrayList[balls.getCount() + 1];
-    Arrays.setAll(groups, _ -> new IntArrayList());
-    for (int row : rows) {
-      source.copyVector(row, vector, 0);
-      groups[balls.findBall(vector)].add(row);
-    }
-    for (IntArrayList group : groups) {
+    for (IntArrayList group : groupRows(rows, balls.getCount() + 1, balls::findBall)) {
       divideOrPoolRows(group.toIntArray(), depth);
     }
     return true;
+  }
+
+  private boolean tryDivideByClusters(int[] rows, int depth) {
+    if (rows.length < SAMPLE_COUNT) {
+      return false;
+    }
+    int sampleCount =
+        Math.clamp(rows.length / ROWS_PER_GRAPH_SAMPLE, SAMPLE_COUNT, MAX_GRAPH_SAMPLE_COUNT);
+    var clusters = new SampledClusters(sampleVectors(rows, sampleCount), dimension);
+    if (clusters.getCount() < 2) {
+      return false;
+    }
+    List<IntArrayList> groups = groupRows(rows, clusters.getCount() + 1, clusters::findCluster);
+    if (groups.stream().anyMatch(group -> rows.length - group.size() < MIN_CLUSTER_ROW_COUNT)) {
+      return false;
+    }
+    for (IntArrayList group : groups.subList(0, clusters.getCount())) {
+      if (group.size() >= MIN_CLUSTER_ROW_COUNT && group.size() < MIN_PART_ROW_COUNT) {
+        addWithoutOutliers(group.toIntArray());
+      } else {
+        divideOrPoolRows(group.toIntArray(), depth);
+      }
+    }
+    divideOrPoolRows(groups.getLast().toIntArray(), depth);
+    return true;
+  }
+
+  private List<IntArrayList> groupRows(
+      int[] rows, int groupCount, ToIntFunction<float[]> findGroup) {
+    List<IntArrayList> groups = Stream.generate(IntArrayList::new).limit(groupCount).toList();
+    for (int row : rows) {
+      source.copyVector(row, vector, 0);
+      groups.get(findGroup.applyAsInt(vector)).add(row);
+    }
+    return groups;
   }
 
   private void divideByHyperplane(int[] rows, int depth) {

@@ -1,0 +1,184 @@
+package dev.coppice.index.part;
+
+import dev.coppice.geometry.clustering.DisjointSets;
+import dev.coppice.index.kernel.FloatKernels;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The clusters of a sample: the connected components of its nearest-neighbor graph. Unlike {@link
+ * SeparatedBalls}, they need no empty shell around them.
+ */
+final class SampledClusters {
+  private static final int NEIGHBOR_COUNT = 4;
+
+  /** An edge is dropped if it is this much longer, squared, than the third edge of either end. */
+  private static final float MAX_EDGE_RATIO = 1.7f;
+
+  private static final int REFERENCE_RANK = 2;
+  private static final int MIN_COMPONENT_SIZE = 4;
+
+  /** Components overlap if their squared distance is below this multiple of their two variances. */
+  private static final float MIN_SEPARATION = 2;
+
+  /** A row belongs to no component beyond this multiple of its variance. */
+  private static final float MAX_VARIANCE_RATIO = Float.parseFloat(System.getProperty("mvr", "6"));
+
+  /** The columns of so many sampled rows stay in the L1 cache. */
+  private static final int TILE_ROW_COUNT = 64;
+
+  private final int dimension;
+
+  /** Subtracted from every vector, because distances come from dot products. */
+  private final float[] origin;
+
+  private final float[] centerColumns;
+  private final float[] centerSquaredNorms;
+  private final float[] variances;
+  private final int[] clustersByComponent;
+  private final int clusterCount;
+  private final float[] dots;
+
+  /** Finds the clusters of the row-major {@code sample}, which it centers in place. */
+  SampledClusters(float[] sample, int dimension) {
+    this.dimension = dimension;
+    origin = Matrices.centerRows(sample, dimension);
+    List<IntList> components =
+        findComponents(sample).stream().filter(rows -> rows.size() >= MIN_COMPONENT_SIZE).toList();
+    float[] centers = new float[components.size() * dimension];
+    variances = new float[components.size()];
+    centerSquaredNorms = new float[components.size()];
+    for (int component = 0; component < components.size(); component++) {
+      IntList rows = components.get(component);
+      float[] members = new float[rows.size() * dimension];
+      for (int index = 0; index < rows.size(); index++) {
+        System.arraycopy(
+            sample, rows.getInt(index) * dimension, members, index * dimension, dimension);
+      }
+      float[] center = Matrices.centerRows(members, dimension);
+      System.arraycopy(center, 0, centers, component * dimension, dimension);
+      centerSquaredNorms[component] = Matrices.computeSquaredNorm(center, 0, dimension);
+      variances[component] =
+          Matrices.computeSquaredNorm(members, 0, members.length) / (rows.size() - 1);
+    }
+    centerColumns = Matrices.transpose(centers, components.size(), dimension);
+    dots = new float[Matrices.padColumnCount(components.size())];
+    List<IntList> clusters = mergeOverlappingComponents(centers);
+    clusterCount = clusters.size();
+    clustersByComponent = new int[components.size()];
+    for (int cluster = 0; cluster < clusterCount; cluster++) {
+      for (int component : clusters.get(cluster)) {
+        clustersByComponent[component] = cluster;
+      }
+    }
+  }
+
+  int getCount() {
+    return clusterCount;
+  }
+
+  /** Returns the cluster of {@code vector}, which it modifies, or {@link #getCount} for none. */
+  int findCluster(float[] vector) {
+    for (int column = 0; column < dimension; column++) {
+      vector[column] -= origin[column];
+    }
+    FloatKernels.combineRows(centerColumns, dimension, dots.length, vector, 0, dots, 0);
+    float squaredNorm = Matrices.computeSquaredNorm(vector, 0, dimension);
+    int cluster = clusterCount;
+    float minSquaredDistance = Float.POSITIVE_INFINITY;
+    for (int component = 0; component < variances.length; component++) {
+      float squaredDistance = squaredNorm + centerSquaredNorms[component] - 2 * dots[component];
+      if (squaredDistance < MAX_VARIANCE_RATIO * variances[component]
+          && squaredDistance < minSquaredDistance) {
+        minSquaredDistance = squaredDistance;
+        cluster = clustersByComponent[component];
+      }
+    }
+    return cluster;
+  }
+
+  private List<IntList> findComponents(float[] sample) {
+    int rowCount = sample.length / dimension;
+    var edges = new NearestEdges(rowCount);
+    float[] squaredNorms = new float[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      squaredNorms[row] = Matrices.computeSquaredNorm(sample, row * dimension, dimension);
+    }
+    float[] tileDots = new float[TILE_ROW_COUNT];
+    for (int start = 0; start < rowCount; start += TILE_ROW_COUNT) {
+      float[] tile =
+          Arrays.copyOfRange(sample, start * dimension, (start + TILE_ROW_COUNT) * dimension);
+      float[] columns = Matrices.transpose(tile, TILE_ROW_COUNT, dimension);
+      for (int row = start + 1; row < rowCount; row++) {
+        FloatKernels.combineRows(
+            columns, dimension, TILE_ROW_COUNT, sample, row * dimension, tileDots, 0);
+        for (int other = start; other < Math.min(row, start + TILE_ROW_COUNT); other++) {
+          edges.offerEdge(
+              row, other, squaredNorms[row] + squaredNorms[other] - 2 * tileDots[other - start]);
+        }
+      }
+    }
+    return edges.findComponents();
+  }
+
+  private List<IntList> mergeOverlappingComponents(float[] centers) {
+    var sets = new DisjointSets(variances.length);
+    for (int first = 0; first < variances.length; first++) {
+      float[] center = Arrays.copyOfRange(centers, first * dimension, (first + 1) * dimension);
+      for (int second = 0; second < first; second++) {
+        if (FloatKernels.estimateSquaredDistance(center, centers, second * dimension)
+            < MIN_SEPARATION * (variances[first] + variances[second])) {
+          sets.unite(first, second);
+        }
+      }
+    }
+    return sets.listSets();
+  }
+
+  /** The shortest edges of each row so far, ascending. */
+  private static final class NearestEdges {
+    private final float[] squaredLengths;
+    private final int[] neighbors;
+
+    NearestEdges(int rowCount) {
+      squaredLengths = new float[rowCount * NEIGHBOR_COUNT];
+      neighbors = new int[squaredLengths.length];
+      Arrays.fill(squaredLengths, Float.POSITIVE_INFINITY);
+    }
+
+    void offerEdge(int first, int second, float squaredLength) {
+      if (squaredLength < squaredLengths[(first + 1) * NEIGHBOR_COUNT - 1]) {
+        insertEdge(first, second, squaredLength);
+      }
+      if (squaredLength < squaredLengths[(second + 1) * NEIGHBOR_COUNT - 1]) {
+        insertEdge(second, first, squaredLength);
+      }
+    }
+
+    private void insertEdge(int row, int neighbor, float squaredLength) {
+      int index = (row + 1) * NEIGHBOR_COUNT - 1;
+      for (; index > row * NEIGHBOR_COUNT && squaredLengths[index - 1] > squaredLength; index--) {
+        squaredLengths[index] = squaredLengths[index - 1];
+        neighbors[index] = neighbors[index - 1];
+      }
+      squaredLengths[index] = squaredLength;
+      neighbors[index] = neighbor;
+    }
+
+    List<IntList> findComponents() {
+      var sets = new DisjointSets(neighbors.length / NEIGHBOR_COUNT);
+      for (int edge = 0; edge < neighbors.length; edge++) {
+        int row = edge / NEIGHBOR_COUNT;
+        float reference =
+            Math.min(
+                squaredLengths[row * NEIGHBOR_COUNT + REFERENCE_RANK],
+                squaredLengths[neighbors[edge] * NEIGHBOR_COUNT + REFERENCE_RANK]);
+        if (squaredLengths[edge] <= MAX_EDGE_RATIO * reference) {
+          sets.unite(row, neighbors[edge]);
+        }
+      }
+      return sets.listSets();
+    }
+  }
+}
