@@ -20,13 +20,14 @@ final class Reranker {
   private final float[] estimates = new float[BATCH_SIZE];
   private final long[] ids = new long[BATCH_SIZE];
   private final int[] liveRows = new int[BATCH_SIZE];
-  private final float[] vector;
+  private final double[] squaredDistances = new double[Distance.GROUP_SIZE];
+  private final float[] vectors;
   private final float[] scaledQuery;
   private final RowVerifier verifier = new RowVerifier();
   private List<RowView> views = List.of();
 
   Reranker(int dimension) {
-    vector = new float[dimension];
+    vectors = new float[Distance.GROUP_SIZE * dimension];
     scaledQuery = new float[ByteCodes.getPaddedDimension(dimension)];
   }
 
@@ -99,7 +100,7 @@ final class Reranker {
     }
     int end = part.firstRow() + part.model().rowCount();
     for (int row = view.findLiveRow(part.firstRow()); row < end; row = view.findLiveRow(row + 1)) {
-      verifier.copyVector(view.source(), row, vector, 0);
+      verifier.copyVector(view.source(), row, vectors, 0);
       long id = view.source().getId(row);
       if (!scan.getCollector().isCandidate(id, squaredDistance)) {
         return;
@@ -129,9 +130,8 @@ final class Reranker {
       for (int index = 0; index < count; index++) {
         ids[index] = getSource(shortlist, from + index).getId(shortlist.getRow(from + index));
       }
-      for (int index = 0; index < count; index++) {
-        offerRow(
-            scan, getSource(shortlist, from + index), shortlist.getRow(from + index), ids[index]);
+      for (int index = 0; index < count; index += Distance.GROUP_SIZE) {
+        offerGroup(scan, from, index, Math.min(count - index, Distance.GROUP_SIZE));
       }
     }
     shortlist.clear();
@@ -141,8 +141,21 @@ final class Reranker {
     return views.get(shortlist.getViewIndex(index)).source();
   }
 
-  private void offerRow(QueryScan scan, RowSource source, int row, long id) {
-    verifier.copyVector(source, row, vector, 0);
-    scan.getCollector().offer(id, Distance.computeSquaredDistance(scan.getQuery(), vector));
+  /** Offers the {@code count} rows from {@code first} of the batch that starts at {@code from}. */
+  private void offerGroup(QueryScan scan, int from, int first, int count) {
+    Shortlist shortlist = scan.getShortlist();
+    float[] query = scan.getQuery();
+    for (int index = 0; index < count; index++) {
+      int position = from + first + index;
+      verifier.copyVector(getSource(shortlist, position), shortlist.getRow(position), vectors, index * query.length);
+    }
+    if (count == 1) {
+      squaredDistances[0] = Distance.computeSquaredDistance(query, vectors);
+    } else {
+      Distance.computeSquaredDistances(query, vectors, squaredDistances);
+    }
+    for (int index = 0; index < count; index++) {
+      scan.getCollector().offer(ids[first + index], squaredDistances[index]);
+    }
   }
 }
