@@ -169,24 +169,34 @@ public final class FloatKernels {
     MemorySegment matrix = vectors.data;
     long rowBytes = (long) query.length * Float.BYTES;
     boolean isIntact = vectors.areIntact(rows, from, to);
-    for (int position = from; position < to; position++) {
-      long offset = rows[position] * rowBytes;
-      FloatVector sums = FloatVector.zero(SPECIES);
-      int index = 0;
-      for (; index <= query.length - LANES; index += LANES) {
-        FloatVector components =
-            FloatVector.fromMemorySegment(
-                SPECIES, matrix, offset + (long) index * Float.BYTES, ByteOrder.LITTLE_ENDIAN);
-        FloatVector difference = components.sub(FloatVector.fromArray(SPECIES, query, index));
-        sums = difference.mul(difference).add(sums);
+    long vectorBytes = (long) SPECIES.loopBound(query.length) * Float.BYTES;
+    // Two rows share the loop and the query. An odd last row is paired with itself.
+    for (int first = from; first < to; first += 2) {
+      int second = Math.min(first + 1, to - 1);
+      long firstOffset = rows[first] * rowBytes;
+      long secondOffset = rows[second] * rowBytes;
+      FloatVector firstSums = FloatVector.zero(SPECIES);
+      FloatVector secondSums = firstSums;
+      long step = 0;
+      // Not a counted loop: C2 would split that in three, which costs more than it saves here.
+      for (; (step ^ vectorBytes) != 0; step += (long) LANES * Float.BYTES) {
+        FloatVector components = FloatVector.fromArray(SPECIES, query, (int) (step >>> 2));
+        FloatVector difference = FloatVector.fromMemorySegment(SPECIES, matrix, firstOffset + step, ByteOrder.LITTLE_ENDIAN).sub(components);
+        firstSums = difference.mul(difference).add(firstSums);
+        difference = FloatVector.fromMemorySegment(SPECIES, matrix, secondOffset + step, ByteOrder.LITTLE_ENDIAN).sub(components);
+        secondSums = difference.mul(difference).add(secondSums);
       }
-      float sum = sums.reduceLanes(VectorOperators.ADD);
-      for (; index < query.length; index++) {
-        int bits = matrix.get(CheckedChunks.INT, offset + (long) index * Float.BYTES);
-        float difference = Float.intBitsToFloat(bits) - query[index];
-        sum += difference * difference;
+      float firstSum = firstSums.reduceLanes(VectorOperators.ADD);
+      float secondSum = secondSums.reduceLanes(VectorOperators.ADD);
+      for (; step < rowBytes; step += Float.BYTES) {
+        float component = query[(int) (step >>> 2)];
+        float difference = Float.intBitsToFloat(matrix.get(CheckedChunks.INT, firstOffset + step)) - component;
+        firstSum += difference * difference;
+        difference = Float.intBitsToFloat(matrix.get(CheckedChunks.INT, secondOffset + step)) - component;
+        secondSum += difference * difference;
       }
-      estimates[position - from] = sum;
+      estimates[first - from] = firstSum;
+      estimates[second - from] = secondSum;
     }
     return isIntact;
   }

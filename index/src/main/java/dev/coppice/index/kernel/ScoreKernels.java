@@ -160,6 +160,7 @@ public final class ScoreKernels {
    */
   public static boolean scoreBoxes(
       CheckedChunks blocks, int[] queryEdges, int blockCount, short[] scores) {
+    boolean isIntact = blocks.areAllIntact();
     MemorySegment boxes = blocks.data;
     int axisCount = blocks.chunkBytes / WORD_BYTES;
     var zero = ShortVector.zero(SHORTS);
@@ -183,10 +184,6 @@ public final class ScoreKernels {
         sum = gap.mul(gap).add(sum).min(maxScore);
       }
       sum.intoArray(scores, item);
-    }
-    boolean isIntact = true;
-    for (int block = 0; block < blocks.checksums.length; block++) {
-      isIntact &= blocks.isIntact(block);
     }
     return isIntact;
   }
