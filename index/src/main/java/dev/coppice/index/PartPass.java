@@ -1,14 +1,23 @@
 package dev.coppice.index;
 
+import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.part.BlockVerifier;
 import dev.coppice.index.part.PartModel;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
+import dev.coppice.index.segment.Segment;
+import org.jspecify.annotations.Nullable;
 
 /** Scans one part for several queries while it is cached, two at a time where that is possible. */
 final class PartPass {
   /** Re-ranking so few rows costs less than preparing a query for their codes. */
   private static final int MAX_UNFILTERED_ROW_COUNT = 48;
+
+  /**
+   * Byte codes filter a part only for a squared radius below this fraction of the part's. They do
+   * not rank the rows, so a larger ball would send too many of them to re-ranking.
+   */
+  private static final double MAX_RADIUS_RATIO = 0.25;
 
   private final BlockVerifier blockVerifier = new BlockVerifier();
   private final Reranker reranker;
@@ -21,24 +30,36 @@ final class PartPass {
     secondScanner = new PartScanner(dimension, reranker, blockVerifier);
   }
 
-  /** Scans a part of {@code view} for {@code scans[0..count)}; returns the rows scored in all. */
-  long scanPart(QueryScan[] scans, int count, RowView view, int viewIndex, Part part) {
+  /**
+   * Scans a part of {@code view} for {@code scans[0..count)}, and returns the rows scored in all.
+   * May reorder those scans.
+   */
+  long scanPart(QueryScan[] scans, int count, RowView view, int viewIndex, int partIndex) {
+    var segment = (Segment) view.source();
+    Part part = segment.getPart(partIndex);
     int rowCount = part.model().rowCount();
-    if (!part.isSortedTie() && rowCount > MAX_UNFILTERED_ROW_COUNT) {
-      return scanCodes(scans, count, view, viewIndex, part);
-    }
+    @Nullable ByteCodes[] byteCodes = segment.getWideParts().getCodeCache(partIndex);
+    double maxSquaredRadius = MAX_RADIUS_RATIO * part.model().radius() * part.model().radius();
     long scannedCount = 0;
+    int remainingCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
       if (part.isSortedTie()) {
         reranker.offerTiedRows(scan, view, part);
         scannedCount += Math.min(rowCount, scan.getRank());
-      } else {
+      } else if (byteCodes != null && scan.getSquaredRadius() < maxSquaredRadius) {
+        reranker.rerankWidePart(scan, view, viewIndex, part, byteCodes);
+        scannedCount += rowCount;
+      } else if (rowCount <= MAX_UNFILTERED_ROW_COUNT) {
         reranker.rerankRange(scan, view, viewIndex, part.firstRow(), part.firstRow() + rowCount);
         scannedCount += rowCount;
+      } else {
+        scans[index] = scans[remainingCount];
+        scans[remainingCount++] = scan;
       }
     }
-    return scannedCount;
+    return scannedCount
+        + (remainingCount == 0 ? 0 : scanCodes(scans, remainingCount, view, viewIndex, part));
   }
 
   private long scanCodes(QueryScan[] scans, int count, RowView view, int viewIndex, Part part) {

@@ -11,6 +11,7 @@ import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last two stages of a scan: a float32 distance for each candidate, then the exact distance for
@@ -74,6 +75,41 @@ final class Reranker {
       }
       rerankRows(scan, (Segment) view.source(), viewIndex, liveRows, count);
     }
+  }
+
+  /** Does the same for a part, through its byte codes. Adds the missing ones to {@code codes}. */
+  void rerankWidePart(
+      QueryScan scan, RowView view, int viewIndex, Part part, @Nullable ByteCodes[] codes) {
+    var segment = (Segment) view.source();
+    int end = part.firstRow() + part.model().rowCount();
+    for (int group = 0; group < codes.length; group++) {
+      int firstRow = part.firstRow() + group * ByteCodes.ROW_COUNT;
+      int rowCount = Math.min(ByteCodes.ROW_COUNT, end - firstRow);
+      ByteCodes groupCodes = codes[group];
+      if (groupCodes == null) {
+        groupCodes = encodeRows(segment, firstRow, rowCount);
+        codes[group] = groupCodes;
+      }
+      long mask = groupCodes.findCandidates(scan.getQuery(), scan.getSquaredRadius(), scaledQuery);
+      int count = 0;
+      for (mask &= -1L >>> -rowCount; mask != 0; mask &= mask - 1) {
+        int row = firstRow + Long.numberOfTrailingZeros(mask);
+        liveRows[count] = row;
+        count += 1 - view.deletions().getBit(row);
+      }
+      rerankRows(scan, segment, viewIndex, liveRows, count);
+    }
+  }
+
+  /** Pads the group with its last row. The codes outlast the scan, so each row is verified. */
+  private ByteCodes encodeRows(Segment segment, int firstRow, int rowCount) {
+    int dimension = segment.getDimension();
+    float[] rows = new float[ByteCodes.ROW_COUNT * dimension];
+    for (int index = 0; index < ByteCodes.ROW_COUNT; index++) {
+      verifier.copyVector(
+          segment, firstRow + Math.min(index, rowCount - 1), rows, index * dimension);
+    }
+    return new ByteCodes(rows, dimension);
   }
 
   private void rerankBufferedRows(
@@ -147,7 +183,11 @@ final class Reranker {
     float[] query = scan.getQuery();
     for (int index = 0; index < count; index++) {
       int position = from + first + index;
-      verifier.copyVector(getSource(shortlist, position), shortlist.getRow(position), vectors, index * query.length);
+      verifier.copyVector(
+          getSource(shortlist, position),
+          shortlist.getRow(position),
+          vectors,
+          index * query.length);
     }
     if (count == 1) {
       squaredDistances[0] = Distance.computeSquaredDistance(query, vectors);

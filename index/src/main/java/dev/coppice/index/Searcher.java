@@ -2,9 +2,7 @@ package dev.coppice.index;
 
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.KernelWarmUp;
-import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
-import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
@@ -174,7 +172,6 @@ public final class Searcher {
       partIndex -= views.get(viewIndex++).source().getPartCount();
     }
     RowView view = views.get(viewIndex);
-    Part segmentPart = ((Segment) view.source()).getPart(partIndex);
     int joinedCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
@@ -188,7 +185,7 @@ public final class Searcher {
         partScans[joinedCount++] = scan;
       }
     }
-    long scannedCount = partPass.scanPart(partScans, joinedCount, view, viewIndex, segmentPart);
+    long scannedCount = partPass.scanPart(partScans, joinedCount, view, viewIndex, partIndex);
     for (int index = 0; index < joinedCount; index++) {
       QueryScan scan = partScans[index];
       if (scan.getDeferredRows().isFull()) {

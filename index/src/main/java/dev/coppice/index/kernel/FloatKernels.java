@@ -181,18 +181,26 @@ public final class FloatKernels {
       // Not a counted loop: C2 would split that in three, which costs more than it saves here.
       for (; (step ^ vectorBytes) != 0; step += (long) LANES * Float.BYTES) {
         FloatVector components = FloatVector.fromArray(SPECIES, query, (int) (step >>> 2));
-        FloatVector difference = FloatVector.fromMemorySegment(SPECIES, matrix, firstOffset + step, ByteOrder.LITTLE_ENDIAN).sub(components);
+        FloatVector difference =
+            FloatVector.fromMemorySegment(
+                    SPECIES, matrix, firstOffset + step, ByteOrder.LITTLE_ENDIAN)
+                .sub(components);
         firstSums = difference.mul(difference).add(firstSums);
-        difference = FloatVector.fromMemorySegment(SPECIES, matrix, secondOffset + step, ByteOrder.LITTLE_ENDIAN).sub(components);
+        difference =
+            FloatVector.fromMemorySegment(
+                    SPECIES, matrix, secondOffset + step, ByteOrder.LITTLE_ENDIAN)
+                .sub(components);
         secondSums = difference.mul(difference).add(secondSums);
       }
       float firstSum = firstSums.reduceLanes(VectorOperators.ADD);
       float secondSum = secondSums.reduceLanes(VectorOperators.ADD);
       for (; step < rowBytes; step += Float.BYTES) {
         float component = query[(int) (step >>> 2)];
-        float difference = Float.intBitsToFloat(matrix.get(CheckedChunks.INT, firstOffset + step)) - component;
+        float difference =
+            Float.intBitsToFloat(matrix.get(CheckedChunks.INT, firstOffset + step)) - component;
         firstSum += difference * difference;
-        difference = Float.intBitsToFloat(matrix.get(CheckedChunks.INT, secondOffset + step)) - component;
+        difference =
+            Float.intBitsToFloat(matrix.get(CheckedChunks.INT, secondOffset + step)) - component;
         secondSum += difference * difference;
       }
       estimates[first - from] = firstSum;

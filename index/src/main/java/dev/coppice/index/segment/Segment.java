@@ -2,6 +2,7 @@ package dev.coppice.index.segment;
 
 import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.part.PartBounds;
+import dev.coppice.index.part.PartModel;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
@@ -21,6 +22,7 @@ public final class Segment implements RowSource {
   private final IdIndex idIndex;
   private final List<Part> parts;
   private final PartBounds partBounds;
+  private final WideParts wideParts;
 
   /** Parses a file that passed {@link #checkFile}, or that this process just wrote. */
   public Segment(long fileId, MemorySegment file) {
@@ -46,7 +48,9 @@ public final class Segment implements RowSource {
         table.hasSection(SectionType.SUPPORTS)
             ? table.getSection(SectionType.SUPPORTS).toArray(FileLayouts.INT)
             : new int[0];
-    partBounds = new PartBounds(parts.stream().map(Part::model).toList(), dimension, supports);
+    List<PartModel> models = parts.stream().map(Part::model).toList();
+    partBounds = new PartBounds(models, dimension, supports);
+    wideParts = new WideParts(models, dimension);
     partCount = parts.size();
   }
 
@@ -100,6 +104,11 @@ public final class Segment implements RowSource {
   /** Returns one part. */
   public Part getPart(int index) {
     return parts.get(index);
+  }
+
+  /** Returns the byte codes of the widest parts. */
+  public WideParts getWideParts() {
+    return wideParts;
   }
 
   /** Returns the bounds of all parts. A query that misses the segment reads only these. */
