@@ -10,11 +10,39 @@ magnitudes, plus `n 2^-150` from underflow.
 **Float64.** The defined distance neither overflows nor underflows, and it and every float64 sum below have a relative
 error under `2^-40`. Radii are enlarged, and subtracted terms reduced, by a factor of `2^-30`, which covers that.
 
-**Filters 1 and 5.** The float32 squared distance `f` exceeds the real one by a factor of at most `1 + 1.001 (d + 2) u`,
-plus `d 2^-150`. It is infinite only if that bound reaches the largest float. So
-`min(f, MAX) (1 - 2 (d + 4) u) - d 2^-149` is a lower bound. Filter 1 applies it to the centroid and subtracts the part's
-radius, which is rounded up by the same factor. Filter 5 compares `f` with `r^2 (1 + 2 (d + 4) u) + d 2^-149` rounded to
+**Filter 5.** The float32 squared distance `f` differs from the real one by a factor of at most `1 + 1.001 (d + 2) u`,
+plus `d 2^-150`. It is infinite only if that bound reaches the largest float. With `e = 2 (d + 4) u`,
+`min(f, MAX) (1 - e) - d 2^-149` is therefore a lower bound. Filter 5 compares `f` with `r^2 (1 + e) + d 2^-149` rounded to
 float32, and rounding is monotonic.
+
+**Filter 1: the ball.** Let `D` be the real squared distance from `q` to the centroid `c` of the part of `x`, and `f` its
+estimate. The kernel computes `l = max(0, min(f, 2^126) (1 - e - 2^-20) - 2^-126)` in float32. The factor, the product and the difference
+are rounded once each, and `2^-126 > d 2^-149`, so `l <= D (1 - 12 u)`. The rounded root of `l` is then at most `sqrt(D)`. The part's
+radius `R` is rounded up, to infinity if need be, and `|q - x| >= sqrt(D) - R`.
+
+**Filter 1: the half-space.** Let `p` be the centroid of any other part, `L = |p - c|`, and `P = |q - p|^2`. The function
+
+    g(y) = |y - p|^2 - |y - c|^2 = L^2 - 2 (y - c).(p - c)
+
+is linear, with a gradient of length `2 L`, and `g(q) = P - D`. If `S <= g(x)` for every row of the part, and `0 < W <= 1 / (2 L)`,
+
+    |q - x| >= (g(x) - g(q)) / (2 L) >= (D - P + S) W      wherever the last term is positive.
+
+This holds for every `p`, so taking the nearest pivot affects only speed.
+
+- *Building `S`.* The build rounds `x - c` and `p - c` to float32, which adds no underflow error, and takes the largest of their float32 products, `m`.
+  Each is off by at most `1.001 (d + 2) u R L + d 2^-150`. So `S = L^2 (1 - 2^-30) - 2 (m + e R L + 2^-126)` qualifies; the factor and the
+  unused half of `e` cover the float64 rounding. `W` is `(1 - 2^-30) / (2 L)`. Both are rounded toward negative infinity to
+  the high 16 bits of a float32.
+- *Range.* Unless `2^-50 <= L <= 2^50` and `R <= 2^50`, the pair gets `S = -infinity` and `W = 1`. Otherwise no product overflows,
+  `|S| < 2^103`, and `W` is a normal number. So `W` is never 0, and no NaN can arise.
+- *The query.* `U = (f_p + d 2^-149) (1 + e) (1 + 2^-20) + 2^-126`, rounded to float32, is at least `P (1 + 14 u)`, or infinite.
+  The difference `l - U` can cancel, but its rounding error is at most `u max(l, U)`, which those margins cover. So the computed
+  difference is at most `D - P`. It is also at most `2^126`, so adding `S` cannot overflow upward. That addition keeps the sign.
+
+The subtraction of `R`, the addition of `S` and the product with `W` each add a relative error of at most `u`, and the product `2^-150`
+from underflow. If the product overflows, so does the limit. The larger of the two bounds is thus at most
+`|q - x| (1 + 3 u) + 2^-150`. It is compared with `r (1 + 2^-20) + 2^-126` rounded to float32.
 
 **The radius.** In the other direction, `(f + d 2^-149) (1 + 2 (d + 4) u)` is an upper bound. The radius of a scan is the
 smaller of the collector's radius and `U`, this bound for the k-th smallest `f` so far. Every row within it reaches the
@@ -61,7 +89,7 @@ part's largest component to at least 1. From format version 4 its rows ascend by
 of them, it would reject all later ones.
 
 **Filters 2 and 3.** `y` lies within the stored range of each feature, so the distance from `z` to those ranges is at most
-`rho`; it is summed in float32 and lowered as in filter 1. Box edges are rounded outward on a grid of step `o`, and the query is widened to its grid cell. Capping a gap or the
+`rho`; it is summed in float32 and lowered as in filter 5. Box edges are rounded outward on a grid of step `o`, and the query is widened to its grid cell. Capping a gap or the
 sum only lowers the score. So a block's score is at most `(rho^2 - G) / o^2 + 1`, where `G` is the squared distance to the
 ranges of the features that have no box.
 
@@ -101,13 +129,14 @@ plus `2^(o_(j+1) - o_j)` times the word shifted by `o_(j+1)`. Multiplying each s
 weights `f` with errors `e'`, for the largest `j <= 8` with `2^j |e| C + sqrt(n) C / 2 < 32,767`, so `f.l` is exact in 16
 bits too. Adding `floor(f.l / 2^j)` to the score replaces `|e| C` by `|e'| C / 2^j`.
 
-**Buffered rows.** 64 rows share a center `c` and a scale `s` that keeps every component of `s (x - c)` below `2^31`. A code is within
+**Byte codes,** for buffered rows and wide parts. 64 rows share a center `c` and a scale `s` that keeps every component of `s (x - c)` below `2^31`. A code is within
 `2^23 + 1` of that, and converting it to float32 adds at most 64. The query `s (q - c)` is rounded twice, so it is off by at most
 `2^-22.9 (s r + 2^31 sqrt(d))` in norm. The two are thus at most `s r (1 + 2^-20) + (2^23 + 2^11) sqrt(d)` apart, and the test of filter 5
 follows. Rows with a component above `2^60` get no filter, so `q - c` cannot overflow. If the product does, the limit is infinite too.
-A sum of squares only grows, so the test may end early.
+A sum of squares only grows, so the test may end early. The last group of a part is padded with copies of its last row.
 
 The partitioning, the choice of axes, stages and widths, the visiting order and the "likely" threshold affect only speed.
 `SearcherTest` compares searches with a linear scan on 14 data families, including denormals, components near the largest
 float and ties, at vector widths of 512, 256 and 128 bits. `LowerBoundTest` checks that every row passes filters 1 to 4, after every stage, at a
-radius of its own distance.
+radius of its own distance. `PartBoundsTest` does so for filter 1, at scales from `2^-140` to `2^105`, with offsets, ties and
+duplicates, and with queries on the normal through the outermost row, where a half-space is tight.

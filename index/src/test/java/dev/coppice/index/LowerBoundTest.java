@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks the proof directly: every row passes every filter at a radius of its own distance. */
+/** Checks the proof directly: every row passes filters 2 to 4 at a radius of its own distance. */
 class LowerBoundTest {
   private static final long SEED = Long.getLong("seed", 1);
 

@@ -8,6 +8,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,6 +57,38 @@ class OpenFileDamageTest {
 
     assertThat(detectedCount).isGreaterThan(ATTEMPT_COUNT / 2);
     checkSearch(snapshot, rows, rows.getFirst().vector());
+  }
+
+  /**
+   * Byte codes outlast the scan that builds them, so codes of a damaged row would hide it later.
+   */
+  @Test
+  void damageNeverEntersByteCodes() {
+    int dimension = 32;
+    var storage = new InMemorySegmentStorage();
+    var writer = new PointStore(dimension, true, new SegmentCatalog(storage));
+    List<Row> rows =
+        insertRows(writer, VectorFamily.BLOBS.createSampler(dimension, 1000, 1), 0, 150);
+    StoreFixtures.runMaintenance(writer, true);
+    byte[] contents = storage.map(1).toArray(ValueLayout.JAVA_BYTE);
+    Snapshot snapshot =
+        PointStore.open(
+                dimension,
+                true,
+                new SegmentCatalog(new ArrayStorage(contents)),
+                StoreOptions.DEFAULT,
+                writer.acquireSnapshot().createManifest())
+            .acquireSnapshot();
+    float[] firstVector = new float[dimension];
+    snapshot.getViews().getFirst().source().copyVector(0, firstVector, 0);
+    var query = new ScanQuery(firstVector, 1, 0);
+    int signOffset = 64 + Float.BYTES - 1;
+
+    contents[signOffset] ^= (byte) 0x80;
+    assertThat(isDamageDetected(() -> searcher.search(snapshot, List.of(query)))).isTrue();
+    contents[signOffset] ^= (byte) 0x80;
+
+    StoreFixtures.checkSearch(searcher, snapshot, rows, query);
   }
 
   private void checkSearch(Snapshot snapshot, List<Row> rows, float[]... vectors) {

@@ -37,7 +37,14 @@ class SearcherTest {
   @ParameterizedTest
   @MethodSource("listFamiliesAndDimensions")
   void matchesLinearScan(VectorFamily family, int dimension) {
-    checkSearches(family, dimension, 2500);
+    checkSearches(family, dimension, 2500, 1);
+  }
+
+  /** Small clusters and a pool of outliers: many parts, with half-spaces and byte codes. */
+  @ParameterizedTest
+  @MethodSource("listFamiliesAndDimensions")
+  void matchesLinearScanOnManyClusters(VectorFamily family, int dimension) {
+    checkSearches(family, dimension, 2500, 40);
   }
 
   /** Queries of other families have other magnitudes than the rows. */
@@ -68,7 +75,7 @@ class SearcherTest {
     "ONE_HOT, 4096, 300"
   })
   void matchesLinearScanOnLargeInput(VectorFamily family, int dimension, int rowCount) {
-    checkSearches(family, dimension, rowCount);
+    checkSearches(family, dimension, rowCount, 1);
   }
 
   @Tag("large")
@@ -172,10 +179,11 @@ class SearcherTest {
   }
 
   /** Searches a large segment, a small one and a buffer, before and after deletions. */
-  private void checkSearches(VectorFamily family, int dimension, int rowCount) {
+  private void checkSearches(
+      VectorFamily family, int dimension, int rowCount, int minClusterCount) {
     var random = new SplittableRandom(SEED * 31 + dimension * 17L + family.name().hashCode());
     Supplier<float[]> sampler =
-        family.createSampler(dimension, random.nextInt(1, 4), random.nextLong());
+        family.createSampler(dimension, minClusterCount + random.nextInt(0, 3), random.nextLong());
     var store = new PointStore(dimension, true, catalog);
     List<Row> rows = insertRows(store, sampler, 0, rowCount);
     runMaintenance(store, true);

@@ -81,12 +81,17 @@ final class Partitioner {
   }
 
   private void divideRows(int[] rows, int depth) {
+    divideRows(rows, depth, /* triesGraph= */ true);
+  }
+
+  private void divideRows(int[] rows, int depth, boolean triesGraph) {
     boolean isTooLarge = rows.length > maxPartRowCount;
     if (!isTooLarge && (rows.length <= ScoreKernels.BLOCK_SIZE || depth >= MAX_DEPTH)) {
       parts.add(rows);
       return;
     }
-    if (depth < MAX_DEPTH && (tryDivideByBalls(rows, depth) || tryDivideByClusters(rows, depth))) {
+    if (depth < MAX_DEPTH
+        && (tryDivideByBalls(rows, depth) || (triesGraph && tryDivideByClusters(rows, depth)))) {
       return;
     }
     if (isTooLarge || rows.length >= 4 * MIN_PART_ROW_COUNT) {
@@ -168,9 +173,13 @@ final class Partitioner {
     }
     int smallerCount = Math.min(lowerCount, rows.length - lowerCount);
     boolean hasGap = gapCount < MAX_GAP_FRACTION * smallerCount && depth < MAX_DEPTH;
-    if (hasGap || (isTooLarge && smallerCount > rows.length / 8)) {
+    if (hasGap) {
       divideOrPoolRows(filterRows(rows, positions, 0, true), depth);
       divideOrPoolRows(filterRows(rows, positions, 0, false), depth);
+    } else if (isTooLarge && smallerCount > rows.length / 8) {
+      // The graph has found no clusters in these rows, and would find none in their halves.
+      divideRows(filterRows(rows, positions, 0, true), depth + 1, /* triesGraph= */ false);
+      divideRows(filterRows(rows, positions, 0, false), depth + 1, /* triesGraph= */ false);
     } else if (isTooLarge) {
       divideAtMedian(rows, positions, depth);
     } else {
@@ -204,8 +213,8 @@ final class Partitioner {
     int half = rows.length / 2;
     SortKeys.partitionAt(keys, 0, keys.length, half);
     Arrays.setAll(rows, index -> SortKeys.getPayload(keys[index]));
-    divideRows(Arrays.copyOfRange(rows, 0, half), depth + 1);
-    divideRows(Arrays.copyOfRange(rows, half, rows.length), depth + 1);
+    divideRows(Arrays.copyOfRange(rows, 0, half), depth + 1, /* triesGraph= */ false);
+    divideRows(Arrays.copyOfRange(rows, half, rows.length), depth + 1, /* triesGraph= */ false);
   }
 
   private void addWithoutOutliers(int[] rows) {

@@ -20,10 +20,10 @@ final class SampledClusters {
   private static final int MIN_COMPONENT_SIZE = 4;
 
   /** Components overlap if their squared distance is below this multiple of their two variances. */
-  private static final float MIN_SEPARATION = 2;
+  private static final float MIN_SEPARATION = 1;
 
   /** A row belongs to no component beyond this multiple of its variance. */
-  private static final float MAX_VARIANCE_RATIO = Float.parseFloat(System.getProperty("mvr", "6"));
+  private static final float MAX_VARIANCE_RATIO = 6;
 
   /** The columns of so many sampled rows stay in the L1 cache. */
   private static final int TILE_ROW_COUNT = 64;
