@@ -13,10 +13,9 @@ final class PartPass {
   /** Re-ranking so few rows costs less than preparing a query for their codes. */
   private static final int MAX_UNFILTERED_ROW_COUNT = 48;
 
-  /**
-   * Byte codes filter a part only for a squared radius below this fraction of the part's. They do
-   * not rank the rows, so a larger ball would send too many of them to re-ranking.
-   */
+  // Byte codes do not rank the rows, so they suit only a ball that holds few of them. Its squared
+  // radius must be below these fractions of the squared centroid distance and part radius together.
+  private static final double MAX_DISTANCE_RATIO = 0.75;
   private static final double MAX_RADIUS_RATIO = 0.25;
 
   private final BlockVerifier blockVerifier = new BlockVerifier();
@@ -39,7 +38,7 @@ final class PartPass {
     Part part = segment.getPart(partIndex);
     int rowCount = part.model().rowCount();
     @Nullable ByteCodes[] byteCodes = segment.getWideParts().getCodeCache(partIndex);
-    double maxSquaredRadius = MAX_RADIUS_RATIO * part.model().radius() * part.model().radius();
+    double radiusTerm = MAX_RADIUS_RATIO * part.model().radius() * part.model().radius();
     long scannedCount = 0;
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
@@ -47,7 +46,9 @@ final class PartPass {
       if (part.isSortedTie()) {
         reranker.offerTiedRows(scan, view, part);
         scannedCount += Math.min(rowCount, scan.getRank());
-      } else if (byteCodes != null && scan.getSquaredRadius() < maxSquaredRadius) {
+      } else if (byteCodes != null
+          && scan.getSquaredRadius()
+              < radiusTerm + MAX_DISTANCE_RATIO * scan.getParts().getTakenCentroidDistance()) {
         reranker.rerankWidePart(scan, view, viewIndex, part, byteCodes);
         scannedCount += rowCount;
       } else if (rowCount <= MAX_UNFILTERED_ROW_COUNT) {

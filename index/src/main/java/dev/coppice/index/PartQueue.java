@@ -27,6 +27,7 @@ final class PartQueue {
   private int remainingCount;
   private int takenCount;
   private float minCentroidDistance;
+  private float takenCentroidDistance;
 
   /** Fills the queue with all parts of {@code views}. */
   void addParts(List<RowView> views, float[] query) {
@@ -89,8 +90,14 @@ final class PartQueue {
   boolean takePart(int part, double squaredRadius) {
     boolean isNeeded = lowerBounds[part] <= PartBounds.getMaxBound(squaredRadius);
     lowerBounds[part] = Float.NaN;
+    takenCentroidDistance = centroidDistances[part];
     takenCount += isNeeded ? 1 : 0;
     return isNeeded;
+  }
+
+  /** Returns the squared centroid distance of the part that was taken last. */
+  float getTakenCentroidDistance() {
+    return takenCentroidDistance;
   }
 
   /** Returns how often {@link #takePart} has returned true. */
