@@ -91,9 +91,7 @@ final class PartScanner {
   int finishScan(QueryScan scan, RowView view, int viewIndex, Part part) {
     PartModel model = part.model();
     // In a part without boxes all blocks score 0, so that one round takes them all.
-    if (!partQuery.scoreBoxes(model, part.boxes(), boxScores, boxBound)) {
-      throw createDamageException(view, part);
-    }
+    partQuery.scoreBoxes(model, part.boxes(), boxScores, boxBound);
     int boxBlockCount = ScoreKernels.getBlockCount(model.getBlockCount());
     int scannedCount = 0;
     // The blocks whose boxes meet the ball, nearest first, in rounds of growing size.

@@ -9,7 +9,6 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -43,8 +42,6 @@ public final class CheckedChunks {
   private static final int[] WORD_SALTS =
       new SplittableRandom(0x243F_6A88_85A3_08D3L).ints(36_000).toArray();
 
-  private static final int[] FIRST_CHUNKS = IntStream.range(0, 1024).toArray();
-
   final MemorySegment data;
   final int chunkBytes;
   final long[] checksums;
@@ -66,11 +63,6 @@ public final class CheckedChunks {
   /** Returns whether a chunk still matches its checksum. */
   public boolean isIntact(int chunk) {
     return computeChecksum(chunk) == checksums[chunk];
-  }
-
-  /** Does as {@link #areIntact} for all chunks, of which there are at most 1,024. */
-  boolean areAllIntact() {
-    return areIntact(FIRST_CHUNKS, 0, checksums.length);
   }
 
   /** Returns whether {@code chunks[from..to)} match their checksums, and leaves them cached. */

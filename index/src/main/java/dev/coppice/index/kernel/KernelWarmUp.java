@@ -113,7 +113,7 @@ public final class KernelWarmUp {
                     terms,
                     (short) 0,
                     scratch),
-            () -> ScoreKernels.scoreBoxes(wordBlocks[random.nextInt(5)], terms, 1, scores),
+            () -> ScoreKernels.scoreBoxes(randomScores, random.nextInt(5), terms, 1, scores),
             () -> SelectionKernels.retainBlocks(scores, blocks, drawCount(), random.nextInt(2) - 1),
             () -> SelectionKernels.findMasks(randomScores, drawCount(), drawThreshold(), masks),
             () -> SelectionKernels.countScores(randomScores, drawCount(), drawThreshold()),

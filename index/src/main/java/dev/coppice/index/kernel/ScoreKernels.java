@@ -154,28 +154,18 @@ public final class ScoreKernels {
    * in its low byte and the upper edge in its high byte. A score is at most the squared distance
    * from the box to the query box, whose edges are {@code queryEdges[2 * axis]} and the next
    * element, in the form of {@link #packPair}.
-   *
-   * @param blocks one chunk per block
-   * @return whether the blocks match their checksums
    */
-  public static boolean scoreBoxes(
-      CheckedChunks blocks, int[] queryEdges, int blockCount, short[] scores) {
-    boolean isIntact = blocks.areAllIntact();
-    MemorySegment boxes = blocks.data;
-    int axisCount = blocks.chunkBytes / WORD_BYTES;
+  public static void scoreBoxes(
+      short[] boxes, int axisCount, int[] queryEdges, int blockCount, short[] scores) {
     var zero = ShortVector.zero(SHORTS);
     var lowByte = ShortVector.broadcast(SHORTS, (short) 0xFF);
     var maxGap = ShortVector.broadcast(SHORTS, MAX_BOX_GAP);
     var maxScore = ShortVector.broadcast(SHORTS, MAX_BOX_SCORE);
     for (int item = 0; item < blockCount * BLOCK_SIZE; item += LANES) {
-      long offset =
-          (long) (item / BLOCK_SIZE) * axisCount * WORD_BYTES
-              + (long) (item % BLOCK_SIZE) * Short.BYTES;
+      int offset = item / BLOCK_SIZE * axisCount * BLOCK_SIZE + item % BLOCK_SIZE;
       ShortVector sum = zero;
       for (int axis = 0; axis < axisCount; axis++) {
-        ShortVector edges =
-            ShortVector.fromMemorySegment(
-                SHORTS, boxes, offset + (long) axis * WORD_BYTES, LITTLE_ENDIAN);
+        ShortVector edges = ShortVector.fromArray(SHORTS, boxes, offset + axis * BLOCK_SIZE);
         var lower = IntVector.broadcast(INTS, queryEdges[2 * axis]).reinterpretAsShorts();
         var upper = IntVector.broadcast(INTS, queryEdges[2 * axis + 1]).reinterpretAsShorts();
         ShortVector below = edges.and(lowByte).sub(upper);
@@ -185,6 +175,5 @@ public final class ScoreKernels {
       }
       sum.intoArray(scores, item);
     }
-    return isIntact;
   }
 }

@@ -3,7 +3,6 @@ package dev.coppice.index.part;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 
 import dev.coppice.geometry.Distance;
-import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.kernel.ScoreKernels;
 import java.util.Arrays;
@@ -97,11 +96,8 @@ public final class PartQuery {
   /**
    * Scores the box of each block into {@code scores}, and sets {@code bound} to match. Call {@link
    * #isPartExcluded} before, since afterwards it ignores the features that boxes cover.
-   *
-   * @return whether the boxes match their checksums
    */
-  public boolean scoreBoxes(
-      PartModel model, CheckedChunks boxes, short[] scores, ScoreBound bound) {
+  public void scoreBoxes(PartModel model, short[] boxes, short[] scores, ScoreBound bound) {
     BoxGrid grid = model.boxGrid();
     for (int axis = 0; axis < grid.getAxisCount(); axis++) {
       int feature = grid.features()[axis];
@@ -114,10 +110,9 @@ public final class PartQuery {
       gaps[feature] = 0;
     }
     int boxBlockCount = ScoreKernels.getBlockCount(model.getBlockCount());
-    boolean isIntact = ScoreKernels.scoreBoxes(boxes, boxEdges, boxBlockCount, scores);
+    ScoreKernels.scoreBoxes(boxes, grid.getAxisCount(), boxEdges, boxBlockCount, scores);
     Arrays.fill(scores, model.getBlockCount(), boxBlockCount * BLOCK_SIZE, ScoreKernels.EXCLUDED);
     double scoreScale = 1 / (grid.step() * grid.step());
     bound.set(radiusMap, scoreScale, 1 - scoreScale * sumSquaredGaps(model), 0);
-    return isIntact;
   }
 }

@@ -11,14 +11,11 @@ import java.lang.foreign.MemorySegment;
  * The rows of a segment, from {@code firstRow}, that one model describes.
  *
  * @param isSortedTie whether the vectors are identical and the unsigned ids ascend
+ * @param boxes a copy on the heap, which takes at most one byte per row and needs no checksums
  * @param codes by stage; each has one chunk per block
  */
 public record Part(
-    PartModel model,
-    int firstRow,
-    boolean isSortedTie,
-    CheckedChunks boxes,
-    CheckedChunks[] codes) {
+    PartModel model, int firstRow, boolean isSortedTie, short[] boxes, CheckedChunks[] codes) {
   /** Creates a part from intact data. */
   static Part create(
       PartModel model,
@@ -26,7 +23,7 @@ public record Part(
       boolean isSortedTie,
       MemorySegment boxData,
       MemorySegment codeData) {
-    var boxes = new CheckedChunks(boxData, model.boxGrid().getAxisCount() * WORD_BYTES);
+    short[] boxes = boxData.toArray(FileLayouts.SHORT);
     long offset = 0;
     CodeStage[] stages = model.codebook().stages();
     var codes = new CheckedChunks[stages.length];

@@ -67,11 +67,6 @@ class CheckedChunksTest {
   }
 
   @Test
-  void boxKernelDetectsDamage() {
-    assertDetectsDamage(2 * WORD_BYTES, boxes -> ScoreKernels.scoreBoxes(boxes, terms, 2, scores));
-  }
-
-  @Test
   void distanceKernelDetectsDamage() {
     float[] query = new float[19];
     assertDetectsDamage(
