@@ -129,11 +129,16 @@ plus `2^(o_(j+1) - o_j)` times the word shifted by `o_(j+1)`. Multiplying each s
 weights `f` with errors `e'`, for the largest `j <= 8` with `2^j |e| C + sqrt(n) C / 2 < 32,767`, so `f.l` is exact in 16
 bits too. Adding `floor(f.l / 2^j)` to the score replaces `|e| C` by `|e'| C / 2^j`.
 
-**Byte codes,** for buffered rows and wide parts. 64 rows share a center `c` and a scale `s` that keeps every component of `s (x - c)` below `2^31`. A code is within
+**Byte codes,** for buffered rows, wide parts and centroids. 64 rows share a center `c` and a scale `s` that keeps every component of `s (x - c)` below `2^31`. A code is within
 `2^23 + 1` of that, and converting it to float32 adds at most 64. The query `s (q - c)` is rounded twice, so it is off by at most
 `2^-22.9 (s r + 2^31 sqrt(d))` in norm. The two are thus at most `s r (1 + 2^-20) + (2^23 + 2^11) sqrt(d)` apart, and the test of filter 5
 follows. Rows with a component above `2^60` get no filter, so `q - c` cannot overflow. If the product does, the limit is infinite too.
 A sum of squares only grows, so the test may end early. The last group of a part is padded with copies of its last row.
+
+For a centroid the same inequality is solved for the distance `r`. With `E = (2^23 + 2^11) sqrt(d)` and the estimate `f` in code units, the kernel takes
+`max(0, sqrt(min(f, MAX) (1 - e - 2^-20)) - E (1 + 2^-20)) (1 - 2^-19) / s`. The factor makes the rounded root at most the distance of the
+codes, and the margin of `E` covers underflow. The three later roundings and `1 + 2^-20` are together below `1 + 2^-19 - 12 u`.
+The rounded square is therefore at most `r^2 + 2^-150`, and takes the role of `f` in filter 1. The pivot's own estimate comes from its float32 centroid.
 
 The partitioning, the choice of axes, stages and widths, the visiting order and the "likely" threshold affect only speed.
 `SearcherTest` compares searches with a linear scan on 14 data families, including denormals, components near the largest

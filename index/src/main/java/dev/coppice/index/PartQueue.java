@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.PartKernels;
 import dev.coppice.index.part.PartBounds;
 import dev.coppice.index.segment.RowView;
@@ -30,18 +31,18 @@ final class PartQueue {
   private float takenCentroidDistance;
 
   /** Fills the queue with all parts of {@code views}. */
-  void addParts(List<RowView> views, float[] query) {
+  void addParts(List<RowView> views, float[] query, ByteCodes.Scratch scratch) {
     remainingCount = 0;
     takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
     for (int index = 0; index < views.size(); index++) {
       if (views.get(index).source() instanceof Segment segment) {
-        addParts(segment, query);
+        addParts(segment, query, scratch);
       }
     }
   }
 
-  private void addParts(Segment segment, float[] query) {
+  private void addParts(Segment segment, float[] query, ByteCodes.Scratch scratch) {
     int capacity = remainingCount + PartKernels.padCount(segment.getPartCount());
     lowerBounds = FloatArrays.grow(lowerBounds, capacity);
     centroidDistances = FloatArrays.grow(centroidDistances, capacity);
@@ -49,7 +50,7 @@ final class PartQueue {
     float minDistance =
         segment
             .getPartBounds()
-            .computeBounds(query, centroidDistances, lowerBounds, remainingCount);
+            .computeBounds(query, scratch, centroidDistances, lowerBounds, remainingCount);
     minCentroidDistance = Math.min(minCentroidDistance, minDistance);
     int end = remainingCount + segment.getPartCount();
     for (int part = remainingCount; part < end; part++) {

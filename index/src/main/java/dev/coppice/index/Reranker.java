@@ -23,13 +23,13 @@ final class Reranker {
   private final int[] liveRows = new int[BATCH_SIZE];
   private final double[] squaredDistances = new double[Distance.GROUP_SIZE];
   private final float[] vectors;
-  private final float[] scaledQuery;
+  private final ByteCodes.Scratch scratch;
   private final RowVerifier verifier = new RowVerifier();
   private List<RowView> views = List.of();
 
   Reranker(int dimension) {
     vectors = new float[Distance.GROUP_SIZE * dimension];
-    scaledQuery = new float[ByteCodes.getPaddedDimension(dimension)];
+    scratch = new ByteCodes.Scratch(dimension);
   }
 
   /** Sets the views to which view indexes refer. */
@@ -61,7 +61,7 @@ final class Reranker {
           liveMask &=
               buffer
                   .getCodes(row)
-                  .findCandidates(scan.getQuery(), scan.getSquaredRadius(), scaledQuery);
+                  .findCandidates(scan.getQuery(), scan.getSquaredRadius(), scratch);
         }
         rerankBufferedRows(scan, buffer, viewIndex, row, liveMask);
       }
@@ -90,7 +90,7 @@ final class Reranker {
         groupCodes = encodeRows(segment, firstRow, rowCount);
         codes[group] = groupCodes;
       }
-      long mask = groupCodes.findCandidates(scan.getQuery(), scan.getSquaredRadius(), scaledQuery);
+      long mask = groupCodes.findCandidates(scan.getQuery(), scan.getSquaredRadius(), scratch);
       int count = 0;
       for (mask &= -1L >>> -rowCount; mask != 0; mask &= mask - 1) {
         int row = firstRow + Long.numberOfTrailingZeros(mask);
@@ -101,13 +101,12 @@ final class Reranker {
     }
   }
 
-  /** Pads the group with its last row. The codes outlast the scan, so each row is verified. */
+  /** The codes outlast the scan, so each row is verified. */
   private ByteCodes encodeRows(Segment segment, int firstRow, int rowCount) {
     int dimension = segment.getDimension();
-    float[] rows = new float[ByteCodes.ROW_COUNT * dimension];
-    for (int index = 0; index < ByteCodes.ROW_COUNT; index++) {
-      verifier.copyVector(
-          segment, firstRow + Math.min(index, rowCount - 1), rows, index * dimension);
+    float[] rows = new float[rowCount * dimension];
+    for (int index = 0; index < rowCount; index++) {
+      verifier.copyVector(segment, firstRow + index, rows, index * dimension);
     }
     return new ByteCodes(rows, dimension);
   }

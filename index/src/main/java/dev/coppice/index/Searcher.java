@@ -32,6 +32,7 @@ public final class Searcher {
   private final QueryScan[] partScans = new QueryScan[MAX_QUERY_COUNT];
   private Reranker reranker = new Reranker(0);
   private PartPass partPass = new PartPass(0, reranker);
+  private ByteCodes.Scratch scratch = new ByteCodes.Scratch(0);
   private int dimension;
 
   /** Creates a searcher for snapshots of any dimension. */
@@ -96,7 +97,7 @@ public final class Searcher {
     long scannedCount = 0;
     for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
       for (int index = 0; index < count; index++) {
-        scans[index].getParts().addParts(views, scans[index].getQuery());
+        scans[index].getParts().addParts(views, scans[index].getQuery(), scratch);
         startsWithBuffers[index] = isNearestToBuffer(scans[index], views);
       }
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);
@@ -140,6 +141,7 @@ public final class Searcher {
 
   private void allocateBuffers(int newDimension) {
     dimension = newDimension;
+    scratch = new ByteCodes.Scratch(dimension);
     reranker = new Reranker(dimension);
     partPass = new PartPass(dimension, reranker);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.coppice.geometry.Distance;
+import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.PartKernels;
 import dev.coppice.index.part.PartBounds;
 import dev.coppice.index.segment.Part;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks the proof of filter 1 directly: no part's bound exceeds the distance of its nearest row.
@@ -45,27 +47,21 @@ class PartBoundsTest {
   @ParameterizedTest
   @MethodSource("listDimensionsScalesAndOffsets")
   void noBoundExcludesRowOnTheBoundary(int dimension, int exponent, int offset) {
-    Supplier<float[]> unscaled = createClusters(dimension);
     Supplier<float[]> sampler =
-        () -> {
-          float[] vector = unscaled.get();
-          for (int index = 0; index < dimension; index++) {
-            vector[index] = Math.scalb(vector[index] + (float) offset, exponent);
-          }
-          return vector;
-        };
-    Segment segment = buildSegment(dimension, sampler, 1500);
+        transformVectors(createClusters(dimension), (float) offset, exponent);
+    checkQueries(buildSegment(dimension, sampler, 1500), sampler);
+  }
 
-    List<float[]> queries = new ArrayList<>();
-    for (int part = 0; part < segment.getPartCount(); part++) {
-      queries.add(sampler.get());
-      queries.add(getCentroid(segment, part));
-      queries.addAll(createNormalQueries(segment, part, random.nextInt(segment.getPartCount())));
-    }
-    for (VectorFamily family : VectorFamily.values()) {
-      queries.add(family.createSampler(dimension, 1, SEED).get());
-    }
-    queries.forEach(query -> checkBounds(segment, query));
+  /** So many parts that the bounds come from the byte codes of their centroids. */
+  @ParameterizedTest
+  @ValueSource(ints = {-62, -30, 0, 45, 57, 100})
+  void noBoundOfManyPartsExcludesRowOnTheBoundary(int exponent) {
+    Supplier<float[]> sampler =
+        transformVectors(VectorFamily.BLOBS.createSampler(24, 100, SEED), 1000, exponent);
+    Segment segment = buildSegment(24, sampler, 8000);
+
+    checkQueries(segment, sampler);
+    assertThat(exponent != 0 || segment.getPartCount() > 64).isTrue();
   }
 
   @Test
@@ -88,6 +84,30 @@ class PartBoundsTest {
 
     assertThat(segment.getPartCount()).isGreaterThanOrEqualTo(20);
     assertThat(halfSpaceCount).isLessThan(ballCount / 2);
+  }
+
+  private static Supplier<float[]> transformVectors(
+      Supplier<float[]> sampler, float offset, int exponent) {
+    return () -> {
+      float[] vector = sampler.get();
+      for (int index = 0; index < vector.length; index++) {
+        vector[index] = Math.scalb(vector[index] + offset, exponent);
+      }
+      return vector;
+    };
+  }
+
+  private void checkQueries(Segment segment, Supplier<float[]> sampler) {
+    List<float[]> queries = new ArrayList<>();
+    for (int part = 0; part < segment.getPartCount(); part++) {
+      queries.add(sampler.get());
+      queries.add(getCentroid(segment, part));
+      queries.addAll(createNormalQueries(segment, part, random.nextInt(segment.getPartCount())));
+    }
+    for (VectorFamily family : VectorFamily.values()) {
+      queries.add(family.createSampler(segment.getDimension(), 1, SEED).get());
+    }
+    queries.forEach(query -> checkBounds(segment, query));
   }
 
   /** Separate clusters of integers, so that distances tie. The first consists of one vector. */
@@ -155,7 +175,10 @@ class PartBoundsTest {
 
   private static float[] computeBounds(Segment segment, float[] query) {
     float[] bounds = new float[PartKernels.padCount(segment.getPartCount())];
-    segment.getPartBounds().computeBounds(query, new float[bounds.length], bounds, 0);
+    segment
+        .getPartBounds()
+        .computeBounds(
+            query, new ByteCodes.Scratch(query.length), new float[bounds.length], bounds, 0);
     return bounds;
   }
 

@@ -4,13 +4,14 @@ import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 
+import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
  * One byte per component for {@link #ROW_COUNT} rows. The codes need no training, so they filter
- * rows that are in no segment yet, at a quarter of the memory traffic. See journal/scan-proof.md.
+ * buffered rows, outliers and centroids, at a quarter of the memory traffic.
  *
  * <p>A word holds four components of one row. The code of its component {@code j} is the integer
  * {@code word << 8 * j}, of which the lower bytes are a known fraction.
@@ -40,6 +41,19 @@ public final class ByteCodes {
   /** Within this magnitude and its inverse, neither the scale nor a difference overflows. */
   private static final float MAX_MAGNITUDE = 0x1p60f;
 
+  /** The buffers of one thread for queries of one dimension. */
+  public static final class Scratch {
+    /** The padding stays zero. */
+    final float[] scaledQuery;
+
+    final float[] estimates = new float[ROW_COUNT];
+
+    /** Creates the buffers. */
+    public Scratch(int dimension) {
+      scaledQuery = new float[getPaddedDimension(dimension)];
+    }
+  }
+
   private final float[] center;
 
   /** The word of the components from {@code 4 * index} on is at {@code index * ROW_COUNT + row}. */
@@ -48,8 +62,12 @@ public final class ByteCodes {
   /** Code units per unit of a component, or 0 if the rows are too large to encode. */
   private final float scale;
 
-  /** Encodes the row-major {@code rows}. */
-  public ByteCodes(float[] rows, int dimension) {
+  /** Encodes up to {@link #ROW_COUNT} row-major vectors. Copies of the last one fill the group. */
+  public ByteCodes(float[] vectors, int dimension) {
+    float[] rows = Arrays.copyOf(vectors, ROW_COUNT * dimension);
+    for (int offset = vectors.length; offset < rows.length; offset += dimension) {
+      System.arraycopy(vectors, vectors.length - dimension, rows, offset, dimension);
+    }
     center = new float[dimension];
     float[] minima = new float[dimension];
     float[] maxima = new float[dimension];
@@ -79,8 +97,7 @@ public final class ByteCodes {
     }
   }
 
-  /** Returns the length of the scratch array of {@link #findCandidates}. */
-  public static int getPaddedDimension(int dimension) {
+  static int getPaddedDimension(int dimension) {
     return Math.ceilDiv(dimension, Integer.BYTES) * Integer.BYTES;
   }
 
@@ -97,27 +114,70 @@ public final class ByteCodes {
     }
   }
 
-  /**
-   * Returns a bit for each row, which is set if the row may lie within the radius.
-   *
-   * @param scratch {@link #getPaddedDimension} elements, of which the padding is zero
-   */
-  public long findCandidates(float[] query, double squaredRadius, float[] scratch) {
+  /** Returns a bit for each row, which is set if the row may lie within the radius. */
+  public long findCandidates(float[] query, double squaredRadius, Scratch scratch) {
     if (scale == 0) {
       return -1;
     }
-    for (int index = 0; index < center.length; index++) {
-      scratch[index] = (query[index] - center[index]) * scale;
-    }
-    double radius =
-        Math.sqrt(squaredRadius) * scale * (1 + 0x1p-20)
-            + Math.sqrt(center.length) * MAX_COMPONENT_ERROR;
+    scaleQuery(query, scratch.scaledQuery);
+    double radius = Math.sqrt(squaredRadius) * scale * (1 + 0x1p-20) + getMaxCodeError();
     return estimateRows(
-        scratch, words, FloatKernels.getMaxEstimate(radius * radius, scratch.length));
+        scratch, words, FloatKernels.getMaxEstimate(radius * radius, scratch.scaledQuery.length));
   }
 
-  /** Returns the rows whose float32 squared distance in code units is within the limit. */
-  static long estimateRows(float[] scaledQuery, int[] words, float maxEstimate) {
+  /** Returns the most that the codes can add to the distance of a row. It may be infinite. */
+  public double getMaxError() {
+    return getMaxCodeError() / scale;
+  }
+
+  /**
+   * Writes a lower bound on the squared distance of each of the first {@code count} rows to {@code
+   * target}, from {@code offset} on. {@link #getMaxError} must be finite.
+   */
+  public void computeLowerBounds(
+      float[] query, Scratch scratch, float[] target, int offset, int count) {
+    scaleQuery(query, scratch.scaledQuery);
+    estimateRows(scratch, words, Float.POSITIVE_INFINITY);
+    double relativeError = FloatKernels.getRelativeError(scratch.scaledQuery.length);
+    estimateLowerBounds(
+        scratch.estimates,
+        (float) (1 - relativeError - 0x1p-20),
+        (float) (getMaxCodeError() * (1 + 0x1p-20)),
+        (float) ((1 - 0x1p-19) / scale));
+    System.arraycopy(scratch.estimates, 0, target, offset, count);
+  }
+
+  /** Converts squared distances in code units to lower bounds in real units, in place. */
+  static void estimateLowerBounds(float[] estimates, float factor, float codeError, float unit) {
+    for (int row = 0; row < ROW_COUNT; row += LANES) {
+      FloatVector distances =
+          FloatVector.fromArray(FLOATS, estimates, row)
+              .min(Float.MAX_VALUE)
+              .mul(factor)
+              .sqrt()
+              .sub(codeError)
+              .max(0)
+              .mul(unit);
+      distances.mul(distances).intoArray(estimates, row);
+    }
+  }
+
+  private double getMaxCodeError() {
+    return Math.sqrt(center.length) * MAX_COMPONENT_ERROR;
+  }
+
+  private void scaleQuery(float[] query, float[] scaledQuery) {
+    for (int index = 0; index < center.length; index++) {
+      scaledQuery[index] = (query[index] - center[index]) * scale;
+    }
+  }
+
+  /**
+   * Returns the rows whose float32 squared distance in code units is within the limit, and leaves
+   * their distances in {@code scratch}.
+   */
+  static long estimateRows(Scratch scratch, int[] words, float maxEstimate) {
+    float[] scaledQuery = scratch.scaledQuery;
     long mask = 0;
     for (int row = 0; row < ROW_COUNT; row += 4 * LANES) {
       FloatVector sums0 = FloatVector.zero(FLOATS);
@@ -151,6 +211,10 @@ public final class ByteCodes {
           break;
         }
       }
+      sums0.intoArray(scratch.estimates, row);
+      sums1.intoArray(scratch.estimates, row + LANES);
+      sums2.intoArray(scratch.estimates, row + 2 * LANES);
+      sums3.intoArray(scratch.estimates, row + 3 * LANES);
       mask |= sums0.compare(LE, maxEstimate).toLong() << row;
       mask |= sums1.compare(LE, maxEstimate).toLong() << (row + LANES);
       mask |= sums2.compare(LE, maxEstimate).toLong() << (row + 2 * LANES);

@@ -51,7 +51,7 @@ public final class KernelWarmUp {
   private final CheckedChunks[] wordBlocks = new CheckedChunks[MAX_WORD_COUNT + 1];
 
   private final float[] query;
-  private final float[] paddedQuery;
+  private final ByteCodes.Scratch byteScratch;
   private final int[] byteCodeWords;
   private final float[] matrix;
   private final float[] results = new float[MAX_COLUMN_COUNT];
@@ -75,8 +75,9 @@ public final class KernelWarmUp {
     vectors = createChunk(mapping, dimension * Float.BYTES);
     Arrays.setAll(wordBlocks, wordCount -> createChunk(mapping, wordCount * WORD_BYTES));
     query = new float[dimension];
-    paddedQuery = new float[ByteCodes.getPaddedDimension(dimension)];
-    byteCodeWords = new int[paddedQuery.length / Integer.BYTES * ByteCodes.ROW_COUNT];
+    byteScratch = new ByteCodes.Scratch(dimension);
+    byteCodeWords =
+        new int[ByteCodes.getPaddedDimension(dimension) / Integer.BYTES * ByteCodes.ROW_COUNT];
     matrix = new float[BLOCK_COUNT * Math.max(dimension, MAX_COLUMN_COUNT)];
     for (int index = 0; index < randomScores.length; index++) {
       randomScores[index] = (short) random.nextInt();
@@ -128,7 +129,8 @@ public final class KernelWarmUp {
             () ->
                 PartKernels.estimateBounds(
                     results, 0, query.length, partRadii, supports, 0, 0, results),
-            () -> ByteCodes.estimateRows(paddedQuery, byteCodeWords, random.nextInt(-1, 1)),
+            () -> ByteCodes.estimateLowerBounds(byteScratch.estimates, 1, 0, 1),
+            () -> ByteCodes.estimateRows(byteScratch, byteCodeWords, random.nextInt(-1, 1)),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->
                 FloatKernels.combineRows(

@@ -31,11 +31,10 @@ public final class PartKernels {
 
   /**
    * Writes the float32 squared distance to each row in {@code [from, to)} of a row-major matrix to
-   * {@code estimates[offset + row]}, and returns the nearest row.
+   * {@code estimates[offset + row]}.
    */
-  public static int estimateRowDistances(
+  public static void estimateRowDistances(
       float[] query, float[] rows, int from, int to, float[] estimates, int offset) {
-    long minKey = Long.MAX_VALUE;
     for (int row = from; row < to; row++) {
       int start = row * query.length;
       FloatVector sums = FloatVector.zero(FLOATS);
@@ -52,16 +51,15 @@ public final class PartKernels {
         sum += difference * difference;
       }
       estimates[offset + row] = sum;
-      minKey = Math.min(minKey, (long) Float.floatToRawIntBits(sum) << 32 | row);
     }
-    return (int) minKey;
   }
 
   /**
    * Writes, for each part, the larger of its distances from the query by its ball and by its
    * half-space. Rounding adds less than 2^-22 of that distance, and 2^-149.
    *
-   * @param estimates from {@code offset} on, the float32 squared distances to the centroids
+   * @param estimates from {@code offset} on, the float32 squared distances to the centroids, or
+   *     less
    * @param radii padded to whole vectors, like the words of the pivot in {@code supports}
    */
   public static void estimateBounds(

@@ -1,8 +1,11 @@
 package dev.coppice.index.part;
 
+import dev.coppice.index.kernel.ByteCodes;
+import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.kernel.PartKernels;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the distance from a query to the rows of each part of one segment, from its distances to
@@ -10,9 +13,18 @@ import java.util.List;
  * SupportTable}). Immutable.
  */
 public final class PartBounds {
+  /** The byte codes of a group take as much memory as 17 centroids, and more instructions. */
+  private static final int MIN_CODED_PART_COUNT = 32;
+
+  /** Codes with more error than this fraction of the median radius would weaken the bounds. */
+  private static final double MAX_RELATIVE_CODE_ERROR = 0.125;
+
   private final int partCount;
   private final float[] centroids;
   private final float[] radii;
+
+  /** By group of {@link ByteCodes#ROW_COUNT} parts: the codes of its centroids, if they suffice. */
+  private final @Nullable ByteCodes[] centroidCodes;
 
   /** By pivot and part, with padded rows. Without a table it has one row that bounds nothing. */
   private final int[] supports;
@@ -29,6 +41,8 @@ public final class PartBounds {
       System.arraycopy(model.featureMap().centroid(), 0, centroids, part * dimension, dimension);
       radii[part] = Math.nextUp((float) model.radius());
     }
+    centroidCodes = new ByteCodes[Math.ceilDiv(partCount, ByteCodes.ROW_COUNT)];
+    Arrays.setAll(centroidCodes, group -> encodeCentroids(group * ByteCodes.ROW_COUNT, dimension));
     int storedPivotCount = supportWords.length / Math.max(1, partCount);
     if (storedPivotCount > partCount || storedPivotCount * partCount != supportWords.length) {
       throw new IllegalArgumentException(
@@ -49,26 +63,33 @@ public final class PartBounds {
   }
 
   /**
-   * Writes each part's float32 squared centroid distance and its bound, from {@code offset} on. It
-   * overwrites {@link PartKernels#padCount} bounds.
+   * Writes each part's approximate squared centroid distance and its bound, from {@code offset} on.
+   * It overwrites {@link PartKernels#padCount} bounds.
    *
    * @return the lowest of those distances
    */
-  public float computeBounds(float[] query, float[] centroidDistances, float[] bounds, int offset) {
+  public float computeBounds(
+      float[] query,
+      ByteCodes.Scratch scratch,
+      float[] centroidDistances,
+      float[] bounds,
+      int offset) {
     if (partCount == 0) {
       return Float.POSITIVE_INFINITY;
     }
-    int pivot =
-        PartKernels.estimateRowDistances(
-            query, centroids, 0, pivotCount, centroidDistances, offset);
-    float pivotDistance = centroidDistances[offset + pivot];
-    float minDistance = pivotDistance;
-    if (pivotCount < partCount) {
-      int nearest =
-          PartKernels.estimateRowDistances(
-              query, centroids, pivotCount, partCount, centroidDistances, offset);
-      minDistance = Math.min(minDistance, centroidDistances[offset + nearest]);
+    for (int group = 0; group < centroidCodes.length; group++) {
+      int from = group * ByteCodes.ROW_COUNT;
+      int to = Math.min(partCount, from + ByteCodes.ROW_COUNT);
+      ByteCodes codes = centroidCodes[group];
+      if (codes == null) {
+        PartKernels.estimateRowDistances(query, centroids, from, to, centroidDistances, offset);
+      } else {
+        codes.computeLowerBounds(query, scratch, centroidDistances, offset + from, to - from);
+      }
     }
+    int pivot = findMinimum(centroidDistances, offset, offset + pivotCount) - offset;
+    float pivotDistance =
+        FloatKernels.estimateSquaredDistance(query, centroids, pivot * query.length);
     PartKernels.estimateBounds(
         centroidDistances,
         offset,
@@ -78,6 +99,31 @@ public final class PartBounds {
         pivot * radii.length,
         pivotDistance,
         bounds);
-    return minDistance;
+    return pivotCount == partCount
+        ? centroidDistances[offset + pivot]
+        : centroidDistances[findMinimum(centroidDistances, offset, offset + partCount)];
+  }
+
+  /** Returns the index of the lowest of the non-negative {@code values[from..to)}. */
+  private static int findMinimum(float[] values, int from, int to) {
+    long minKey = Long.MAX_VALUE;
+    for (int index = from; index < to; index++) {
+      minKey = Math.min(minKey, (long) Float.floatToRawIntBits(values[index]) << 32 | index);
+    }
+    return (int) minKey;
+  }
+
+  private @Nullable ByteCodes encodeCentroids(int from, int dimension) {
+    int to = Math.min(partCount, from + ByteCodes.ROW_COUNT);
+    if (to - from < MIN_CODED_PART_COUNT) {
+      return null;
+    }
+    var codes =
+        new ByteCodes(Arrays.copyOfRange(centroids, from * dimension, to * dimension), dimension);
+    float[] sortedRadii = Arrays.copyOfRange(radii, from, to);
+    Arrays.sort(sortedRadii);
+    return codes.getMaxError() < MAX_RELATIVE_CODE_ERROR * sortedRadii[sortedRadii.length / 2]
+        ? codes
+        : null;
   }
 }

@@ -16,7 +16,8 @@ final class ByteCodesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4, 7, 64})
   void rowExactlyOnTheRadiusIsACandidateAtEveryMagnitude(int dimension) {
-    float[] scratch = new float[ByteCodes.getPaddedDimension(dimension)];
+    var scratch = new ByteCodes.Scratch(dimension);
+    float[] lowerBounds = new float[ByteCodes.ROW_COUNT];
     for (int trial = 0; trial < 400; trial++) {
       double spread = drawMagnitude();
       double offset = random.nextBoolean() ? 0 : drawMagnitude();
@@ -24,11 +25,17 @@ final class ByteCodesTest {
       float[] query =
           drawComponents(dimension, offset, random.nextBoolean() ? spread : drawMagnitude());
       var codes = new ByteCodes(rows, dimension);
+      Arrays.fill(lowerBounds, 0);
+      if (Double.isFinite(codes.getMaxError())) {
+        codes.computeLowerBounds(query, scratch, lowerBounds, 0, ByteCodes.ROW_COUNT);
+      }
       for (int row = 0; row < ByteCodes.ROW_COUNT; row++) {
         float[] vector = Arrays.copyOfRange(rows, row * dimension, (row + 1) * dimension);
         long mask =
             codes.findCandidates(query, Distance.computeSquaredDistance(query, vector), scratch);
         assertThat(mask >>> row & 1).as("trial=%d row=%d", trial, row).isOne();
+        assertThat(lowerBounds[row])
+            .isLessThanOrEqualTo((float) Distance.computeSquaredDistance(query, vector));
       }
     }
   }
@@ -38,10 +45,14 @@ final class ByteCodesTest {
     float[] rows = drawComponents(ByteCodes.ROW_COUNT * 64, 1000, 1);
     float[] query = drawComponents(64, 1000, 1);
     var codes = new ByteCodes(rows, 64);
+    float[] lowerBounds = new float[ByteCodes.ROW_COUNT];
+    codes.computeLowerBounds(query, new ByteCodes.Scratch(64), lowerBounds, 0, lowerBounds.length);
     for (int row = 0; row < ByteCodes.ROW_COUNT; row++) {
       float[] vector = Arrays.copyOfRange(rows, row * 64, (row + 1) * 64);
       double squaredRadius = Distance.computeSquaredDistance(query, vector) / 1.21;
-      assertThat(codes.findCandidates(query, squaredRadius, new float[64]) >>> row & 1).isZero();
+      assertThat(codes.findCandidates(query, squaredRadius, new ByteCodes.Scratch(64)) >>> row & 1)
+          .isZero();
+      assertThat((double) lowerBounds[row]).isGreaterThan(squaredRadius);
     }
   }
 
