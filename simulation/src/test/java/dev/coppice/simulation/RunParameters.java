@@ -58,7 +58,9 @@ record RunParameters(
             isLarge ? LARGE_SHARD_COUNT : random.nextInt(1, 4),
             isLarge ? 12 : Math.max(12, idCount / random.nextInt(1, 6)),
             true,
-            random.nextBoolean());
+            // Clusters of earlier releases have stored either value, which must have no effect.
+            /* isLeaseEnabled= */ random.nextBoolean(),
+            /* isDiskTrusted= */ false);
     boolean hasChurn =
         !scenario.hasRequirement(Requirement.NO_PLANNER_CHURN) && random.nextInt(3) == 0;
     boolean mayFail = !scenario.hasRequirement(Requirement.AVAILABILITY);

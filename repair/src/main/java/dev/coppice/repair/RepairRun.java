@@ -1,9 +1,7 @@
 package dev.coppice.repair;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -12,28 +10,25 @@ import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
-import dev.coppice.server.message.RecoveryCall.PrepareHistory;
+import dev.coppice.repair.eviction.EvictionNotifier;
 import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
-import dev.coppice.server.message.RecoveryCall.SwitchHistory;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One run of {@code coppice recover}: plans, checks the operator's consent, and reports. */
-final class RecoveryRun {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryRun.class);
+final class RepairRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairRun.class);
 
   private static final int MAX_LEASE_WAIT_COUNT = 3;
   private static final int POLL_TIMEOUT_SECONDS = 5;
 
-  private final RecoveryCaller caller;
+  private final RepairCaller caller;
   private final AbsenceMonitor absences;
   private final EvictionNotifier notifier;
   private final RecoverRequest request;
@@ -44,9 +39,9 @@ final class RecoveryRun {
   private int leaseWaitCount;
   private CompletableFuture<Void> nextPoll = Futures.createCompleted();
 
-  RecoveryRun(NodeContext context, EvictionNotifier notifier, RecoverRequest request) {
+  RepairRun(NodeContext context, EvictionNotifier notifier, RecoverRequest request) {
     this.notifier = notifier;
-    caller = new RecoveryCaller(context);
+    caller = new RepairCaller(context);
     absences = new AbsenceMonitor(caller);
     this.request = request;
   }
@@ -70,7 +65,7 @@ final class RecoveryRun {
   private CompletableFuture<Survey> confirmPlan(Survey survey) {
     String extension = plan == null ? null : findPlanExtension(plan, survey);
     if (extension != null) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           "the plan has changed: it now %s; review it without --yes. Nothing was changed"
               .formatted(extension));
     }
@@ -84,7 +79,7 @@ final class RecoveryRun {
         SECONDS.toNanos(POLL_TIMEOUT_SECONDS),
         () ->
             poll.completeExceptionally(
-                RecoveryCaller.createFailure(
+                RepairCaller.createFailure(
                     "the client has not polled the plan for %d s. Nothing was changed"
                         .formatted(POLL_TIMEOUT_SECONDS))));
     return poll.thenApply(_ -> survey);
@@ -156,7 +151,7 @@ final class RecoveryRun {
       return Futures.createCompleted();
     }
     if (!survey.getConflictingAddresses().isEmpty()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           ("two histories of an ID shard have used the same versions, so a merge would drop points"
                   + " of both. The replicas on %s conflict with other voters. Stop the nodes that"
                   + " were absent during the restore to keep the later history, or the restored"
@@ -166,7 +161,7 @@ final class RecoveryRun {
               .formatted(String.join(", ", survey.getConflictingAddresses())));
     }
     if (survey.evictsNodes() && !survey.findOutdatedAddresses().isEmpty()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           ("the plan evicts nodes, which needs the new release on every present node; restart %s"
                   + " with it, without waiting for /readyz, and run the command again. Nothing was"
                   + " changed")
@@ -174,19 +169,19 @@ final class RecoveryRun {
     }
     long[] waitingIds = survey.getGroupIds(Action.TRUST_DISKS);
     if (waitingIds.length > 0 && !request.trustsDisks()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           "%s waits for its absent voters; start them, or pass --trust-disks. Nothing was changed"
               .formatted(Ids.formatGroup(waitingIds[0])));
     }
     if (survey.isDataAtRisk() && !request.acceptsDataLoss()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           (survey.areBothKindsLost()
                   ? "a cell and an ID shard are both lost; start the absent nodes, or"
                   : "a halted ID shard may have writes that the cells lack; to discard them,")
               + " pass --accept-data-loss. Nothing was changed");
     }
     if (survey.mayBeEvicted() && !request.acceptsDataLoss()) {
-      throw RecoveryCaller.createFailure(
+      throw RepairCaller.createFailure(
           "a recovery on an absent node may have evicted the present nodes; start the absent nodes,"
               + " or, if no recovery has run on them, pass --accept-data-loss. Nothing was"
               + " changed");
@@ -194,7 +189,7 @@ final class RecoveryRun {
 
     if (survey.evictsNodes() && !absences.areLeasesExpired(survey.getAbsentNodes())) {
       if (++leaseWaitCount > MAX_LEASE_WAIT_COUNT) {
-        throw RecoveryCaller.createFailure(
+        throw RepairCaller.createFailure(
             "nodes keep starting and stopping; keep each one running or stopped. Nothing was"
                 + " changed");
       }
@@ -212,35 +207,10 @@ final class RecoveryRun {
   }
 
   private CompletableFuture<Void> evictAndRebuild(Survey survey) {
-    boolean trustsDisks = survey.getGroupIds(Action.TRUST_DISKS).length > 0;
-    ClusterHistory history =
-        ClusterHistory.createDescendant(
-            survey.getHistories(), trustsDisks, caller.scheduler.getRandom());
-    checkAbsentNodes(survey);
-    return caller
-        .applyOnNodes(survey.getPresentNodes(), new PrepareHistory(history))
-        .thenRun(() -> checkAbsentNodes(survey))
-        .thenCompose(_ -> switchHistory(survey, new SwitchHistory(history.getId())))
-        .thenCompose(_ -> new Rebuild(caller, survey, notifier, this::recordStep).run());
-  }
-
-  /** The earlier steps wait for quorums and nodes, during which an absent node can return. */
-  private void checkAbsentNodes(Survey survey) {
-    survey.checkVotersAreKnown();
-    if (!absences.areLeasesExpired(survey.getAbsentNodes())) {
-      throw RecoveryCaller.createFailure(
-          "an absent node may have returned, so no node was evicted and no group was rebuilt");
-    }
-  }
-
-  /** The coordinator goes last, so that its crash leaves no switch unknown to the running nodes. */
-  private CompletableFuture<Void> switchHistory(Survey survey, SwitchHistory call) {
-    Map<Boolean, List<NodeRecord>> nodesByIsLocal =
-        survey.getPresentNodes().stream()
-            .collect(Collectors.partitioningBy(node -> node.nodeId() == caller.context.nodeId()));
-    return caller
-        .applyOnNodes(requireNonNull(nodesByIsLocal.get(false)), call)
-        .thenCompose(_ -> caller.applyOnNodes(requireNonNull(nodesByIsLocal.get(true)), call));
+    return new HistoryStarter(caller, survey, absences)
+        .run()
+        .thenCompose(
+            members -> new Rebuild(caller, survey, members, notifier, this::recordStep).run());
   }
 
   private CompletableFuture<Void> resumeGroups(Survey survey) {
