@@ -23,7 +23,6 @@ class CheckedChunksTest {
   private static final int[] CHUNKS = {0, 1};
 
   private final int[] terms = new int[3 * TERM_STRIDE];
-  private final short[] scores = new short[CHUNKS.length * BLOCK_SIZE];
 
   @Test
   void shortCodeCheckDetectsDamage() {
