@@ -28,6 +28,7 @@ final class MovingPointTest {
       IntStream.range(0, 7).mapToObj(index -> "a" + index + ":1").toList();
   private static final int POINT_COUNT = 40;
   private static final int MOVING_ID = POINT_COUNT - 1;
+  private static final float HOME_VALUE = 0.5f;
   private static final long SCAN_DELAY_NANOS = MILLISECONDS.toNanos(80);
 
   enum ClockFault {
@@ -72,7 +73,7 @@ final class MovingPointTest {
     CompletableFuture<Message> reply = startSearch();
     cluster.waitUntil(() -> countScans() == homeScanCount);
 
-    writePoint(MOVING_ID, -1);
+    writePoint(MOVING_ID, HOME_VALUE);
     assertThat(countScans()).isEqualTo(homeScanCount);
     for (Server voter : oldVoters) {
       SimulatedClock clock = voter.process.getClock();
@@ -100,7 +101,7 @@ final class MovingPointTest {
         (_, _, type) -> type.equals("ReportReply") ? Rule.DROP : 0, SECONDS.toNanos(60));
     // The last cursor of the directory then precedes the horizon of the old cell.
     for (int round = 0; round < 8; round++) {
-      writePoint(MOVING_ID, round % 2 == 0 ? -1 : MOVING_ID);
+      writePoint(MOVING_ID, round % 2 == 0 ? HOME_VALUE : MOVING_ID);
       cluster.runSeconds(2);
     }
 

@@ -38,7 +38,9 @@ final class RecoverySearchTest {
 
   private static final long MOVED_ID = 7;
   private static final float OLD_VALUE = MOVED_ID;
-  private static final float NEW_VALUE = 2 * POINT_COUNT;
+
+  /** Within the data's range, because either cell may own the space outside it. */
+  private static final float NEW_VALUE = POINT_COUNT - OLD_VALUE + 0.5f;
 
   private final ManualCluster cluster;
   private final List<Server> servers;

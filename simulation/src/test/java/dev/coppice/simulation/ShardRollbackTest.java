@@ -39,7 +39,8 @@ final class ShardRollbackTest {
   /** Fills two cells. Each point's vector is its id. */
   private static final int TWO_CELL_POINT_COUNT = 1200;
 
-  private static final float OTHER_CELL_VALUE = 2 * TWO_CELL_POINT_COUNT;
+  /** Within the data's range, because either cell may own the space outside it. */
+  private static final float OTHER_CELL_VALUE = TWO_CELL_POINT_COUNT - OLD_VALUE + 0.5f;
 
   private final ManualCluster cluster = new ManualCluster(1);
   private final List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
