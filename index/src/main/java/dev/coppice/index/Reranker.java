@@ -11,6 +11,7 @@ import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last two stages of a scan: a float32 distance for each candidate, then the exact distance for
@@ -20,14 +21,15 @@ final class Reranker {
   private final float[] estimates = new float[BATCH_SIZE];
   private final long[] ids = new long[BATCH_SIZE];
   private final int[] liveRows = new int[BATCH_SIZE];
-  private final float[] vector;
-  private final float[] scaledQuery;
+  private final double[] squaredDistances = new double[Distance.GROUP_SIZE];
+  private final float[] vectors;
+  private final ByteCodes.Scratch scratch;
   private final RowVerifier verifier = new RowVerifier();
   private List<RowView> views = List.of();
 
   Reranker(int dimension) {
-    vector = new float[dimension];
-    scaledQuery = new float[ByteCodes.getPaddedDimension(dimension)];
+    vectors = new float[Distance.GROUP_SIZE * dimension];
+    scratch = new ByteCodes.Scratch(dimension);
   }
 
   /** Sets the views to which view indexes refer. */
@@ -59,7 +61,7 @@ final class Reranker {
           liveMask &=
               buffer
                   .getCodes(row)
-                  .findCandidates(scan.getQuery(), scan.getSquaredRadius(), scaledQuery);
+                  .findCandidates(scan.getQuery(), scan.getSquaredRadius(), scratch);
         }
         rerankBufferedRows(scan, buffer, viewIndex, row, liveMask);
       }
@@ -73,6 +75,40 @@ final class Reranker {
       }
       rerankRows(scan, (Segment) view.source(), viewIndex, liveRows, count);
     }
+  }
+
+  /** Does the same for a part, through its byte codes. Adds the missing ones to {@code codes}. */
+  void rerankWidePart(
+      QueryScan scan, RowView view, int viewIndex, Part part, @Nullable ByteCodes[] codes) {
+    var segment = (Segment) view.source();
+    int end = part.firstRow() + part.model().rowCount();
+    for (int group = 0; group < codes.length; group++) {
+      int firstRow = part.firstRow() + group * ByteCodes.ROW_COUNT;
+      int rowCount = Math.min(ByteCodes.ROW_COUNT, end - firstRow);
+      ByteCodes groupCodes = codes[group];
+      if (groupCodes == null) {
+        groupCodes = encodeRows(segment, firstRow, rowCount);
+        codes[group] = groupCodes;
+      }
+      long mask = groupCodes.findCandidates(scan.getQuery(), scan.getSquaredRadius(), scratch);
+      int count = 0;
+      for (mask &= -1L >>> -rowCount; mask != 0; mask &= mask - 1) {
+        int row = firstRow + Long.numberOfTrailingZeros(mask);
+        liveRows[count] = row;
+        count += 1 - view.deletions().getBit(row);
+      }
+      rerankRows(scan, segment, viewIndex, liveRows, count);
+    }
+  }
+
+  /** The codes outlast the scan, so each row is verified. */
+  private ByteCodes encodeRows(Segment segment, int firstRow, int rowCount) {
+    int dimension = segment.getDimension();
+    float[] rows = new float[rowCount * dimension];
+    for (int index = 0; index < rowCount; index++) {
+      verifier.copyVector(segment, firstRow + index, rows, index * dimension);
+    }
+    return new ByteCodes(rows, dimension);
   }
 
   private void rerankBufferedRows(
@@ -99,7 +135,7 @@ final class Reranker {
     }
     int end = part.firstRow() + part.model().rowCount();
     for (int row = view.findLiveRow(part.firstRow()); row < end; row = view.findLiveRow(row + 1)) {
-      verifier.copyVector(view.source(), row, vector, 0);
+      verifier.copyVector(view.source(), row, vectors, 0);
       long id = view.source().getId(row);
       if (!scan.getCollector().isCandidate(id, squaredDistance)) {
         return;
@@ -129,9 +165,8 @@ final class Reranker {
       for (int index = 0; index < count; index++) {
         ids[index] = getSource(shortlist, from + index).getId(shortlist.getRow(from + index));
       }
-      for (int index = 0; index < count; index++) {
-        offerRow(
-            scan, getSource(shortlist, from + index), shortlist.getRow(from + index), ids[index]);
+      for (int index = 0; index < count; index += Distance.GROUP_SIZE) {
+        offerGroup(scan, from, index, Math.min(count - index, Distance.GROUP_SIZE));
       }
     }
     shortlist.clear();
@@ -141,8 +176,25 @@ final class Reranker {
     return views.get(shortlist.getViewIndex(index)).source();
   }
 
-  private void offerRow(QueryScan scan, RowSource source, int row, long id) {
-    verifier.copyVector(source, row, vector, 0);
-    scan.getCollector().offer(id, Distance.computeSquaredDistance(scan.getQuery(), vector));
+  /** Offers the {@code count} rows from {@code first} of the batch that starts at {@code from}. */
+  private void offerGroup(QueryScan scan, int from, int first, int count) {
+    Shortlist shortlist = scan.getShortlist();
+    float[] query = scan.getQuery();
+    for (int index = 0; index < count; index++) {
+      int position = from + first + index;
+      verifier.copyVector(
+          getSource(shortlist, position),
+          shortlist.getRow(position),
+          vectors,
+          index * query.length);
+    }
+    if (count == 1) {
+      squaredDistances[0] = Distance.computeSquaredDistance(query, vectors);
+    } else {
+      Distance.computeSquaredDistances(query, vectors, squaredDistances);
+    }
+    for (int index = 0; index < count; index++) {
+      scan.getCollector().offer(ids[first + index], squaredDistances[index]);
+    }
   }
 }
