@@ -106,7 +106,7 @@ public final class BulkImporter {
     uploads = new UploadWindow(uploader, onAcknowledged, System::nanoTime, sleepNanos);
     batcher =
         new ShardBatcher(
-            client.getSettings(),
+            client.getSettings().getDefaultCollection(),
             ThreadLocalRandom.current().nextInt(client.getSettings().shardCount()),
             uploads::getBatchRowCount,
             uploads::sendBatch);

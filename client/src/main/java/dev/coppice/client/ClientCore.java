@@ -53,7 +53,7 @@ public final class ClientCore {
     synchronizer.followDescendantHistories();
     caller = new GroupCaller(rpc, map, synchronizer);
     searchSender = new SearchSender(scheduler, map, synchronizer, caller);
-    writeSender = new WriteSender(scheduler, map.getSettings(), caller);
+    writeSender = new WriteSender(scheduler, map.getSettings().getDefaultCollection(), caller);
     adminSender = new AdminSender(rpc, map, synchronizer, caller, timeout.toNanos());
   }
 
@@ -167,7 +167,7 @@ public final class ClientCore {
   public CompletableFuture<@Nullable Void> upsert(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPoints(ids, vectors, getSettings().dimension());
-    return writeSender.write(ids, vectors, identity, writeCaller, createDeadline());
+    return writeSender.write(new PointBatch(ids, vectors), identity, writeCaller, createDeadline());
   }
 
   public CompletableFuture<@Nullable Void> delete(long[] ids, @Nullable WriteIdentity identity) {
@@ -177,7 +177,7 @@ public final class ClientCore {
   public CompletableFuture<@Nullable Void> delete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPointCount(ids.length);
-    return writeSender.write(ids, new float[0], identity, writeCaller, createDeadline());
+    return writeSender.write(PointBatch.createDelete(ids), identity, writeCaller, createDeadline());
   }
 
   /** Runs {@code sendParts}, whose writes for {@code writeCaller} all count as starting now. */

@@ -207,7 +207,8 @@ public final class CoppiceClient implements AutoCloseable {
     }
     var write =
         new DividedWrite(
-            ids, vectors, batch -> core.upsert(batch.ids(), batch.vectors(), null, caller));
+            new PointBatch(ids, vectors),
+            batch -> core.upsert(batch.ids(), batch.vectors(), null, caller));
     return () -> core.runDividedWrite(ids, caller, write::start);
   }
 
@@ -241,7 +242,8 @@ public final class CoppiceClient implements AutoCloseable {
       return () -> core.delete(ids, identity, caller);
     }
     var write =
-        new DividedWrite(ids, new float[0], batch -> core.delete(batch.ids(), null, caller));
+        new DividedWrite(
+            PointBatch.createDelete(ids), batch -> core.delete(batch.ids(), null, caller));
     return () -> core.runDividedWrite(ids, caller, write::start);
   }
 

@@ -2,14 +2,10 @@ package dev.coppice.client;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,36 +18,23 @@ final class DividedWrite {
 
   private static final int MAX_COMPONENT_COUNT = 1 << 20;
 
-  private final long[] ids;
-  private final float[] vectors;
-  private final int rowLength;
+  private final PointBatch points;
   private final Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest;
   private final CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
 
   /** The index of the last row of each id, so that an id has one request and one outcome. */
-  private final int[] rows;
+  private final IntList rows;
 
   private final LongArrayList refusedIds = new LongArrayList();
   private final LongArrayList unknownIds = new LongArrayList();
   private @Nullable WriteException lastFailure;
 
-  /** Prepares an upsert of validated points, or a delete if {@code vectors} is empty. */
+  /** Prepares an upsert of validated points, or a delete if they have no vectors. */
   DividedWrite(
-      long[] ids,
-      float[] vectors,
-      Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
-    this.ids = ids;
-    this.vectors = vectors;
+      PointBatch points, Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
+    this.points = points;
     this.sendRequest = sendRequest;
-    rowLength = vectors.length / ids.length;
-    var seenIds = new LongOpenHashSet(ids.length);
-    var lastRows = new IntArrayList(ids.length);
-    for (int row = ids.length - 1; row >= 0; row--) {
-      if (seenIds.add(ids[row])) {
-        lastRows.add(row);
-      }
-    }
-    rows = IntArrays.reverse(lastRows.toIntArray());
+    rows = points.findLastRows();
   }
 
   static boolean exceedsRequestLimits(int pointCount, int componentCount) {
@@ -64,20 +47,12 @@ final class DividedWrite {
   }
 
   private void sendFrom(int startIndex) {
-    int maxRowCount = Math.min(MAX_ROW_COUNT, MAX_COMPONENT_COUNT / Math.max(1, rowLength));
-    int endIndex = startIndex + Math.min(maxRowCount, rows.length - startIndex);
-    var requestVectors = new float[(endIndex - startIndex) * rowLength];
-    for (int index = startIndex; index < endIndex; index++) {
-      System.arraycopy(
-          vectors,
-          rows[index] * rowLength,
-          requestVectors,
-          (index - startIndex) * rowLength,
-          rowLength);
-    }
+    int maxRowCount =
+        Math.min(MAX_ROW_COUNT, MAX_COMPONENT_COUNT / Math.max(1, points.getRowLength()));
+    int endIndex = startIndex + Math.min(maxRowCount, rows.size() - startIndex);
     var _ =
         sendRequest
-            .apply(new PointBatch(streamIds(startIndex, endIndex).toArray(), requestVectors))
+            .apply(points.selectRows(rows.subList(startIndex, endIndex)))
             .handle(
                 (_, failure) -> {
                   handleOutcome(failure, endIndex);
@@ -105,7 +80,7 @@ final class DividedWrite {
       unknownIds.addElements(unknownIds.size(), e.getUnknownIds());
       mayContinue = e.hasShardReply();
     }
-    if (mayContinue && endIndex < rows.length) {
+    if (mayContinue && endIndex < rows.size()) {
       sendFrom(endIndex);
     } else if (lastFailure == null) {
       result.complete(null);
@@ -115,17 +90,13 @@ final class DividedWrite {
   }
 
   private WriteException combineFailures(WriteException last, int unsentIndex) {
-    streamIds(unsentIndex, rows.length).forEach(refusedIds::add);
+    rows.subList(unsentIndex, rows.size()).forEach(row -> refusedIds.add(points.ids()[row]));
     return new WriteException(
         unknownIds.isEmpty() ? last.getCode() : ErrorCode.OUTCOME_UNKNOWN,
         "%d ids were refused, %d of them unsent, and %d have an unknown outcome; in the last failed request, %s"
             .formatted(
-                refusedIds.size(), rows.length - unsentIndex, unknownIds.size(), last.getMessage()),
+                refusedIds.size(), rows.size() - unsentIndex, unknownIds.size(), last.getMessage()),
         refusedIds.toLongArray(),
         unknownIds.toLongArray());
-  }
-
-  private LongStream streamIds(int startIndex, int endIndex) {
-    return Arrays.stream(rows, startIndex, endIndex).mapToLong(row -> ids[row]);
   }
 }

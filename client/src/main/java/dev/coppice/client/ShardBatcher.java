@@ -1,6 +1,6 @@
 package dev.coppice.client;
 
-import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -41,17 +41,17 @@ final class ShardBatcher {
 
   /** Creates a batcher that passes each batch, with its shard index, to {@code onBatch}. */
   ShardBatcher(
-      ClusterSettings settings,
+      CollectionSpec collection,
       int firstShardIndex,
       IntSupplier preferredRowCount,
       ObjIntConsumer<PointBatch> onBatch) {
     this.preferredRowCount = preferredRowCount;
     this.onBatch = onBatch;
-    dimension = settings.dimension();
+    dimension = collection.dimension();
     int maxComponentCount =
-        Math.min(MAX_BATCH_COMPONENT_COUNT, MAX_BUFFERED_COMPONENT_COUNT / settings.shardCount());
+        Math.min(MAX_BATCH_COMPONENT_COUNT, MAX_BUFFERED_COMPONENT_COUNT / collection.shardCount());
     maxRowCount = Math.clamp(maxComponentCount / dimension, 1, MAX_BATCH_ROW_COUNT);
-    buffers = new Buffer[settings.shardCount()];
+    buffers = new Buffer[collection.shardCount()];
     Arrays.setAll(buffers, _ -> new Buffer());
     this.firstShardIndex = firstShardIndex;
   }

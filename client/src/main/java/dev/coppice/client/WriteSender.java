@@ -6,8 +6,7 @@ import dev.coppice.client.write.OrderedShardWrite;
 import dev.coppice.client.write.OverlappingWrites;
 import dev.coppice.client.write.ShardWrite;
 import dev.coppice.client.write.WriteCaller;
-import dev.coppice.protocol.cluster.ClusterSettings;
-import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
@@ -20,7 +19,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -33,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Divides a write among the ID shards, and combines their outcomes. */
 final class WriteSender {
   private final Scheduler scheduler;
-  private final ClusterSettings settings;
+  private final CollectionSpec collection;
   private final GroupCaller caller;
 
   private final String clientId;
@@ -46,12 +44,12 @@ final class WriteSender {
   private final OverlappingWrites overlaps = new OverlappingWrites();
   private long nextSequence = 1;
 
-  WriteSender(Scheduler scheduler, ClusterSettings settings, GroupCaller caller) {
+  WriteSender(Scheduler scheduler, CollectionSpec collection, GroupCaller caller) {
 
     this.scheduler = scheduler;
-    this.settings = settings;
+    this.collection = collection;
     this.caller = caller;
-    tokens = new LatestTokens(settings.shardCount());
+    tokens = new LatestTokens(collection.shardCount());
     caller.setRelayWrapper(WriteRequest.class, RelayedWrite::new);
     clientId =
         new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong()).toString();
@@ -69,31 +67,18 @@ final class WriteSender {
         .toArray();
   }
 
-  /** Upserts the points, or deletes the ids if {@code vectors} is empty. */
+  /** Upserts the points, or deletes their ids if they have no vectors. */
   CompletableFuture<@Nullable Void> write(
-      long[] ids,
-      float[] vectors,
+      PointBatch points,
       @Nullable WriteIdentity identity,
       WriteCaller writeCaller,
       long deadlineNanos) {
-    if (ids.length == 0) {
+    if (points.ids().length == 0) {
       return CompletableFuture.completedFuture(null);
     }
     var write = new Write(identity, writeCaller, deadlineNanos);
-    int rowLength = vectors.length / ids.length;
-    groupRowsByShard(ids)
-        .forEach(
-            (shardIndex, rows) -> {
-              long[] shardIds = new long[rows.size()];
-              float[] shardVectors = new float[rows.size() * rowLength];
-              for (int index = 0; index < shardIds.length; index++) {
-                int row = rows.getInt(index);
-                shardIds[index] = ids[row];
-                System.arraycopy(
-                    vectors, row * rowLength, shardVectors, index * rowLength, rowLength);
-              }
-              write.sendShardWrite(shardIndex, shardIds, shardVectors);
-            });
+    groupRowsByShard(points)
+        .forEach((shardIndex, rows) -> write.sendShardWrite(shardIndex, points.selectRows(rows)));
     return write.future;
   }
 
@@ -107,16 +92,14 @@ final class WriteSender {
   }
 
   /** Returns the rows for each shard, keeping only the last row of a repeated id. */
-  private Map<Integer, IntList> groupRowsByShard(long[] ids) {
+  private Map<Integer, IntList> groupRowsByShard(PointBatch points) {
     var rowsByShard = new LinkedHashMap<Integer, IntList>();
-    var seenIds = new LongOpenHashSet(ids.length);
-    for (int row = ids.length - 1; row >= 0; row--) {
-      if (seenIds.add(ids[row])) {
-        rowsByShard
-            .computeIfAbsent(
-                Ids.findShardIndex(ids[row], settings.shardCount()), _ -> new IntArrayList())
-            .add(row);
-      }
+    IntList rows = points.findLastRows();
+    for (int index = rows.size() - 1; index >= 0; index--) {
+      int row = rows.getInt(index);
+      rowsByShard
+          .computeIfAbsent(collection.findShardIndex(points.ids()[row]), _ -> new IntArrayList())
+          .add(row);
     }
     return rowsByShard;
   }
@@ -147,7 +130,7 @@ final class WriteSender {
       }
     }
 
-    void sendShardWrite(int shardIndex, long[] ids, float[] vectors) {
+    void sendShardWrite(int shardIndex, PointBatch points) {
       pendingShardCount++;
       Function<WritePrecondition, WriteRequest> createRequest =
           precondition ->
@@ -156,15 +139,15 @@ final class WriteSender {
                   identity.clientId(),
                   identity.sequence(),
                   isOwnIdentity ? openSequences.firstLong() : identity.sequence(),
-                  ids,
-                  vectors,
+                  points.ids(),
+                  points.vectors(),
                   Replies.getRemainingMillis(scheduler, deadlineNanos),
                   precondition);
       new OrderedShardWrite(
               createContext(this::recordResult),
               overlaps,
               callNumber,
-              ids,
+              points.ids(),
               (pendingIds, mapPrecondition, onDone) ->
                   new ShardWrite(
                           createContext(onDone),

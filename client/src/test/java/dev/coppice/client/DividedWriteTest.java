@@ -28,8 +28,7 @@ class DividedWriteTest {
     var stored = new HashMap<Long, Float>();
     var write =
         new DividedWrite(
-            ids,
-            vectors,
+            new PointBatch(ids, vectors),
             batch -> {
               Limits.checkPoints(batch.ids(), batch.vectors(), 2);
               for (int row = 0; row < batch.ids().length; row++) {
@@ -46,8 +45,7 @@ class DividedWriteTest {
     var requests = new ArrayList<long[]>();
     var write =
         new DividedWrite(
-            LongStream.range(0, 150_000).toArray(),
-            new float[0],
+            PointBatch.createDelete(LongStream.range(0, 150_000).toArray()),
             batch -> {
               requests.add(batch.ids());
               return requests.size() > 2
@@ -72,8 +70,7 @@ class DividedWriteTest {
     var replies = new ArrayList<CompletableFuture<Void>>();
     var write =
         new DividedWrite(
-            LongStream.range(0, 20_000).toArray(),
-            new float[0],
+            PointBatch.createDelete(LongStream.range(0, 20_000).toArray()),
             _ -> {
               replies.add(new CompletableFuture<>());
               return replies.getLast();
@@ -102,8 +99,7 @@ class DividedWriteTest {
     var requests = new ArrayList<long[]>();
     var write =
         new DividedWrite(
-            ids,
-            new float[0],
+            PointBatch.createDelete(ids),
             batch -> {
               requests.add(batch.ids());
               long lastId = batch.ids()[batch.ids().length - 1];

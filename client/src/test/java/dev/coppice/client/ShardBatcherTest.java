@@ -2,7 +2,7 @@ package dev.coppice.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,7 +18,7 @@ final class ShardBatcherTest {
     List<Integer> shardIndexes = new ArrayList<>();
     var batcher =
         new ShardBatcher(
-            new ClusterSettings(1, 5, 1000, true),
+            new CollectionSpec(1, 5),
             3,
             () -> 1000,
             (_, shardIndex) -> shardIndexes.add(shardIndex));
@@ -33,7 +33,7 @@ final class ShardBatcherTest {
     Map<Long, List<Float>> actual = new HashMap<>();
     var batcher =
         new ShardBatcher(
-            new ClusterSettings(2, 5, 1000, true),
+            new CollectionSpec(2, 5),
             0,
             () -> 50,
             (batch, shardIndex) -> {

@@ -180,6 +180,10 @@ public final class PointStore {
     return new Row(id, bestSource.getVersion(bestRow), vector);
   }
 
+  public int getDimension() {
+    return dimension;
+  }
+
   /** Returns the number of rows. */
   public long getRowCount() {
     return rowCount;

@@ -122,7 +122,7 @@ public final class Snapshot {
     return this;
   }
 
-  int getDimension() {
+  public int getDimension() {
     return dimension;
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.index.PointStore;
 import dev.coppice.planner.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -238,11 +239,13 @@ final class NodeServices implements GroupFactory {
 
   @Override
   public StateMachine createMachine(long groupId, byte[] metadata, List<PointStore> stores) {
+    CollectionSpec collection = context.getSettings().getDefaultCollection();
     if (Ids.isCell(groupId)) {
-      return new Cell(context, groupId, metadata, stores, replicas.getScrubber()::removeUsers);
+      return new Cell(
+          context, collection, groupId, metadata, stores, replicas.getScrubber()::removeUsers);
     }
     return Ids.isShard(groupId)
-        ? new IdShard(context, Ids.getShardIndex(groupId), metadata, stores)
+        ? new IdShard(context, collection, Ids.getShardIndex(groupId), metadata, stores)
         : new Directory(context, metadata);
   }
 

@@ -33,4 +33,8 @@ public record ClusterSettings(
       int dimension, int shardCount, int maxCellSize, boolean isBalancerEnabled) {
     this(dimension, shardCount, maxCellSize, isBalancerEnabled, false, false);
   }
+
+  public CollectionSpec getDefaultCollection() {
+    return new CollectionSpec(dimension, shardCount);
+  }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -80,6 +81,7 @@ public final class Cell implements StateMachine {
   private final long startNanos;
   private final LongConsumer onCorruptFile;
   private final ReplicaStagger stagger;
+  private final CollectionSpec collection;
   private final long label;
   private final PointStore points;
   private final WatermarkTable watermarks = new WatermarkTable();
@@ -102,12 +104,14 @@ public final class Cell implements StateMachine {
    */
   public Cell(
       NodeContext context,
+      CollectionSpec collection,
       long label,
       byte[] encodedMetadata,
       List<PointStore> stores,
       LongConsumer onCorruptFile) {
     this.context = context;
     this.onCorruptFile = onCorruptFile;
+    this.collection = collection;
     this.label = label;
     startNanos = context.nanoTime();
     regionPublisher = new RegionPublisher(context);
@@ -120,10 +124,13 @@ public final class Cell implements StateMachine {
             ? new Metadata(
                 CellRegions.createInitial(label), List.of(), null, null, List.of(), false)
             : METADATA_CODEC.decode(encodedMetadata);
-    points = stores.isEmpty() ? context.createStore(true) : stores.get(0);
+    points = stores.isEmpty() ? context.createStore(collection, true) : stores.get(0);
     handoffs =
         new CellHandoffs(
-            context, stores.isEmpty() ? context.createStore(true) : stores.get(1), metadata);
+            context,
+            collection,
+            stores.isEmpty() ? context.createStore(collection, true) : stores.get(1),
+            metadata);
     regions = metadata.regions().compactPaths();
     watermarks.merge(metadata.watermarks());
     isRetired = metadata.isRetired();
@@ -136,6 +143,10 @@ public final class Cell implements StateMachine {
       beginOutgoing(outgoing);
     }
     publishFacts();
+  }
+
+  public CollectionSpec getCollection() {
+    return collection;
   }
 
   public long getLabel() {
@@ -323,7 +334,7 @@ public final class Cell implements StateMachine {
     watermarks.merge(write.watermarks());
     var unownedLeafIds = new LongLinkedOpenHashSet();
     PointChanges accepted = PointChanges.createMutable();
-    int shardCount = context.getSettings().shardCount();
+    int shardCount = collection.shardCount();
     for (PointChanges.Insertion insertion : write.changes().insertions()) {
       if (!isWritable(insertion.leafId())) {
         unownedLeafIds.add(insertion.leafId());
@@ -343,7 +354,7 @@ public final class Cell implements StateMachine {
         departures.addDeparture(departure);
       }
     }
-    changeChain.addChanges(index, accepted, context.getSettings().dimension());
+    changeChain.addChanges(index, accepted, collection.dimension());
     accepted.applyTo(points);
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);

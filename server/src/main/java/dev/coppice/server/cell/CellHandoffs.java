@@ -3,6 +3,7 @@ package dev.coppice.server.cell;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.cell.Cell.IncomingHandoff;
 import dev.coppice.server.cell.CellCommand.StageChunk;
 import dev.coppice.server.message.HandoffAttempt;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CellHandoffs {
   private final NodeContext context;
+  private final CollectionSpec collection;
 
   /** The last handoff activated from each donor, which makes its delayed messages harmless. */
   private final NavigableMap<Long, HandoffAttempt> activations = new TreeMap<>();
@@ -38,8 +40,10 @@ final class CellHandoffs {
   /** Present while an outgoing handoff is not sealed. */
   private @Nullable MovingPoints movingPoints;
 
-  CellHandoffs(NodeContext context, PointStore store, Cell.Metadata metadata) {
+  CellHandoffs(
+      NodeContext context, CollectionSpec collection, PointStore store, Cell.Metadata metadata) {
     this.context = context;
+    this.collection = collection;
     this.store = store;
     outgoing = metadata.outgoing();
     incoming = metadata.incoming();
@@ -122,7 +126,7 @@ final class CellHandoffs {
     boolean isSealed = requireNonNull(outgoing).isSealed();
     outgoing = null;
     releaseMovingPoints();
-    replaceStore(context.createStore(true));
+    replaceStore(context.createStore(collection, true));
     context.counters().increment(isSealed ? Counter.HANDOFFS_FINISHED : Counter.HANDOFFS_ABORTED);
   }
 
@@ -141,7 +145,7 @@ final class CellHandoffs {
       }
     }
     incoming = new IncomingHandoff(attempt, 0, new long[0]);
-    replaceStore(context.createStore(true));
+    replaceStore(context.createStore(collection, true));
     return HandoffStatus.ACCEPTED;
   }
 
@@ -180,7 +184,7 @@ final class CellHandoffs {
       return HandoffStatus.REFUSED;
     }
     if (!incoming.isActivated()) {
-      replaceStore(context.createStore(true));
+      replaceStore(context.createStore(collection, true));
       context.counters().increment(Counter.STAGINGS_DISCARDED);
     }
     incoming = null;

@@ -45,7 +45,7 @@ public final class CellLeader implements LeaderRole {
     this.replica = replica;
     this.cell = (Cell) replica.getMachine();
     this.operations = operations;
-    watermarkFilter = new WatermarkFilter(context, cell.getWatermarks());
+    watermarkFilter = new WatermarkFilter(context, cell.getCollection(), cell.getWatermarks());
   }
 
   public Operations getOperations() {

@@ -56,8 +56,7 @@ public final class MovingPoints {
     this.context = context;
     this.store = store;
     this.stagger = stagger;
-    predicate =
-        LeafSelector.create(context.getSettings().dimension(), regions.getPaths(), movedLeafIds);
+    predicate = LeafSelector.create(store.getDimension(), regions.getPaths(), movedLeafIds);
     selection = store.select(predicate);
     compactionStartNanos =
         context.nanoTime() + stagger.chooseDelayNanos(MAX_COMPACTION_DELAY_NANOS);

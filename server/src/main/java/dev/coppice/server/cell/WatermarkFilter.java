@@ -1,6 +1,6 @@
 package dev.coppice.server.cell;
 
-import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.Watermark;
@@ -20,10 +20,13 @@ import java.util.List;
  */
 final class WatermarkFilter {
   private final NodeContext context;
+  private final CollectionSpec collection;
   private final WatermarkTable watermarks = new WatermarkTable();
 
-  WatermarkFilter(NodeContext context, List<Watermark> appliedWatermarks) {
+  WatermarkFilter(
+      NodeContext context, CollectionSpec collection, List<Watermark> appliedWatermarks) {
     this.context = context;
+    this.collection = collection;
     watermarks.merge(appliedWatermarks);
   }
 
@@ -52,7 +55,6 @@ final class WatermarkFilter {
   }
 
   private boolean isCompleted(long id, long version) {
-    int shardIndex = Ids.findShardIndex(id, context.getSettings().shardCount());
-    return watermarks.isCompleted(shardIndex, version);
+    return watermarks.isCompleted(collection.findShardIndex(id), version);
   }
 }

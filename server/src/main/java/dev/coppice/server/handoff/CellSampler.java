@@ -27,7 +27,7 @@ record CellSampler(NodeContext context, Cell cell) {
   /** Returns a supplier, for any thread, of a copy of the node's current routing tree. */
   Supplier<RoutingTree> captureTree() {
     List<TreeNode> nodes = context.map().getTree().getNodes();
-    int dimension = context.getSettings().dimension();
+    int dimension = cell.getCollection().dimension();
     return () -> RoutingTree.create(dimension, nodes);
   }
 
@@ -47,7 +47,7 @@ record CellSampler(NodeContext context, Cell cell) {
     Snapshot snapshot = cell.getPoints().acquireSnapshot();
     List<QueryBall> queries = cell.getLoad().getQuerySample();
     var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
-    int dimension = context.getSettings().dimension();
+    int dimension = cell.getCollection().dimension();
     context
         .workers()
         .<Runnable>submit(

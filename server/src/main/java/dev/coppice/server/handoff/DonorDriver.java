@@ -112,7 +112,7 @@ final class DonorDriver {
     maxChangeCount =
         PointChanges.getMaxCount(
             Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes()),
-            context.getSettings().dimension());
+            cell.getCollection().dimension());
     startNanos = context.nanoTime();
     freezeStartNanos = startNanos;
   }
@@ -349,7 +349,7 @@ final class DonorDriver {
         .counters()
         .add(
             Counter.COPIED_BYTES,
-            (long) changes.insertions().size() * Float.BYTES * context.getSettings().dimension());
+            (long) changes.insertions().size() * Float.BYTES * cell.getCollection().dimension());
     return new HandoffChunk(recipientLabel, attempt, chunkCount++, changes);
   }
 

@@ -200,7 +200,7 @@ final class OperationStarter {
             lane,
             Math.min(
                 CellSample.MAX_POINT_COUNT,
-                MAX_SAMPLE_COMPONENTS / context.getSettings().dimension()),
+                MAX_SAMPLE_COMPONENTS / cell.getCollection().dimension()),
             (sample, _, random) -> plan.apply(sample, random),
             result -> {
               if (!isClosed.getAsBoolean()) {

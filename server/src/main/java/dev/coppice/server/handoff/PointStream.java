@@ -32,7 +32,7 @@ final class PointStream {
     this.onCorruptFile = onCorruptFile;
     this.context = context;
     this.isMoving = isMoving;
-    dimension = context.getSettings().dimension();
+    dimension = store.getDimension();
     snapshot = store.acquireSnapshot();
     cursor = snapshot.openCursor();
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
@@ -44,6 +45,7 @@ public final class IdShard implements StateMachine {
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final OkReply OK = new OkReply();
 
+  private final CollectionSpec collection;
   private final int shardIndex;
   private final int dimension;
   private final PointStore rows;
@@ -60,11 +62,16 @@ public final class IdShard implements StateMachine {
   private long intentBytes;
 
   public IdShard(
-      NodeContext context, int shardIndex, byte[] encodedMetadata, List<PointStore> stores) {
+      NodeContext context,
+      CollectionSpec collection,
+      int shardIndex,
+      byte[] encodedMetadata,
+      List<PointStore> stores) {
+    this.collection = collection;
     this.shardIndex = shardIndex;
-    dimension = context.getSettings().dimension();
+    dimension = collection.dimension();
     sessions = new SessionTable();
-    rows = stores.isEmpty() ? context.createStore(false) : stores.getFirst();
+    rows = stores.isEmpty() ? context.createStore(collection, false) : stores.getFirst();
     order = new WriteOrder(shardIndex, context.map(), context.caches().recentWrites());
     if (encodedMetadata.length > 0) {
       Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
@@ -84,6 +91,10 @@ public final class IdShard implements StateMachine {
   /** Returns how many writes have changed a point. */
   public long getLastVersion() {
     return lastVersion;
+  }
+
+  public CollectionSpec getCollection() {
+    return collection;
   }
 
   public int getShardIndex() {

@@ -61,7 +61,9 @@ public final class ShardRecovery {
       NodeContext context, IdShard shard, List<byte[]> commands) {
     var writes = new ArrayList<OpenWrite>();
     shard.getOpenIntents().forEach(intent -> writes.add(createOpenWrite(intent, true)));
-    var copy = new IdShard(context, shard.getShardIndex(), shard.saveMetadata(), List.of());
+    var copy =
+        new IdShard(
+            context, shard.getCollection(), shard.getShardIndex(), shard.saveMetadata(), List.of());
     try {
       commands.stream()
           .flatMapToLong(command -> Arrays.stream(shard.findLookupIds(command)))

@@ -299,7 +299,7 @@ final class LoadSampler {
           LeaderCapacity.estimateMaxMemberCount(
               getSteadyMessageNanos(),
               getRates(cell.getLabel()).writeRate(),
-              context.getSettings().dimension()));
+              cell.getCollection().dimension()));
     }
     return replica.getLeaderRole() == null
         ? null

@@ -3,6 +3,7 @@ package dev.coppice.server.runtime;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -71,8 +72,8 @@ public record NodeContext(
     return scheduler.nanoTime();
   }
 
-  public PointStore createStore(boolean isSearchable) {
-    return new PointStore(getSettings().dimension(), isSearchable, catalog, tuning.store());
+  public PointStore createStore(CollectionSpec collection, boolean isSearchable) {
+    return new PointStore(collection.dimension(), isSearchable, catalog, tuning.store());
   }
 
   /**

@@ -132,7 +132,7 @@ final class CellChecks {
           context
               .map()
               .getTree()
-              .findLeaf(message.vectors(), row * context.getSettings().dimension());
+              .findLeaf(message.vectors(), row * view.getShard().getCollection().dimension());
       newLeaves[row] = leaf;
     }
     return leaf;

@@ -169,7 +169,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
 
   @Override
   public long getSessionLimitBytes() {
-    return memory.getSessionLimitBytes(shard.getSessions().getHeapBytes());
+    return memory.getSessionLimitBytes(shard.getCollection(), shard.getSessions().getHeapBytes());
   }
 
   @Override

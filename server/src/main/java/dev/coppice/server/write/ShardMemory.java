@@ -3,6 +3,7 @@ package dev.coppice.server.write;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.replica.WriteAdmission;
 import dev.coppice.server.runtime.NodeContext;
@@ -90,11 +91,11 @@ public final class ShardMemory {
   }
 
   /** Returns the share of the sessions' memory of a shard whose sessions take {@code usedBytes}. */
-  long getSessionLimitBytes(long usedBytes) {
+  long getSessionLimitBytes(CollectionSpec collection, long usedBytes) {
     long nodeBytes =
         Math.max(
             MIN_SESSION_LIMIT_BYTES, SESSION_LIMIT_FACTOR * context.tuning().writeMemoryBytes());
-    long minShareBytes = nodeBytes / context.getSettings().shardCount();
+    long minShareBytes = nodeBytes / collection.shardCount();
     return usedBytes < minShareBytes
         ? minShareBytes
         : nodeBytes / Math.max(1, admission.countShardReplicas());

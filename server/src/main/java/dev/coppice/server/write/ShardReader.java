@@ -216,7 +216,7 @@ public final class ShardReader {
   }
 
   private void readPage(Snapshot snapshot, RowCursor cursor, Request request) {
-    int dimension = context.getSettings().dimension();
+    int dimension = snapshot.getDimension();
     int maxCount = PointChanges.getMaxCount(4 * context.tuning().chunkBytes(), dimension);
     long nextCursorId = context.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
     openPageCount++;

@@ -6,6 +6,7 @@ import dev.coppice.index.InMemorySegmentStorage;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.StoreOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -114,7 +115,7 @@ public final class CellFixture implements Transport {
   }
 
   Cell createCell(long label) {
-    return new Cell(context, label, new byte[0], List.of(), _ -> {});
+    return new Cell(context, getCollection(), label, new byte[0], List.of(), _ -> {});
   }
 
   Message apply(Cell cell, CellCommand command) {
@@ -167,5 +168,9 @@ public final class CellFixture implements Transport {
     public Role getRole() {
       return Role.NODE;
     }
+  }
+
+  public CollectionSpec getCollection() {
+    return context.getSettings().getDefaultCollection();
   }
 }

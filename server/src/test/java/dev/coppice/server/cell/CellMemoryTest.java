@@ -58,7 +58,13 @@ final class CellMemoryTest {
     fixture.beginSplit();
     Cell donor = fixture.donor;
     var restored =
-        new Cell(fixture.context, DONOR, donor.saveMetadata(), donor.getStores(), _ -> {});
+        new Cell(
+            fixture.context,
+            fixture.getCollection(),
+            DONOR,
+            donor.saveMetadata(),
+            donor.getStores(),
+            _ -> {});
 
     TreeNode root = fixture.context.map().getTree().getNode(TreeNode.ROOT_ID);
     assertThat(restored.getRegions().pathNodes().getFirst().division())

@@ -84,7 +84,12 @@ final class CellTest {
     for (Cell cell : List.of(donor, recipient)) {
       var restored =
           new Cell(
-              fixture.context, cell.getLabel(), cell.saveMetadata(), cell.getStores(), _ -> {});
+              fixture.context,
+              fixture.getCollection(),
+              cell.getLabel(),
+              cell.saveMetadata(),
+              cell.getStores(),
+              _ -> {});
       assertThat(restored.getRegions().ownsLeaf(MOVED_LEAF)).isTrue();
       assertThat(write(restored, createInsertions(MOVED_LEAF, 50, 50))).containsExactly(MOVED_LEAF);
     }
@@ -114,7 +119,13 @@ final class CellTest {
     fixture.insertPoints(-10, 19);
     long handoffId = fixture.beginSplit();
     var restored =
-        new Cell(fixture.context, DONOR, donor.saveMetadata(), donor.getStores(), _ -> {});
+        new Cell(
+            fixture.context,
+            fixture.getCollection(),
+            DONOR,
+            donor.saveMetadata(),
+            donor.getStores(),
+            _ -> {});
 
     assertThat(fixture.apply(restored, new Seal(handoffId))).isEqualTo(ACCEPTED);
     assertThat(restored.getHandoffPoints().getRowCount()).isEqualTo(20);

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 final class ShardRecoveryTest {
   private static final long REPLACEMENT_VERSION = 1001;
 
-  private final IdShard shard = new IdShard(new CellFixture().context, 0, new byte[0], List.of());
+  private final CellFixture fixture = new CellFixture();
+  private final IdShard shard =
+      new IdShard(fixture.context, fixture.getCollection(), 0, new byte[0], List.of());
 
   @Test
   void refillEndsWithTheFirstVersion() {

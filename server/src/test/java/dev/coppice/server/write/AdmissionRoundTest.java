@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 /** Rounds on a shard whose cells are all available, and where a row takes {@code rowMillis}. */
 final class AdmissionRoundTest implements ShardView {
   private final CellFixture fixture = new CellFixture();
-  private final IdShard shard = new IdShard(fixture.context, 0, new byte[0], List.of());
+  private final IdShard shard =
+      new IdShard(fixture.context, fixture.getCollection(), 0, new byte[0], List.of());
   private final IdReservations reservations = new IdReservations(fixture.scheduler, () -> {});
   private long rowMillis;
 

@@ -34,7 +34,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
   private static final int SESSION_LIMIT_BYTES = 100_000;
 
   private final CellFixture fixture = new CellFixture();
-  private final IdShard shard = new IdShard(fixture.context, 0, new byte[0], List.of());
+  private final IdShard shard =
+      new IdShard(fixture.context, fixture.getCollection(), 0, new byte[0], List.of());
   private final IdReservations reservations = new IdReservations(fixture.scheduler, () -> {});
   private final IntentTask stuckTask =
       new IntentTask(this, new Intent(STUCK_ID, 1, new float[1], 0, null), 0);
