@@ -109,7 +109,9 @@ final class WriteSenderTest implements Transport, Connection {
   void overloadCountsAsAShardReply() throws InterruptedException {
     long[] ids = {FIRST_ID};
     long deadlineNanos = loop.nanoTime() + Duration.ofSeconds(3).toNanos();
-    var result = loop.call(() -> sender.write(new PointBatch(ids, new float[1]), null, caller, deadlineNanos));
+    var result =
+        loop.call(
+            () -> sender.write(new PointBatch(ids, new float[1]), null, caller, deadlineNanos));
     while (!result.isDone()) {
       Envelope request = requests.poll(10, TimeUnit.MILLISECONDS);
       if (request != null) {
@@ -239,7 +241,9 @@ final class WriteSenderTest implements Transport, Connection {
             new Placement(Ids.getShardGroupId(1), 1, new long[] {1}, NO_IDS)));
     var rpc = new Rpc(loop, this, null);
     return new WriteSender(
-        loop, SETTINGS.getDefaultCollection(), new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))));
+        loop,
+        SETTINGS.getDefaultCollection(),
+        new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))));
   }
 
   /** Upserts the ids with their row indexes as vectors. */
@@ -249,7 +253,8 @@ final class WriteSenderTest implements Transport, Connection {
       vectors[row] = row;
     }
     long deadlineNanos = loop.nanoTime() + Duration.ofMinutes(1).toNanos();
-    return loop.call(() -> sender.write(new PointBatch(ids, vectors), identity, caller, deadlineNanos));
+    return loop.call(
+        () -> sender.write(new PointBatch(ids, vectors), identity, caller, deadlineNanos));
   }
 
   private WriteRequest answerRequest(Envelope request, Message reply) {
