@@ -9,4 +9,16 @@
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-gateway</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-repair</artifactId><version>${project.version}</version></dependency>
   </dependencies>
+
+  <profiles>
+    <profile>
+      <id>compile-tests</id>
+      <activation><property><name>!maven.test.skip</name></property></activation>
+      <dependencies>
+        <dependency><groupId>dev.coppice</groupId><artifactId>coppice-index</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+        <dependency><groupId>dev.coppice</groupId><artifactId>coppice-protocol</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+        <dependency><groupId>dev.coppice</groupId><artifactId>coppice-server</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

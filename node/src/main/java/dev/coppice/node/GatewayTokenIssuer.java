@@ -49,8 +49,9 @@ record GatewayTokenIssuer(HttpTokenIssuer issuer, Executor ownerThread) implemen
   private <T extends @Nullable Object> CompletableFuture<T> callOwnerThread(
       Supplier<CompletableFuture<T>> start, T fallback) {
     try {
-      return CompletableFuture.completedFuture(start)
-          .<T>thenComposeAsync(Supplier::get, ownerThread)
+      // Unlike thenComposeAsync, supplyAsync throws the executor's rejection to its caller.
+      return CompletableFuture.supplyAsync(start, ownerThread)
+          .<T>thenCompose(result -> result)
           .completeOnTimeout(fallback, TIMEOUT_SECONDS, SECONDS);
     } catch (RejectedExecutionException _) {
       return CompletableFuture.completedFuture(fallback);
