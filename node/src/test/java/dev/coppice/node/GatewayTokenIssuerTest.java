@@ -14,14 +14,21 @@ final class GatewayTokenIssuerTest {
   @Test
   void stoppedOwnerThreadLeavesTheRefusalToTheWrite() {
     NodeContext context = new CellFixture().context;
-    var issuer = new GatewayTokenIssuer(
-        new HttpTokenIssuer(context.nodeId(), context.rpc(), context.map(), context.caller(), context.caches().recentWrites()),
-        _ -> {
-          throw new RejectedExecutionException("the event loop is closed");
-        });
+    var issuer =
+        new GatewayTokenIssuer(
+            new HttpTokenIssuer(
+                context.nodeId(),
+                context.rpc(),
+                context.map(),
+                context.caller(),
+                context.caches().recentWrites()),
+            _ -> {
+              throw new RejectedExecutionException("the event loop is closed");
+            });
     long[] ids = {1};
 
     assertThat(issuer.refreshShardTokens(ids)).isCompleted();
-    assertThat(issuer.resolveToken(new HttpToken(context.nodeId() + 1, 1, 1), ids)).isCompletedWithValue(Optional.empty());
+    assertThat(issuer.resolveToken(new HttpToken(context.nodeId() + 1, 1, 1), ids))
+        .isCompletedWithValue(Optional.empty());
   }
 }
