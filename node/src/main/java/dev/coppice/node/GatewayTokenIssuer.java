@@ -46,6 +46,7 @@ record GatewayTokenIssuer(HttpTokenIssuer issuer, Executor ownerThread) implemen
   }
 
   /** Returns {@code fallback} if the owner thread has stopped or does not finish in time. */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose awaits the nested future.
   private <T extends @Nullable Object> CompletableFuture<T> callOwnerThread(
       Supplier<CompletableFuture<T>> start, T fallback) {
     try {
