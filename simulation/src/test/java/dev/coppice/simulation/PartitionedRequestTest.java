@@ -131,15 +131,11 @@ final class PartitionedRequestTest {
             .filter(candidate -> findNeededCells(candidate).size() == 1)
             .findFirst()
             .orElseGet(() -> Query.create(workload.createVectors(1), 1).withMaxDistance(0));
-    long label = tree.findLeaf(query.vector()).owner();
-    for (int count = 0;
-        count < 100 && !cluster.getPlacements().get(label).hasIdleVoters();
-        count++) {
-      simulation.operator.sendOrder(
-          Operator.Order.ADD_READ_REPLICA, cluster.getPlacements().get(label));
+    for (int count = 0; count < 100 && !findHomePlacement(query).hasIdleVoters(); count++) {
+      simulation.operator.sendOrder(Operator.Order.ADD_READ_REPLICA, findHomePlacement(query));
       simulation.events.runFor(MILLISECONDS.toNanos(300));
     }
-    long[] learnerNodeIds = cluster.getPlacements().get(label).learnerNodeIds();
+    long[] learnerNodeIds = findHomePlacement(query).learnerNodeIds();
     assertThat(learnerNodeIds).hasSizeGreaterThanOrEqualTo(Placement.MIN_LEARNERS_FOR_IDLE_VOTERS);
     List<String> isolated =
         cluster.getMachines().stream()
@@ -153,6 +149,14 @@ final class PartitionedRequestTest {
         (source, destination) -> isolated.contains(source) != isolated.contains(destination),
         /* graceNanos= */ 0,
         () -> query.withTimeout(timeout));
+  }
+
+  /** Uses the nodes' current trees, because the planner may merge the cell at any time. */
+  private Placement findHomePlacement(Query query) {
+    for (SimulatedMachine machine : simulation.cluster.getMachines()) {
+      tree.merge(machine.getNode().getContext().map().getTree().getNodes());
+    }
+    return simulation.cluster.getPlacements().get(tree.findLeaf(query.vector()).owner());
   }
 
   /** Each cell has a majority, but only one node reaches all of them. */
