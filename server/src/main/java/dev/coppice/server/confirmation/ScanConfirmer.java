@@ -74,10 +74,13 @@ public final class ScanConfirmer {
     tickTimer = new DeadlineTimer(context.scheduler(), this::deferTick);
   }
 
-  /** Returns whether the cell's oldest round is overdue, so that another replica may be faster. */
+  /**
+   * Returns whether another replica is probably faster, because the cell's oldest round is overdue
+   * or this replica is recovering.
+   */
   public boolean isStalled(long label) {
     CellRounds cell = cellsByLabel.get(label);
-    return cell != null && cell.isStalled;
+    return (cell != null && cell.isStalled) || barriers.getProbeStates().findState(label) == null;
   }
 
   /** Returns the longest time that a voter has lately asked to leave between two rounds. */
