@@ -29,7 +29,8 @@ final class OutageWait {
   }
 
   /** Records an attempt that has found a cell unavailable. */
-  void recordFailure(long sentNanos) {
+  void recordFailure(long sentNanos, long nowNanos) {
+    queue.backlog.recordOutage(nowNanos);
     firstFailureSentNanos = Math.min(firstFailureSentNanos, sentNanos);
     queue.outageStartNanos = Math.min(queue.outageStartNanos, sentNanos);
   }

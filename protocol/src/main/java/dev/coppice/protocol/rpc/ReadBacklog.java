@@ -14,6 +14,7 @@ final class ReadBacklog {
   private boolean isIncreasing;
   private long sheddingEndNanos;
   private long shedWaitNanos;
+  private long outageEndNanos;
 
   // The reads that have started in the current interval, and the increase of the unserved ones.
   private long intervalStartNanos;
@@ -47,6 +48,15 @@ final class ReadBacklog {
     excessCount++;
     shedWaitNanos = Math.max(getShedWaitNanos(nowNanos), maxWaitNanos);
     sheddingEndNanos = nowNanos + shedWaitNanos;
+  }
+
+  void recordOutage(long nowNanos) {
+    outageEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
+  }
+
+  /** Returns whether a read has recently held a credit only to find a cell unavailable. */
+  boolean hasRecentOutage(long nowNanos) {
+    return nowNanos < outageEndNanos;
   }
 
   private boolean isShedding(long nowNanos) {

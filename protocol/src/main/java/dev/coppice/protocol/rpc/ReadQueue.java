@@ -247,9 +247,11 @@ final class ReadQueue {
                 || hasRecentAnswer(nowNanos);
     // The group whose reads have expired needs no further evidence, which new replicas cannot give.
     // Its evidence extends only to groups on the same nodes; any other overload may be brief.
+    // Reads of an unavailable cell hold credits too, and that backlog says nothing about capacity.
     boolean isSheddingEarly =
-        (isOverloaded && caller.selector.areAllVotersShedding(groupId, nowNanos))
-            || (nowNanos < sheddingEndNanos && backlog.isIncreasing(nowNanos));
+        !backlog.hasRecentOutage(nowNanos)
+            && ((isOverloaded && caller.selector.areAllVotersShedding(groupId, nowNanos))
+                || (nowNanos < sheddingEndNanos && backlog.isIncreasing(nowNanos)));
     // An overload says nothing about a read that may wait much longer than those that failed.
     long shedWaitNanos = isSheddingEarly ? getShedWaitNanos(nowNanos) : 0;
     boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);

@@ -254,14 +254,14 @@ final class ReplicaCall {
       }
       case ErrorReply error when error.code() == ErrorCode.UNAVAILABLE -> {
         lastUnavailableError = error;
-        outageWait.recordFailure(attempt.sentNanos);
+        outageWait.recordFailure(attempt.sentNanos, nowNanos);
         unavailableCount++;
         caller.fallbacks.recordFailure(attempt.peer);
         yield attempt.willRetry;
       }
       case ErrorReply _ -> false;
       case SearchReply search when search.missingCells().length > 0 -> {
-        outageWait.recordFailure(attempt.sentNanos);
+        outageWait.recordFailure(attempt.sentNanos, nowNanos);
         unavailableCount++;
         caller.fallbacks.recordFailure(attempt.peer);
         partialOutcome = chooseOutcome(reply, attempt.peer.address);
