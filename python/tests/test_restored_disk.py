@@ -21,6 +21,8 @@ pytestmark = pytest.mark.skipif(not Path("/dev/shm").is_dir(), reason="a node de
 DIMENSION = 256
 ROW_COUNT = 40_000
 TIMEOUT_SECONDS = 120
+# `recover` rebuilds the ID shard, which then refuses writes for this long. An import keeps retrying.
+READ_ONLY_SECONDS = 120
 
 
 @pytest.fixture
@@ -114,7 +116,7 @@ def test_running_import_detects_lost_rows(node: LocalCluster, tmp_path: Path) ->
         with restore_disk(node, tmp_path / "copy"):
             pass
         process.send_signal(signal.SIGCONT)
-        exit_code = process.wait(TIMEOUT_SECONDS)
+        exit_code = process.wait(READ_ONLY_SECONDS + TIMEOUT_SECONDS)
 
     assert exit_code != 0 or count_imported_rows(node, tmp_path) == ROW_COUNT
 

@@ -219,20 +219,13 @@ final class SimulatedMachine {
         () -> {
           try {
             var newNode =
-                new Node(
-                    config,
-                    newProcess,
-                    transport,
-                    workers,
-                    disk,
-                    () -> resetDisk("evictions"),
-                    queryLoops);
+                new Node(config, newProcess, transport, workers, disk, this::evictNode, queryLoops);
             node = newProcess.isAlive() ? newNode : null;
           } catch (CorruptLogException e) {
             if (!isResetAllowed) {
               throw e;
             }
-            resetDisk("corrupt_logs_detected");
+            resetDisk("corrupt_logs_detected", () -> Node.resetDisk(disk));
           }
         });
   }
@@ -246,7 +239,13 @@ final class SimulatedMachine {
     }
   }
 
-  private void resetDisk(String counterName) {
+  private void evictNode() {
+    // A repair cannot know a node that has joined while the directory is lost. It has no data yet.
+    isResetAllowed |= isReady() && getReplicas().isEmpty();
+    resetDisk("evictions", getNode()::setDataAside);
+  }
+
+  private void resetDisk(String counterName, Runnable setDataAside) {
     if (!isRunning()) {
       return;
     }
@@ -258,7 +257,7 @@ final class SimulatedMachine {
     environment.writeTrace(counterName + " address=" + getAddress());
     crash(0, /* isPowerLoss= */ false);
     try {
-      Node.resetDisk(disk);
+      setDataAside.run();
     } catch (UncheckedIOException _) {
       // On a full disk the process exits here, and its supervisor starts it again.
       environment.coverage().increment("resets_on_full_disk");
