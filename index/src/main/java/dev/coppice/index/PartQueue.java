@@ -1,9 +1,10 @@
 package dev.coppice.index;
 
-import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.index.kernel.ByteCodes;
+import dev.coppice.index.kernel.PartKernels;
+import dev.coppice.index.part.PartBounds;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
@@ -16,58 +17,56 @@ final class PartQueue {
   /** The result of {@link #findNearestPart} when no part remains. */
   static final int NO_PART = -1;
 
-  /** Covers float64 rounding in the ball bound and in the definition of distance. */
-  private static final double BOUND_FACTOR = 1 - 0x1p-30;
-
   /** A part whose squared centroid distance is within this factor of the nearest is as good. */
   private static final float NEAR_FACTOR = 1.3f;
 
-  /** By part: a lower bound on its squared distances, or NaN once it is taken. */
-  private double[] lowerBounds = DoubleArrays.EMPTY_ARRAY;
+  /** By part: its bound from {@link PartBounds}, or NaN once it is taken. */
+  private float[] lowerBounds = FloatArrays.EMPTY_ARRAY;
 
   private float[] centroidDistances = FloatArrays.EMPTY_ARRAY;
   private int[] remainingParts = IntArrays.EMPTY_ARRAY;
   private int remainingCount;
   private int takenCount;
   private float minCentroidDistance;
+  private float takenCentroidDistance;
 
   /** Fills the queue with all parts of {@code views}. */
-  void addParts(List<RowView> views, float[] query) {
+  void addParts(List<RowView> views, float[] query, ByteCodes.Scratch scratch) {
     remainingCount = 0;
     takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
     for (int index = 0; index < views.size(); index++) {
       if (views.get(index).source() instanceof Segment segment) {
-        addParts(segment, query);
+        addParts(segment, query, scratch);
       }
     }
   }
 
-  private void addParts(Segment segment, float[] query) {
-    int capacity = remainingCount + segment.getPartCount();
-    lowerBounds = DoubleArrays.grow(lowerBounds, capacity);
+  private void addParts(Segment segment, float[] query, ByteCodes.Scratch scratch) {
+    int capacity = remainingCount + PartKernels.padCount(segment.getPartCount());
+    lowerBounds = FloatArrays.grow(lowerBounds, capacity);
     centroidDistances = FloatArrays.grow(centroidDistances, capacity);
     remainingParts = IntArrays.grow(remainingParts, capacity);
-    for (int index = 0; index < segment.getPartCount(); index++) {
-      float estimate =
-          FloatKernels.estimateSquaredDistance(query, segment.getCentroids(), index * query.length);
-      double distance = Math.sqrt(Math.max(0, FloatKernels.getLowerBound(estimate, query.length)));
-      double gap = Math.max(0, distance * BOUND_FACTOR - segment.getRadius(index));
-      int part = remainingCount++;
-      lowerBounds[part] = gap * gap;
-      centroidDistances[part] = estimate;
+    float minDistance =
+        segment
+            .getPartBounds()
+            .computeBounds(query, scratch, centroidDistances, lowerBounds, remainingCount);
+    minCentroidDistance = Math.min(minCentroidDistance, minDistance);
+    int end = remainingCount + segment.getPartCount();
+    for (int part = remainingCount; part < end; part++) {
       remainingParts[part] = part;
-      minCentroidDistance = Math.min(minCentroidDistance, estimate);
     }
+    remainingCount = end;
   }
 
   /** Returns the remaining part with the nearest centroid among those that meet the ball. */
   int findNearestPart(double squaredRadius) {
+    float maxBound = PartBounds.getMaxBound(squaredRadius);
     int nearest = NO_PART;
     int count = 0;
     for (int index = 0; index < remainingCount; index++) {
       int part = remainingParts[index];
-      if (lowerBounds[part] <= squaredRadius) {
+      if (lowerBounds[part] <= maxBound) {
         remainingParts[count++] = part;
         if (nearest == NO_PART || centroidDistances[part] < centroidDistances[nearest]) {
           nearest = part;
@@ -90,10 +89,16 @@ final class PartQueue {
 
   /** Removes a part; returns false if it was removed before or does not meet the ball. */
   boolean takePart(int part, double squaredRadius) {
-    boolean isNeeded = lowerBounds[part] <= squaredRadius;
-    lowerBounds[part] = Double.NaN;
+    boolean isNeeded = lowerBounds[part] <= PartBounds.getMaxBound(squaredRadius);
+    lowerBounds[part] = Float.NaN;
+    takenCentroidDistance = centroidDistances[part];
     takenCount += isNeeded ? 1 : 0;
     return isNeeded;
+  }
+
+  /** Returns the squared centroid distance of the part that was taken last. */
+  float getTakenCentroidDistance() {
+    return takenCentroidDistance;
   }
 
   /** Returns how often {@link #takePart} has returned true. */

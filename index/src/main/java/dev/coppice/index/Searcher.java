@@ -2,9 +2,7 @@ package dev.coppice.index;
 
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.KernelWarmUp;
-import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
-import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
@@ -34,6 +32,7 @@ public final class Searcher {
   private final QueryScan[] partScans = new QueryScan[MAX_QUERY_COUNT];
   private Reranker reranker = new Reranker(0);
   private PartPass partPass = new PartPass(0, reranker);
+  private ByteCodes.Scratch scratch = new ByteCodes.Scratch(0);
   private int dimension;
 
   /** Creates a searcher for snapshots of any dimension. */
@@ -98,7 +97,7 @@ public final class Searcher {
     long scannedCount = 0;
     for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
       for (int index = 0; index < count; index++) {
-        scans[index].getParts().addParts(views, scans[index].getQuery());
+        scans[index].getParts().addParts(views, scans[index].getQuery(), scratch);
         startsWithBuffers[index] = isNearestToBuffer(scans[index], views);
       }
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);
@@ -142,6 +141,7 @@ public final class Searcher {
 
   private void allocateBuffers(int newDimension) {
     dimension = newDimension;
+    scratch = new ByteCodes.Scratch(dimension);
     reranker = new Reranker(dimension);
     partPass = new PartPass(dimension, reranker);
   }
@@ -174,7 +174,6 @@ public final class Searcher {
       partIndex -= views.get(viewIndex++).source().getPartCount();
     }
     RowView view = views.get(viewIndex);
-    Part segmentPart = ((Segment) view.source()).getPart(partIndex);
     int joinedCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
@@ -188,7 +187,7 @@ public final class Searcher {
         partScans[joinedCount++] = scan;
       }
     }
-    long scannedCount = partPass.scanPart(partScans, joinedCount, view, viewIndex, segmentPart);
+    long scannedCount = partPass.scanPart(partScans, joinedCount, view, viewIndex, partIndex);
     for (int index = 0; index < joinedCount; index++) {
       QueryScan scan = partScans[index];
       if (scan.getDeferredRows().isFull()) {
