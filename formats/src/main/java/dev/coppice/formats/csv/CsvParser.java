@@ -23,6 +23,7 @@ public final class CsvParser {
   private final CsvRows rows;
   private final CsvNumbers numbers;
   private final EmptyColumnCheck emptyColumnCheck;
+  private final EvenSpacingCheck evenSpacingCheck = new EvenSpacingCheck();
   private long lineNumber;
   private long rowCount;
   private boolean hasListField;
@@ -105,14 +106,8 @@ public final class CsvParser {
               + " --ignore-columns '' to read it as a row");
     }
     if (options.hasHeader() == null && layout.header().isEmpty()) {
-      // R quotes column names, but no numbers.
-      if (rows.isOnlyFirstRowQuoted()
-          && rowCount > 1
-          && !hasListField
-          && !layout.hasIgnoredColumn()) {
-        throw new IllegalArgumentException(
-            "only this row is quoted, so it could be a header or a point; pass --header or"
-                + " --no-header");
+      if (!hasListField) {
+        checkFirstRowIsNoHeader(layout);
       }
       columns.markHeaderMissing();
     }
@@ -120,6 +115,17 @@ public final class CsvParser {
       throw new IllegalArgumentException(
           "the first and the last column could both hold the ids; pass --id-column 1 or --id-column %d"
               .formatted(firstRow.size()));
+    }
+  }
+
+  private void checkFirstRowIsNoHeader(CsvLayout layout) {
+    // R quotes column names, but no numbers.
+    boolean hasQuotedNames =
+        rows.isOnlyFirstRowQuoted() && rowCount > 1 && !layout.hasIgnoredColumn();
+    if (hasQuotedNames || evenSpacingCheck.couldFirstRowBeHeader()) {
+      throw new IllegalArgumentException(
+          "only this row is %s, so it could be a header or a point; pass --header or --no-header"
+              .formatted(hasQuotedNames ? "quoted" : "evenly spaced"));
     }
   }
 
@@ -191,6 +197,7 @@ public final class CsvParser {
       throw new IllegalArgumentException("column %d: %s".formatted(column + 1, e.getMessage()), e);
     }
     spool.addRow(id, vector);
+    evenSpacingCheck.addRow(vector);
     rowCount++;
     float lastValue = vector.getFloat(vector.size() - 1);
     couldLastColumnBeIds &= lastValue >= 0 && lastValue == Math.rint(lastValue);

@@ -56,12 +56,19 @@ class InputErrorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"0.5\",\"1.5\",\"2.5\"", "\"0.5\",\"1.5\",\"2.5\",", "0.5,\"1.5\",2.5"})
-  void numericFirstRowThatAloneIsQuotedNeedsAnOption(String firstRow) throws IOException {
+  @ValueSource(
+      strings = {
+        "\"0.5\",\"2.5\",\"1.5\"",
+        "\"0.5\",\"2.5\",\"1.5\",",
+        "0.5,\"2.5\",1.5",
+        "0.25,0.5,0.75",
+        "400.3,400.2,400.1"
+      })
+  void numericFirstRowThatDiffersFromAllOthersNeedsAnOption(String firstRow) throws IOException {
     Path path = writeCsv(firstRow + "\n" + "3.25,-4.75,1\n".repeat(16));
 
     assertRejected(path, DEFAULTS, "line 1: only this row is");
-    assertThat(read(path, parseOptions("--header")).ids()).hasSize(16);
+    assertThat(read(path, parseOptions("--header --component-order file")).ids()).hasSize(16);
     assertThat(read(path, parseOptions("--no-header")).ids()).hasSize(17);
   }
 

@@ -239,7 +239,7 @@ class InputLossTest {
 
   @Test
   void missingHeaderIsReportedUnlessAnOptionStatesIt() throws IOException {
-    Path path = writeText("a.csv", "0.25,0.5,0.75\n" + "3.25,-4.75,1\n".repeat(16));
+    Path path = writeText("a.csv", "0.25,0.5,1.5\n" + "3.25,-4.75,1\n".repeat(16));
     assertThat(readSummary(path, "").isHeaderMissing()).isTrue();
     assertThat(readSummary(path, "--no-header").isHeaderMissing()).isFalse();
     assertThat(readSummary(path, "--header").distinctIdCount()).isEqualTo(16);
