@@ -44,8 +44,12 @@ repeated request is behind them.
 ## What a sequence no longer does
 
 Two bug scripts of 0.5.0 send sequence 1 again after sequence 2: one after 125 s beside 20,500 other clients, one after the rebuild of the ID shard. They stand for a delayed
-request by a new call, whose client follows the redirect. That is a caller that waits, and the shard has forgotten its session, so its write counts as new and wins.
+request by a new call, whose client follows the redirect. That is a caller that waits, so if the shard has forgotten its session, its write counts as new and wins.
 When the two requests of the first attempt are really held and delivered late, each gets 307 and stores nothing.
+
+A model reviewer found that the first script still showed a change of contract: 0.6.0 recognized the retries of such callers for 30 minutes, and the shard now forgot them after two
+although memory was free. A shard now shortens the retention only beyond the number of clients at which 0.6.0 refused new ones (`IdShardTest`). After a rebuild no rule can tell
+a retry from a new client. 0.6.0 refused both for 30 minutes; now both write.
 
 ## Cost
 

@@ -42,6 +42,9 @@ public final class IdShard implements StateMachine {
       SessionTable.Image sessions,
       @Added long writeEndIndex) {}
 
+  /** The shards of a collection share this fraction of the write memory for surplus sessions. */
+  private static final int SESSION_MEMORY_DIVISOR = 4;
+
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final OkReply OK = new OkReply();
 
@@ -70,7 +73,9 @@ public final class IdShard implements StateMachine {
     this.collection = collection;
     this.shardIndex = shardIndex;
     dimension = collection.dimension();
-    sessions = new SessionTable();
+    sessions =
+        new SessionTable(
+            context.tuning().writeMemoryBytes() / SESSION_MEMORY_DIVISOR / collection.shardCount());
     rows = stores.isEmpty() ? context.createStore(collection, false) : stores.getFirst();
     order = new WriteOrder(shardIndex, context.map(), context.caches().recentWrites());
     if (encodedMetadata.length > 0) {

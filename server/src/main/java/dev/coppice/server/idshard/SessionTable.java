@@ -22,10 +22,13 @@ public final class SessionTable {
    */
   private static final long RETENTION_MILLIS = MINUTES.toMillis(30);
 
-  /** The retention above {@link #MAX_SESSION_COUNT} sessions: twice the longest request timeout. */
+  /** The retention above {@link #maxSessionCount} sessions: twice the longest request timeout. */
   private static final long MIN_RETENTION_MILLIS = 2L * Limits.MAX_TIMEOUT_MILLIS;
 
-  private static final int MAX_SESSION_COUNT = 20_000;
+  private static final int BASE_SESSION_COUNT = 20_000;
+
+  /** The heap that a session takes with its key and a few requests. */
+  private static final int SESSION_BYTES = 400;
 
   /**
    * This many requests below {@code minOpenSequence} stay known, so that a late duplicate succeeds.
@@ -58,8 +61,19 @@ public final class SessionTable {
   private final Object2ObjectLinkedOpenHashMap<String, ClientSession> sessions =
       new Object2ObjectLinkedOpenHashMap<>();
 
+  private final long maxSessionCount;
   private long clockMillis;
   private long heapBytes;
+
+  /**
+   * Replicas may differ in {@code surplusBytes}, because only a leader reads the sessions, and it
+   * does so before it proposes.
+   *
+   * @param surplusBytes the heap for sessions beyond {@link #BASE_SESSION_COUNT}
+   */
+  SessionTable(long surplusBytes) {
+    maxSessionCount = BASE_SESSION_COUNT + surplusBytes / SESSION_BYTES;
+  }
 
   void load(Image image) {
     clockMillis = image.clockMillis();
@@ -169,7 +183,7 @@ public final class SessionTable {
             && !oldest.hasRefusedIdsBefore(Long.MAX_VALUE);
     return (sessions.size() > MIN_SESSION_COUNT || !isSmall)
         && clockMillis - oldest.lastUseMillis
-            > (sessions.size() > MAX_SESSION_COUNT ? MIN_RETENTION_MILLIS : RETENTION_MILLIS);
+            > (sessions.size() > maxSessionCount ? MIN_RETENTION_MILLIS : RETENTION_MILLIS);
   }
 
   private @Nullable ClientSession removeSession(String clientId) {

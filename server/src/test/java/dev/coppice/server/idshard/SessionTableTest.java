@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class SessionTableTest {
 
-  private static void admit(SessionTable table, String clientId, long sequence) {
+  static void admit(SessionTable table, String clientId, long sequence) {
     table.recordAdmission(
         new ShardBatch.Admission(
             clientId,
@@ -24,7 +24,7 @@ class SessionTableTest {
 
   @Test
   void manyClientsDoNotEvictARequestThatMayStillBeRetried() {
-    var table = new SessionTable();
+    var table = new SessionTable(0);
     admit(table, "first", 1);
     for (int index = 0; index < 30_000; index++) {
       admit(table, "client-" + index, 1);
@@ -37,7 +37,7 @@ class SessionTableTest {
 
   @Test
   void clockAloneRemovesNoSmallSession() {
-    var table = new SessionTable();
+    var table = new SessionTable(0);
     for (int index = 0; index < 33; index++) {
       admit(table, "client-" + index, 1);
     }
@@ -50,7 +50,7 @@ class SessionTableTest {
 
   @Test
   void expiredSessionsOfRelease060AreNotLoaded() {
-    var table = new SessionTable();
+    var table = new SessionTable(0);
     table.load(
         new SessionTable.Image(
             0,
@@ -65,7 +65,7 @@ class SessionTableTest {
 
   @Test
   void contentHashSurvivesARestoreAndIsUnknownForAnEarlierRelease() {
-    var original = new SessionTable();
+    var original = new SessionTable(0);
     admit(original, "client", 6);
     admit(original, "earlier", 0);
     SessionTable table = restoreTable(original);
@@ -77,16 +77,16 @@ class SessionTableTest {
   }
 
   private static SessionTable restoreTable(SessionTable table) {
-    var restored = new SessionTable();
+    var restored = new SessionTable(0);
     restored.load(table.save());
     return restored;
   }
 
   @Test
   void aSequenceBelowALaterWriteIsAbandonedAfterARestore() {
-    var table = new SessionTable();
+    var table = new SessionTable(0);
     admit(table, "client", 6);
-    var restored = new SessionTable();
+    var restored = new SessionTable(0);
     restored.load(table.save());
     assertThat(restored.isAbandoned("client", 5)).isTrue();
     assertThat(restored.isAbandoned("client", 6)).isFalse();
