@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.runtime.Workers.Lane;
+import dev.coppice.server.cell.Cell;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.Operator.Order;
@@ -29,6 +30,8 @@ final class RebalancingScripts {
   private static final List<Fault> CRASHES =
       List.of(Fault.KILL, Fault.POWER_LOSS, Fault.POWER_LOSS, Fault.PAUSE, Fault.ISOLATION);
   private static final int BURST_SPLIT_COUNT = 100;
+
+  private static final int MOVE_ROUND_COUNT = 60;
 
   private RebalancingScripts() {}
 
@@ -88,18 +91,53 @@ final class RebalancingScripts {
 
   /** Moves a few points without a pause, while slow queries follow them and their leaves move. */
   static void movePointsDuringHandoffs(Simulation simulation) {
+    long delayNanos = MILLISECONDS.toNanos(simulation.events.getRandom().nextInt(10, 80));
+    movePoints(simulation, List.of(Order.SPLIT, Order.MERGE), MILLISECONDS.toNanos(30), delayNanos);
+  }
+
+  /**
+   * The same with slower scans, while replicas drop their departures or are replaced by new copies,
+   * and at times without the directory's cursors.
+   */
+  static void movePointsWhileDeparturesAreLost(Simulation simulation) {
+    EventQueue events = simulation.events;
+    long roundNanos = MILLISECONDS.toNanos(events.getRandom().nextInt(30, 300));
+    long durationNanos = MOVE_ROUND_COUNT * roundNanos;
+    if (events.getRandom().nextInt(3) == 0) {
+      simulation.faults.addRule(
+          (_, _, type) -> type.equals("ReportReply") ? Rule.DROP : 0, durationNanos);
+    }
+    for (int count = events.getRandom().nextInt(MOVE_ROUND_COUNT); count > 0; count--) {
+      events.schedule(
+          events.getRandom().nextLong(durationNanos),
+          () -> dropDepartures(simulation.cluster.chooseMachine()));
+    }
+    List<Order> orders =
+        events.chooseElement(
+            List.of(
+                List.of(Order.SPLIT, Order.MERGE), List.of(Order.MOVE, Order.ADD_READ_REPLICA)));
+    movePoints(simulation, orders, roundNanos, events.getRandom().nextLong(3 * roundNanos));
+  }
+
+  private static void dropDepartures(SimulatedMachine machine) {
+    for (Replica replica : machine.getReplicas()) {
+      if (replica.getMachine() instanceof Cell cell) {
+        cell.getDepartures().dropAllRecords();
+      }
+    }
+  }
+
+  private static void movePoints(
+      Simulation simulation, List<Order> orders, long roundNanos, long delayNanos) {
     EventQueue events = simulation.events;
     Workload workload = simulation.workload;
-    long roundNanos = MILLISECONDS.toNanos(30);
-    int roundCount = 60;
     // Following one point makes a query read a cell again, which would hide the loss of another.
     int movingCount = events.getRandom().nextInt(1, 4);
     // Every scan is slow, because a hedge would avoid a single slow one.
-    long delayNanos = MILLISECONDS.toNanos(events.getRandom().nextInt(10, 80));
     simulation.faults.addRule(
-        (_, _, type) -> type.startsWith("Scan") ? delayNanos : 0, roundCount * roundNanos);
-    simulation.operator.start(List.of(Order.SPLIT, Order.MERGE), HANDOFF_INTERVAL);
-    for (int round = 0; round < roundCount; round++) {
+        (_, _, type) -> type.startsWith("Scan") ? delayNanos : 0, MOVE_ROUND_COUNT * roundNanos);
+    simulation.operator.start(orders, HANDOFF_INTERVAL);
+    for (int round = 0; round < MOVE_ROUND_COUNT; round++) {
       long[] ids = workload.drawIds(movingCount, movingCount);
       workload.chooseClient().write(ids, workload.createVectors(ids.length), _ -> {});
       for (int count = 0; count < 3; count++) {

@@ -33,6 +33,7 @@ enum Scenario {
   FAULT_AT_STEP(185, 4, RebalancingScripts::injectFaultsAtStep),
   REQUESTS_AT_STEPS(40, 3, RebalancingScripts::sendRequestsAtSteps, AVAILABILITY, LOW_LATENCY),
   MOVING_POINTS(60, 3, RebalancingScripts::movePointsDuringHandoffs, AVAILABILITY),
+  LOST_DEPARTURES(10, 5, RebalancingScripts::movePointsWhileDeparturesAreLost),
   DRIFTING_CLUSTERS(10, 3, RebalancingScripts::replaceClusters, DRIFT, MANY_POINTS),
   OVERLAPPING_ORDERS(30, 4, RebalancingScripts::sendOverlappingOrders, AVAILABILITY, LOW_LATENCY),
   SPLIT_BURST(2, 3, RebalancingScripts::splitWithSlowFollower, AVAILABILITY, LONG_LOG, MANY_POINTS),

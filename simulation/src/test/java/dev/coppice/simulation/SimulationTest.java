@@ -26,6 +26,7 @@ final class SimulationTest {
     "FAULT_AT_STEP, 40, handoffs_aborted handoffs_resumed stagings_discarded",
     "REQUESTS_AT_STEPS, 4, stalls_at_steps handoff_tail_changes",
     "MOVING_POINTS, 4, departures_followed handoffs_finished",
+    "LOST_DEPARTURES, 2, departures_followed query_restarts",
     "DRIFTING_CLUSTERS, 2, subtrees_rebuilt",
     "OVERLAPPING_ORDERS, 4, handoffs_finished snapshots_installed",
     "SPLIT_BURST, 1, splits_with_slow_follower",
