@@ -51,11 +51,13 @@ public final class KernelWarmUp {
   private final CheckedChunks[] wordBlocks = new CheckedChunks[MAX_WORD_COUNT + 1];
 
   private final float[] query;
-  private final float[] paddedQuery;
+  private final ByteCodes.Scratch byteScratch;
   private final int[] byteCodeWords;
   private final float[] matrix;
   private final float[] results = new float[MAX_COLUMN_COUNT];
   private final int[] terms = new int[MAX_WORD_COUNT * TERM_STRIDE];
+  private final float[] partRadii = new float[PartKernels.padCount(33)];
+  private final int[] supports = new int[partRadii.length];
   private final int[] blocks = new int[BLOCK_COUNT];
   private final int[] positions = new int[BLOCK_COUNT];
   private final long[] masks = new long[BLOCK_COUNT];
@@ -73,8 +75,9 @@ public final class KernelWarmUp {
     vectors = createChunk(mapping, dimension * Float.BYTES);
     Arrays.setAll(wordBlocks, wordCount -> createChunk(mapping, wordCount * WORD_BYTES));
     query = new float[dimension];
-    paddedQuery = new float[ByteCodes.getPaddedDimension(dimension)];
-    byteCodeWords = new int[paddedQuery.length / Integer.BYTES * ByteCodes.ROW_COUNT];
+    byteScratch = new ByteCodes.Scratch(dimension);
+    byteCodeWords =
+        new int[ByteCodes.getPaddedDimension(dimension) / Integer.BYTES * ByteCodes.ROW_COUNT];
     matrix = new float[BLOCK_COUNT * Math.max(dimension, MAX_COLUMN_COUNT)];
     for (int index = 0; index < randomScores.length; index++) {
       randomScores[index] = (short) random.nextInt();
@@ -111,7 +114,7 @@ public final class KernelWarmUp {
                     terms,
                     (short) 0,
                     scratch),
-            () -> ScoreKernels.scoreBoxes(wordBlocks[random.nextInt(5)], terms, 1, scores),
+            () -> ScoreKernels.scoreBoxes(randomScores, random.nextInt(5), terms, 1, scores),
             () -> SelectionKernels.retainBlocks(scores, blocks, drawCount(), random.nextInt(2) - 1),
             () -> SelectionKernels.findMasks(randomScores, drawCount(), drawThreshold(), masks),
             () -> SelectionKernels.countScores(randomScores, drawCount(), drawThreshold()),
@@ -122,7 +125,12 @@ public final class KernelWarmUp {
                 FloatKernels.estimateSquaredDistances(
                     query, vectors, blocks, 0, drawCount() / 2, results),
             () -> FloatKernels.estimateSquaredDistance(query, matrix, 0),
-            () -> ByteCodes.estimateRows(paddedQuery, byteCodeWords, random.nextInt(-1, 1)),
+            () -> PartKernels.estimateRowDistances(query, matrix, 0, drawCount(), results, 0),
+            () ->
+                PartKernels.estimateBounds(
+                    results, 0, query.length, partRadii, supports, 0, 0, results),
+            () -> ByteCodes.estimateLowerBounds(byteScratch.estimates, 1, 0, 1),
+            () -> ByteCodes.estimateRows(byteScratch, byteCodeWords, random.nextInt(-1, 1)),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->
                 FloatKernels.combineRows(
