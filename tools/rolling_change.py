@@ -91,6 +91,13 @@ def interrupt_leader(cluster: Cluster, release: Release, fault: str) -> None:
     time.sleep(STEP_S)
 
 
+def check_status_command(cluster: Cluster, release: Release) -> None:
+    """The load never asks for the status, which a client decodes more strictly than any other reply."""
+    output = cluster.run_command(release, "status", f"--seeds={cluster.get_seeds()}", *cluster.get_credential_options())
+    if not output.startswith("The cluster is"):
+        raise RuntimeError(f"`coppice status` of the {release.name} release has failed, with output={output!r}")
+
+
 def upgrade_nodes(cluster: Cluster, faults: Sequence[str]) -> None:
     """Upgrades each node, after the first has gone back once. Then it checks that no node can go back."""
     previous_release = cluster.releases[0]
@@ -105,6 +112,8 @@ def upgrade_nodes(cluster: Cluster, faults: Sequence[str]) -> None:
     install_release(0, previous_release)
     for index in cluster.node_indexes:
         install_release(index, CURRENT_RELEASE)
+        for release in (previous_release, CURRENT_RELEASE):
+            check_status_command(cluster, release)
         for release in dict.fromkeys(cluster.releases):
             for fault in faults:
                 interrupt_leader(cluster, release, fault)
