@@ -6,6 +6,7 @@ The exit code is 1 if a request failed or an answer was wrong. docs/operations.m
 
 import argparse
 import json
+import os
 import re
 import shutil
 import signal
@@ -23,11 +24,14 @@ from local_cluster import LAUNCHER, find_base_port
 from rolling_cluster import CURRENT_RELEASE, WAIT_TIMEOUT_S, Cluster, Release, wait_until
 
 CHANGES = ("addresses", "names", "certificates", "upgrade")
-FAULTS = ("kill", "pause")
+FAULTS = ("kill", "pause", "isolate")
 FAILED_OUTCOMES = "failed|partial|refused|unknown"
 JAVA_REQUEST_RATE = 200
 # Exceeds an election timeout and a read lease, so that a paused leader wakes up deposed.
 PAUSE_S = 3
+# Outlasts the read lease under which an isolated leader of 0.6.0 keeps answering, while the others elect its successor.
+ISOLATION_S = 1.5
+NAMESPACE_VARIABLE = "COPPICE_HAS_NETWORK_NAMESPACE"
 # The time for which each combination of releases serves the load, and the planner spreads the leaders again.
 STEP_S = 5
 
@@ -67,7 +71,7 @@ def find_top_leader(cluster: Cluster, indexes: Sequence[int]) -> tuple[int, int]
 
 
 def interrupt_leader(cluster: Cluster, release: Release, fault: str) -> None:
-    """Kills or pauses the node of `release` that leads the most groups, and waits until it has recovered."""
+    """Applies `fault` to the node of `release` that leads the most groups, and waits until it has recovered."""
     candidates = [index for index in cluster.node_indexes if cluster.releases[index] == release]
 
     def has_leader() -> bool:
@@ -83,6 +87,9 @@ def interrupt_leader(cluster: Cluster, release: Release, fault: str) -> None:
     if fault == "kill":
         cluster.stop_node(index, signal.SIGKILL)
         cluster.start_node(index)
+    elif fault == "isolate":
+        with cluster.isolate_node(index):
+            time.sleep(ISOLATION_S)
     else:
         cluster.processes[index].send_signal(signal.SIGSTOP)
         time.sleep(PAUSE_S)
@@ -197,6 +204,13 @@ def count_failures(report: dict[str, Any]) -> int:
     return int(sum(failed_counts) + sum(report["violation_counts"].values()))
 
 
+def enter_network_namespace() -> None:
+    """Restarts this program with its own loopback interface, so that its packet filter affects nothing else."""
+    if NAMESPACE_VARIABLE not in os.environ:
+        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, NAMESPACE_VARIABLE: "1"})
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("change", choices=CHANGES)
@@ -209,7 +223,7 @@ def main() -> int:
         choices=FAULTS,
         action="append",
         default=[],
-        help="after each step of an upgrade, apply this to a leader of each release; may be repeated",
+        help="after each step of an upgrade, apply this to a leader of each release; may be repeated; isolate needs root and nft",
     )
     parser.add_argument("--node-option", action="append", default=[], help="such as --node-option=--cpu-capacity=1")
     arguments = parser.parse_args()
@@ -218,11 +232,15 @@ def main() -> int:
         parser.error("the change 'upgrade' needs --previous, and no other takes --previous or --fault")
     if arguments.nodes < 3:
         parser.error(f"--nodes={arguments.nodes} is below 3, the least that serves while a node restarts")
+    allows_isolation = "isolate" in arguments.fault
+    if allows_isolation:
+        enter_network_namespace()
     release = Release("previous", arguments.previous.resolve()) if is_upgrade else CURRENT_RELEASE
     directory = Path(tempfile.mkdtemp(prefix="coppice-rolling-"))
     print_step(f"the logs and histories are in {directory}, which is kept after a failure")
     port = arguments.port or find_base_port(2)
-    cluster = Cluster(directory, arguments.nodes, port, arguments.change == "names", release, arguments.node_option)
+    uses_names = arguments.change == "names"
+    cluster = Cluster(directory, arguments.nodes, port, uses_names, release, arguments.node_option, allows_isolation)
     report = run_change(cluster, arguments.change, arguments.duration, arguments.fault)
     print(json.dumps(report))
     if count_failures(report):

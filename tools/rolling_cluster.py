@@ -1,5 +1,6 @@
 """A loopback cluster whose nodes can be restarted with another address, certificate or release."""
 
+import itertools
 import json
 import os
 import shutil
@@ -8,7 +9,8 @@ import ssl
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,6 +19,8 @@ from local_cluster import LAUNCHER, REPOSITORY, delete_commit_positions, run_com
 
 DIMENSION = 8
 WAIT_TIMEOUT_S = 120
+# All connections on loopback have one source address, so the packet filter tells the nodes apart by their group ids.
+FIRST_GROUP_ID = 50_000
 
 
 def wait_until(condition: Callable[[], bool], description: str) -> None:
@@ -56,11 +60,13 @@ class Cluster:
         uses_names: bool,
         release: Release = CURRENT_RELEASE,
         node_options: Sequence[str] = (),
+        allows_isolation: bool = False,
     ) -> None:
         self.directory = directory
         self.port = port
         self.uses_names = uses_names
         self.node_options = node_options
+        self.allows_isolation = allows_isolation
         self.node_indexes = range(node_count)
         self.ip_addresses = [f"127.0.0.{10 + index}" for index in self.node_indexes]
         self.releases = [release] * node_count
@@ -112,12 +118,29 @@ class Cluster:
         command += [f"--advertise={self.get_address(index)}", "--max-cell-size=1000"]
         command += [f"--credentials={self.directory}/credentials-{index}", *self.node_options]
         environment = self.releases[index].create_environment(self.hosts_file)
+        group_id = FIRST_GROUP_ID + index if self.allows_isolation else None
         with open(self.get_log_file(index), "ab") as log:
-            self.processes[index] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+            self.processes[index] = subprocess.Popen(command, stdout=log, stderr=log, env=environment, group=group_id)
 
     def stop_node(self, index: int, signal_number: int = signal.SIGTERM) -> None:
         self.processes[index].send_signal(signal_number)
         self.processes.pop(index).wait()
+
+    @contextmanager
+    def isolate_node(self, index: int) -> Iterator[None]:
+        """Resets the connections between the node and the other nodes. Clients still reach all of them."""
+        rules = [
+            f"meta skgid {FIRST_GROUP_ID + source} ip daddr {self.ip_addresses[destination]} tcp dport {self.port}"
+            " reject with tcp reset;"
+            for source, destination in itertools.permutations(self.node_indexes, 2)
+            if index in (source, destination)
+        ]
+        chain = f"chain output {{ type filter hook output priority 0; {' '.join(rules)} }};"
+        subprocess.run(["nft", f"table inet coppice {{ {chain} }}"], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete table inet coppice"], check=True)
 
     def destroy_nodes(self) -> None:
         for index in list(self.processes):
