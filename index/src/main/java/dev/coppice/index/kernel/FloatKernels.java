@@ -1,7 +1,5 @@
 package dev.coppice.index.kernel;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.FloatVector;
@@ -21,7 +19,6 @@ public final class FloatKernels {
   /** A matrix for {@link #combineRows} is fastest if its column count is a multiple of this. */
   public static final int COLUMN_ALIGNMENT = 16;
 
-  private static final int CACHE_LINE_BYTES = 64;
   private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_PREFERRED;
   private static final int LANES = SPECIES.length();
   private static final VectorShuffle<Float> SWAP_1 = createSwap(1);
@@ -162,8 +159,7 @@ public final class FloatKernels {
 
   /**
    * Writes the float32 squared distances from {@code query} to {@code rows[from..to)} of a
-   * row-major matrix to {@code estimates[0..to-from)}. The first four cache lines of all those rows
-   * should fit in the L1 cache.
+   * row-major matrix to {@code estimates[0..to-from)}. Those rows should fit in the L2 cache.
    *
    * @param vectors one chunk per row
    * @return whether the rows match their checksums
@@ -172,38 +168,45 @@ public final class FloatKernels {
       float[] query, CheckedChunks vectors, int[] rows, int from, int to, float[] estimates) {
     MemorySegment matrix = vectors.data;
     long rowBytes = (long) query.length * Float.BYTES;
-    long lineStride = Math.min(CACHE_LINE_BYTES, rowBytes / 4);
-    // Java has no prefetch instruction. So short a loop keeps dozens of cache misses in flight, and
-    // storing the sum keeps the compiler from removing it.
-    for (int position = from; position < to; position++) {
-      long offset = rows[position] * rowBytes;
-      estimates[position - from] =
-          (float)
-              (matrix.get(JAVA_BYTE, offset)
-                  + matrix.get(JAVA_BYTE, offset + lineStride)
-                  + matrix.get(JAVA_BYTE, offset + 2 * lineStride)
-                  + matrix.get(JAVA_BYTE, offset + 3 * lineStride));
-    }
-    for (int position = from; position < to; position++) {
-      long offset = rows[position] * rowBytes;
-      FloatVector sums = FloatVector.zero(SPECIES);
-      int index = 0;
-      for (; index <= query.length - LANES; index += LANES) {
-        FloatVector components =
+    boolean isIntact = vectors.areIntact(rows, from, to);
+    long vectorBytes = (long) SPECIES.loopBound(query.length) * Float.BYTES;
+    // Two rows share the loop and the query. An odd last row is paired with itself.
+    for (int first = from; first < to; first += 2) {
+      int second = Math.min(first + 1, to - 1);
+      long firstOffset = rows[first] * rowBytes;
+      long secondOffset = rows[second] * rowBytes;
+      FloatVector firstSums = FloatVector.zero(SPECIES);
+      FloatVector secondSums = firstSums;
+      long step = 0;
+      // Not a counted loop: C2 would split that in three, which costs more than it saves here.
+      for (; (step ^ vectorBytes) != 0; step += (long) LANES * Float.BYTES) {
+        FloatVector components = FloatVector.fromArray(SPECIES, query, (int) (step >>> 2));
+        FloatVector difference =
             FloatVector.fromMemorySegment(
-                SPECIES, matrix, offset + (long) index * Float.BYTES, ByteOrder.LITTLE_ENDIAN);
-        FloatVector difference = components.sub(FloatVector.fromArray(SPECIES, query, index));
-        sums = difference.mul(difference).add(sums);
+                    SPECIES, matrix, firstOffset + step, ByteOrder.LITTLE_ENDIAN)
+                .sub(components);
+        firstSums = difference.mul(difference).add(firstSums);
+        difference =
+            FloatVector.fromMemorySegment(
+                    SPECIES, matrix, secondOffset + step, ByteOrder.LITTLE_ENDIAN)
+                .sub(components);
+        secondSums = difference.mul(difference).add(secondSums);
       }
-      float sum = sums.reduceLanes(VectorOperators.ADD);
-      for (; index < query.length; index++) {
-        int bits = matrix.get(CheckedChunks.INT, offset + (long) index * Float.BYTES);
-        float difference = Float.intBitsToFloat(bits) - query[index];
-        sum += difference * difference;
+      float firstSum = firstSums.reduceLanes(VectorOperators.ADD);
+      float secondSum = secondSums.reduceLanes(VectorOperators.ADD);
+      for (; step < rowBytes; step += Float.BYTES) {
+        float component = query[(int) (step >>> 2)];
+        float difference =
+            Float.intBitsToFloat(matrix.get(CheckedChunks.INT, firstOffset + step)) - component;
+        firstSum += difference * difference;
+        difference =
+            Float.intBitsToFloat(matrix.get(CheckedChunks.INT, secondOffset + step)) - component;
+        secondSum += difference * difference;
       }
-      estimates[position - from] = sum;
+      estimates[first - from] = firstSum;
+      estimates[second - from] = secondSum;
     }
-    return vectors.areIntact(rows, from, to);
+    return isIntact;
   }
 
   /** Returns an upper bound on the squared distance of which {@code estimate} is the estimate. */
