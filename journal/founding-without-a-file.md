@@ -18,8 +18,9 @@ found a cluster days later. The first seed now founds at once or names its obsta
 other empty. The command therefore also asks the seeds that the nodes name, and refuses unless all have the same first seed.
 
 **A permission in tmpfs outlasts the disk,** unlike the marker. After a repeated `init` on a member, it would have let a later, replaced disk found
-a cluster. A node that has a cluster therefore deletes it at its start and every second. If `init` runs while the member is stopped, and its disk is
-replaced before the next start, that is the same sequence as a deliberate new cluster, and counts as one.
+a cluster. At first only the node deleted it, at its start and every second, and a stopped member was taken for an acceptable limit. A model that checked the promises
+then got empty search results that way: `init` on a stopped member, a new disk, a start. So `init` now reads the log of the directory, without locking it, and leaves no
+permission if the node has a cluster. The node's own deletion remains for an `init` that races with its join.
 
 **What it costs.** A reboot between `init --data-dir` and the founding needs a second `init`, as before. An `init` in another container than the
 node's must use `--seeds`. Without a tmpfs at `/dev/shm`, `init --data-dir` fails, and `cluster start` sends the request instead.

@@ -223,7 +223,7 @@ def main() -> int:
         choices=FAULTS,
         action="append",
         default=[],
-        help="after each step of an upgrade, apply this to a leader of each release; may be repeated; isolate needs root and nft",
+        help="hits a leader of each release after each upgraded node; may be repeated; isolate needs root and nft",
     )
     parser.add_argument("--node-option", action="append", default=[], help="such as --node-option=--cpu-capacity=1")
     arguments = parser.parse_args()

@@ -82,6 +82,29 @@ def test_copy_of_an_initialized_directory_founds_no_cluster(nodes: Nodes) -> Non
     nodes.wait_for_log("copy", "Waiting for a cluster: no seed has one")
 
 
+def test_repeated_init_of_a_stopped_member_leaves_no_permission_for_its_next_disk(nodes: Nodes) -> None:
+    port = find_base_port(2)
+    options = (f"--seeds=127.0.0.1:{port}", "--id-shards=1")
+    data_directory = nodes.directory / "seed"
+
+    def run_node_until(expected_text: str) -> None:
+        node = nodes.start_node("seed", port, *options)
+        nodes.wait_for_log("seed", expected_text)
+        node.kill()
+        node.wait()
+
+    run_node_until("no seed has one")
+    assert "creates a cluster" in run_init("--data-dir", data_directory).stdout
+    run_node_until("The cluster has id")
+
+    result = run_init("--data-dir", data_directory)
+
+    assert result.returncode == 0
+    assert "already has a cluster" in result.stdout
+    shutil.rmtree(data_directory)
+    run_node_until("no seed has one")
+
+
 def test_init_asks_running_nodes_and_needs_the_admin_token(nodes: Nodes, credentials: Path) -> None:
     port = find_base_port(4)
     seeds = f"--seeds=127.0.0.1:{port},127.0.0.1:{port + 2}"

@@ -3,11 +3,15 @@ package dev.coppice.cli;
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.init.ClusterInitializer;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.membership.StoredMembership;
 import dev.coppice.server.storage.FileDisk;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,7 +32,7 @@ import picocli.CommandLine.Spec;
       "  coppice init --seeds db1:7400,db2:7400,db3:7400",
       "  coppice init --data-dir /var/lib/coppice"
     })
-final class InitCommand implements Runnable {
+final class InitCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Option(
@@ -42,7 +46,7 @@ final class InitCommand implements Runnable {
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
 
   @Override
-  public void run() {
+  public Integer call() throws IOException {
     ParseResult options = spec.commandLine().getParseResult();
     // The default seeds could be those of another cluster than the operator means.
     if (options.hasMatchedOption("--seeds") == (dataDirectory != null)) {
@@ -53,13 +57,21 @@ final class InitCommand implements Runnable {
           spec.commandLine(), "init takes no --cluster-id, because a new cluster draws its own");
     }
     PrintWriter output = spec.commandLine().getOut();
-    if (dataDirectory != null) {
+    if (dataDirectory == null) {
+      requestFounding(output);
+    } else if (StoredMembership.hasCluster(dataDirectory)) {
+      // The permission would outlast this disk, and let a replacement found a second cluster.
+      output.printf("The node of %s already has a cluster; nothing was changed.%n", dataDirectory);
+    } else {
       FileDisk.permitFounding(dataDirectory);
       output.printf(
           "The node of %s creates a cluster once all seeds run, unless one has a cluster.%n",
           dataDirectory);
-      return;
     }
+    return ExitCode.OK;
+  }
+
+  private void requestFounding(PrintWriter output) {
     ClusterInitializer.Result result =
         ClusterInitializer.initializeCluster(connection.toClientOptions());
     output.printf(

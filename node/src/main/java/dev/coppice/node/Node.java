@@ -274,8 +274,8 @@ public final class Node {
   }
 
   /**
-   * Runs before the node tells anyone of its cluster, and then periodically. A permission from a
-   * repeated {@code init} would otherwise remain for a later, replaced disk.
+   * Runs before the node tells anyone of its cluster, and then periodically. A permission from an
+   * {@code init} that has raced with the join would otherwise remain for a later, replaced disk.
    */
   private void revokeFoundingPermission() {
     disk.revokeFoundingPermission();

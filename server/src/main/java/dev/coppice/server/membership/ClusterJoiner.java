@@ -102,6 +102,10 @@ public final class ClusterJoiner {
     disk.syncDirectory();
   }
 
+  static boolean isRejoinMarker(String fileName) {
+    return fileName.startsWith(REJOIN_MARKER_PREFIX);
+  }
+
   /** Call it once the node's map is durable. */
   public static void deleteMarkers(Disk disk) {
     disk.list().stream()

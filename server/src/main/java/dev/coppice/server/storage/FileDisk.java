@@ -67,7 +67,7 @@ public final class FileDisk implements Disk, AutoCloseable {
    */
   public FileDisk(Path dataDirectory) {
     this.dataDirectory = dataDirectory.toAbsolutePath();
-    storeDirectory = this.dataDirectory.resolve("store");
+    storeDirectory = getStoreDirectory(this.dataDirectory);
     createDirectoryDurably(storeDirectory);
     foundingPermission = findFoundingPermission(this.dataDirectory);
     lockFile = acquireLock(this.dataDirectory);
@@ -94,6 +94,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     if (Files.exists(dataDirectory)) {
       findFoundingPermission(dataDirectory).revokePermission();
     }
+  }
+
+  public static Path getStoreDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("store");
   }
 
   /** Returns whether this machine has the tmpfs that {@link #permitFounding} needs. */

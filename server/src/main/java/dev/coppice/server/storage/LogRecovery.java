@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,16 @@ final class LogRecovery {
       NavigableMap<Long, Long> fileSizes,
       List<SyncPosition> fileEnds,
       long lastSequence) {}
+
+  /**
+   * Where the reading of a file has ended.
+   *
+   * @param tailParts the last sync marker and the records after it, which no sync is known to have
+   *     covered
+   * @param isStopped the reader has ended it, and not the file
+   */
+  record FileEnd(
+      SyncPosition position, long tailOffset, List<MemorySegment> tailParts, boolean isStopped) {}
 
   private LogRecovery() {}
 
@@ -107,47 +118,62 @@ final class LogRecovery {
   private static SyncPosition replayFile(
       Disk disk, long firstSequence, boolean isNewest, Consumer<WriteAheadLog.Record> replay) {
     String name = LogFormat.getFileName(firstSequence);
-    long nextSequence = firstSequence;
-    // The last sync marker and the records after it, which no sync is known to have covered.
-    List<MemorySegment> tailParts = new ArrayList<>();
-    long tailOffset = LogFormat.FILE_HEADER_BYTES;
-    LogFormat format;
+    FileEnd end;
     try (Disk.Mapping mapping = disk.map(name)) {
-      MemorySegment file = mapping.getContents();
-      format = LogFormat.decodeFileHeader(firstSequence, file);
-      long offset = LogFormat.FILE_HEADER_BYTES;
-      while (true) {
-        EntryHeader header = format.decodeEntryHeader(file, offset);
-        long payloadOffset = offset + LogFormat.ENTRY_HEADER_BYTES;
-        if (header == null
-            || header.sequence() != nextSequence
-            || header.length() > file.byteSize() - payloadOffset) {
-          break;
-        }
-        if (header.isSyncMarker()) {
-          tailOffset = offset;
-          tailParts.clear();
-          tailParts.add(format.encodeEntryHeader(offset, header));
-          offset = payloadOffset;
-          continue;
-        }
-        byte[] payload =
-            file.asSlice(payloadOffset, header.length()).toArray(ValueLayout.JAVA_BYTE);
-        if (FileHeader.computeChecksum(payload, payload.length) != header.payloadChecksum()) {
-          break;
-        }
-        tailParts.add(format.encodeEntryHeader(offset, header));
-        tailParts.add(MemorySegment.ofArray(payload));
-        replay.accept(new WriteAheadLog.Record(nextSequence++, payload));
-        offset = payloadOffset + payload.length;
-      }
-      checkUnsynced(format, file, offset);
+      end =
+          readRecords(
+              firstSequence,
+              mapping.getContents(),
+              walRecord -> {
+                replay.accept(walRecord);
+                return false;
+              });
     }
     if (isNewest) {
-      rewriteTail(disk, name, tailOffset, tailParts);
+      rewriteTail(disk, name, end.tailOffset(), end.tailParts());
     }
     disk.evictFromCache(name);
-    return new SyncPosition(format.salt(), nextSequence - 1);
+    return end.position();
+  }
+
+  /** Passes the records of one file to {@code isLast}, until that returns true. */
+  static FileEnd readRecords(
+      long firstSequence, MemorySegment file, Predicate<WriteAheadLog.Record> isLast) {
+    long nextSequence = firstSequence;
+    List<MemorySegment> tailParts = new ArrayList<>();
+    long tailOffset = LogFormat.FILE_HEADER_BYTES;
+    LogFormat format = LogFormat.decodeFileHeader(firstSequence, file);
+    long offset = LogFormat.FILE_HEADER_BYTES;
+    boolean isStopped = false;
+    while (!isStopped) {
+      EntryHeader header = format.decodeEntryHeader(file, offset);
+      long payloadOffset = offset + LogFormat.ENTRY_HEADER_BYTES;
+      if (header == null
+          || header.sequence() != nextSequence
+          || header.length() > file.byteSize() - payloadOffset) {
+        break;
+      }
+      if (header.isSyncMarker()) {
+        tailOffset = offset;
+        tailParts.clear();
+        tailParts.add(format.encodeEntryHeader(offset, header));
+        offset = payloadOffset;
+        continue;
+      }
+      byte[] payload = file.asSlice(payloadOffset, header.length()).toArray(ValueLayout.JAVA_BYTE);
+      if (FileHeader.computeChecksum(payload, payload.length) != header.payloadChecksum()) {
+        break;
+      }
+      tailParts.add(format.encodeEntryHeader(offset, header));
+      tailParts.add(MemorySegment.ofArray(payload));
+      isStopped = isLast.test(new WriteAheadLog.Record(nextSequence++, payload));
+      offset = payloadOffset + payload.length;
+    }
+    if (!isStopped) {
+      checkUnsynced(format, file, offset);
+    }
+    return new FileEnd(
+        new SyncPosition(format.salt(), nextSequence - 1), tailOffset, tailParts, isStopped);
   }
 
   /** Writes replayed bytes again, so that they are durable even if their first sync has failed. */

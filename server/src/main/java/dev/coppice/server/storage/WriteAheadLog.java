@@ -3,7 +3,11 @@ package dev.coppice.server.storage;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.protocol.runtime.Workers.Lane;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,6 +142,22 @@ public final class WriteAheadLog {
       Disk disk, Scheduler scheduler, Workers workers, long maxFileBytes, Consumer<Record> replay) {
     return new WriteAheadLog(
         disk, scheduler, workers, maxFileBytes, LogRecovery.recover(disk, replay));
+  }
+
+  /**
+   * Returns whether {@code file} is a log file with a payload that matches. It only reads, so
+   * another process may have the log open.
+   *
+   * @throws CorruptLogException if the file is damaged before such a record
+   */
+  public static boolean hasRecord(Path file, Predicate<byte[]> isMatch) throws IOException {
+    OptionalLong firstSequence = LogFormat.parseFileName(file.getFileName().toString());
+    return firstSequence.isPresent()
+        && LogRecovery.readRecords(
+                firstSequence.getAsLong(),
+                MemorySegment.ofArray(Files.readAllBytes(file)),
+                walRecord -> isMatch.test(walRecord.payload()))
+            .isStopped();
   }
 
   /** Sets when a commit starts, instead of the end of the turn. It must never start at once. */
