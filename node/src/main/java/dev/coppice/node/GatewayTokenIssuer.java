@@ -46,11 +46,13 @@ record GatewayTokenIssuer(HttpTokenIssuer issuer, Executor ownerThread) implemen
   }
 
   /** Returns {@code fallback} if the owner thread has stopped or does not finish in time. */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose awaits the nested future.
   private <T extends @Nullable Object> CompletableFuture<T> callOwnerThread(
       Supplier<CompletableFuture<T>> start, T fallback) {
     try {
-      return CompletableFuture.completedFuture(start)
-          .<T>thenComposeAsync(Supplier::get, ownerThread)
+      // Unlike thenComposeAsync, supplyAsync throws the executor's rejection to its caller.
+      return CompletableFuture.supplyAsync(start, ownerThread)
+          .<T>thenCompose(result -> result)
           .completeOnTimeout(fallback, TIMEOUT_SECONDS, SECONDS);
     } catch (RejectedExecutionException _) {
       return CompletableFuture.completedFuture(fallback);
