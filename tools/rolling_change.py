@@ -27,7 +27,7 @@ CHANGES = ("addresses", "names", "certificates", "upgrade")
 FAULTS = ("kill", "pause", "isolate")
 FAILED_OUTCOMES = "failed|partial|refused|unknown"
 JAVA_REQUEST_RATE = 200
-# Exceeds an election timeout and a read lease, so that a paused leader wakes up deposed.
+# Exceeds an election timeout , so that a paused leader wakes up deposed.
 PAUSE_S = 3
 # Outlasts the read lease under which an isolated leader of 0.6.0 keeps answering, while the others elect its successor.
 ISOLATION_S = 1.5

@@ -42,8 +42,8 @@ class LostMajorityIT {
   private static final int POINT_COUNT = 300;
   private static final int MAX_CELL_SIZE = 64;
 
-  /** Longer than a read lease, under which a replica still answers without its majority. */
-  private static final Duration LEASE_EXPIRY_TIME = Duration.ofSeconds(2);
+  /** The groups that keep their majority elect their leaders within this time. */
+  private static final Duration ELECTION_TIME = Duration.ofSeconds(2);
 
   private static final float[] VECTORS = new float[POINT_COUNT * DIMENSION];
 
@@ -92,7 +92,7 @@ class LostMajorityIT {
       throws Exception {
     Repair restart = fixture.injector.startFault(FaultKind.KILL, nodes);
     try {
-      Thread.sleep(LEASE_EXPIRY_TIME);
+      Thread.sleep(ELECTION_TIME);
       checkOutage(status, nodes);
     } finally {
       restart.run();
