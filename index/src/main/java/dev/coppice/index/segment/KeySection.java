@@ -36,7 +36,7 @@ final class KeySection {
     long offset = getByteCount(row);
     data.set(LONG, offset, id);
     data.set(LONG, offset + Long.BYTES, version);
-    data.set(INT, offset + KEY_BYTES, checksum.computeChecksum(vectors, row, data, offset));
+    data.set(INT, offset + KEY_BYTES, checksum.computeChecksum(vectors, row, id, version));
   }
 
   long getId(int row) {
@@ -48,8 +48,7 @@ final class KeySection {
   }
 
   boolean isRowIntact(int row, RowChecksum checksum) {
-    long offset = getByteCount(row);
-    return checksum.computeChecksum(vectors, row, data, offset)
-        == data.get(INT, offset + KEY_BYTES);
+    return checksum.computeChecksum(vectors, row, getId(row), getVersion(row))
+        == data.get(INT, getByteCount(row) + KEY_BYTES);
   }
 }

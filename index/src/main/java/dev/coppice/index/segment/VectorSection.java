@@ -1,21 +1,29 @@
 package dev.coppice.index.segment;
 
-import static dev.coppice.index.segment.FileLayouts.FLOAT;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import dev.coppice.index.kernel.CheckedChunks;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The vectors of a segment: {@code float32[row count][dimension]}. */
 final class VectorSection {
   private final MemorySegment data;
   private final int dimension;
+
+  // Copying a row from a buffer takes less time than MemorySegment.copy, which tests the types of
+  // its arguments in each call.
+  private final ByteBuffer bytes;
+  private final FloatBuffer components;
+
   private volatile @Nullable CheckedChunks checkedVectors;
 
   VectorSection(SectionTable table, int dimension, int rowCount) {
     data = table.getSection(SectionType.VECTORS, getByteCount(dimension, rowCount));
     this.dimension = dimension;
+    bytes = data.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    components = bytes.asFloatBuffer();
   }
 
   static long getByteCount(int dimension, int rowCount) {
@@ -27,16 +35,16 @@ final class VectorSection {
   }
 
   void writeVector(int row, float[] vector) {
-    MemorySegment.copy(vector, 0, data, FLOAT, getByteCount(dimension, row), dimension);
+    components.put(row * dimension, vector, 0, dimension);
   }
 
   void copyVector(int row, float[] target, int offset) {
-    MemorySegment.copy(data, FLOAT, getByteCount(dimension, row), target, offset, dimension);
+    components.get(row * dimension, target, offset, dimension);
   }
 
   /** Copies the stored bytes of a vector to the start of {@code target}. */
   void copyBytes(int row, byte[] target) {
-    MemorySegment.copy(data, JAVA_BYTE, getByteCount(dimension, row), target, 0, getVectorBytes());
+    bytes.get(row * getVectorBytes(), target, 0, getVectorBytes());
   }
 
   /** Returns one chunk per row. The first call computes the checksums, from intact data. */
