@@ -25,6 +25,11 @@ import it.unimi.dsi.fastutil.shorts.ShortArrays;
 final class PartScanner {
   private static final int MIN_SELECTION_COUNT = 8;
 
+  /**
+   * A round takes at least one in this many blocks, since in a large part a poor radius costs more.
+   */
+  private static final int BLOCKS_PER_FIRST_BLOCK = 16;
+
   private final PartQuery partQuery;
   private final RowScorer scorer;
   private final Reranker reranker;
@@ -99,7 +104,11 @@ final class PartScanner {
       int threshold = boxBound.getThreshold(scan.getSquaredRadius());
       int limited =
           SelectionKernels.limitThreshold(
-              boxScores, boxBlockCount, threshold, scan.getBlockLimit(), scratch);
+              boxScores,
+              boxBlockCount,
+              threshold,
+              Math.max(scan.getBlockLimit(), model.getBlockCount() / BLOCKS_PER_FIRST_BLOCK),
+              scratch);
       int count = SelectionKernels.findScores(boxScores, boxBlockCount, limited, masks, blocks);
       for (int index = 0; limited != threshold && index < count; index++) {
         boxScores[blocks[index]] = ScoreKernels.EXCLUDED;

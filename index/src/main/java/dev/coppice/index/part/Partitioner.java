@@ -76,32 +76,36 @@ final class Partitioner {
   static List<int[]> partitionRows(
       VectorSource source, int[] rows, int dimension, int round, IntArrayList outliers) {
     var partitioner = new Partitioner(source, dimension, outliers);
-    partitioner.divideRows(rows, round * DEPTH_PER_ROUND);
+    partitioner.divideRows(rows, round * DEPTH_PER_ROUND, rows.length);
     return partitioner.parts;
   }
 
-  private void divideRows(int[] rows, int depth) {
-    divideRows(rows, depth, /* triesGraph= */ true);
-  }
-
-  private void divideRows(int[] rows, int depth, boolean triesGraph) {
+  /**
+   * Divides rows further. A neighbor graph of nearly the same rows as an earlier one would find
+   * little, so only a group of at most {@code maxGraphRowCount} rows gets one.
+   */
+  private void divideRows(int[] rows, int depth, int maxGraphRowCount) {
     boolean isTooLarge = rows.length > maxPartRowCount;
     if (!isTooLarge && (rows.length <= ScoreKernels.BLOCK_SIZE || depth >= MAX_DEPTH)) {
       parts.add(rows);
       return;
     }
-    if (depth < MAX_DEPTH
-        && (tryDivideByBalls(rows, depth) || (triesGraph && tryDivideByClusters(rows, depth)))) {
+    if (depth < MAX_DEPTH && tryDivideByBalls(rows, depth, maxGraphRowCount)) {
+      return;
+    }
+    boolean triesGraph =
+        depth < MAX_DEPTH && rows.length >= SAMPLE_COUNT && rows.length <= maxGraphRowCount;
+    if (triesGraph && tryDivideByClusters(rows, depth)) {
       return;
     }
     if (isTooLarge || rows.length >= 4 * MIN_PART_ROW_COUNT) {
-      divideByHyperplane(rows, depth);
+      divideByHyperplane(rows, depth, triesGraph ? rows.length / 8 : maxGraphRowCount);
     } else {
       addWithoutOutliers(rows);
     }
   }
 
-  private boolean tryDivideByBalls(int[] rows, int depth) {
+  private boolean tryDivideByBalls(int[] rows, int depth, int maxGraphRowCount) {
     if (rows.length <= MIN_PART_ROW_COUNT) {
       return false;
     }
@@ -117,15 +121,12 @@ final class Partitioner {
       return false;
     }
     for (IntArrayList group : groupRows(rows, balls.getCount() + 1, balls::findBall)) {
-      divideOrPoolRows(group.toIntArray(), depth);
+      divideOrPoolRows(group.toIntArray(), depth, maxGraphRowCount);
     }
     return true;
   }
 
   private boolean tryDivideByClusters(int[] rows, int depth) {
-    if (rows.length < SAMPLE_COUNT) {
-      return false;
-    }
     int sampleCount =
         Math.clamp(rows.length / ROWS_PER_GRAPH_SAMPLE, SAMPLE_COUNT, MAX_GRAPH_SAMPLE_COUNT);
     var clusters = new SampledClusters(sampleVectors(rows, sampleCount), dimension);
@@ -136,14 +137,15 @@ final class Partitioner {
     if (groups.stream().anyMatch(group -> rows.length - group.size() < MIN_CLUSTER_ROW_COUNT)) {
       return false;
     }
+    int maxGraphRowCount = rows.length / 5 * 4;
     for (IntArrayList group : groups.subList(0, clusters.getCount())) {
       if (group.size() >= MIN_CLUSTER_ROW_COUNT && group.size() < MIN_PART_ROW_COUNT) {
         addWithoutOutliers(group.toIntArray());
       } else {
-        divideOrPoolRows(group.toIntArray(), depth);
+        divideOrPoolRows(group.toIntArray(), depth, maxGraphRowCount);
       }
     }
-    divideOrPoolRows(groups.getLast().toIntArray(), depth);
+    divideOrPoolRows(groups.getLast().toIntArray(), depth, maxGraphRowCount);
     return true;
   }
 
@@ -157,7 +159,7 @@ final class Partitioner {
     return groups;
   }
 
-  private void divideByHyperplane(int[] rows, int depth) {
+  private void divideByHyperplane(int[] rows, int depth, int maxGraphRowCount) {
     boolean isTooLarge = rows.length > maxPartRowCount;
     Bisector bisector = Bisector.fit(sampleVectors(rows, SAMPLE_COUNT), dimension);
     float[] positions = new float[rows.length];
@@ -173,15 +175,11 @@ final class Partitioner {
     }
     int smallerCount = Math.min(lowerCount, rows.length - lowerCount);
     boolean hasGap = gapCount < MAX_GAP_FRACTION * smallerCount && depth < MAX_DEPTH;
-    if (hasGap) {
-      divideOrPoolRows(filterRows(rows, positions, 0, true), depth);
-      divideOrPoolRows(filterRows(rows, positions, 0, false), depth);
-    } else if (isTooLarge && smallerCount > rows.length / 8) {
-      // The graph has found no clusters in these rows, and would find none in their halves.
-      divideRows(filterRows(rows, positions, 0, true), depth + 1, /* triesGraph= */ false);
-      divideRows(filterRows(rows, positions, 0, false), depth + 1, /* triesGraph= */ false);
+    if (hasGap || (isTooLarge && smallerCount > rows.length / 8)) {
+      divideOrPoolRows(filterRows(rows, positions, 0, true), depth, maxGraphRowCount);
+      divideOrPoolRows(filterRows(rows, positions, 0, false), depth, maxGraphRowCount);
     } else if (isTooLarge) {
-      divideAtMedian(rows, positions, depth);
+      divideAtMedian(rows, positions, depth, maxGraphRowCount);
     } else {
       addWithoutOutliers(rows);
     }
@@ -199,22 +197,22 @@ final class Partitioner {
     return sample;
   }
 
-  private void divideOrPoolRows(int[] rows, int depth) {
+  private void divideOrPoolRows(int[] rows, int depth, int maxGraphRowCount) {
     if (rows.length < MIN_PART_ROW_COUNT) {
       outliers.addElements(outliers.size(), rows);
     } else {
-      divideRows(rows, depth + 1);
+      divideRows(rows, depth + 1, maxGraphRowCount);
     }
   }
 
-  private void divideAtMedian(int[] rows, float[] positions, int depth) {
+  private void divideAtMedian(int[] rows, float[] positions, int depth, int maxGraphRowCount) {
     long[] keys = new long[rows.length];
     Arrays.setAll(keys, index -> SortKeys.createKey(positions[index], rows[index]));
     int half = rows.length / 2;
     SortKeys.partitionAt(keys, 0, keys.length, half);
     Arrays.setAll(rows, index -> SortKeys.getPayload(keys[index]));
-    divideRows(Arrays.copyOfRange(rows, 0, half), depth + 1, /* triesGraph= */ false);
-    divideRows(Arrays.copyOfRange(rows, half, rows.length), depth + 1, /* triesGraph= */ false);
+    divideRows(Arrays.copyOfRange(rows, 0, half), depth + 1, maxGraphRowCount);
+    divideRows(Arrays.copyOfRange(rows, half, rows.length), depth + 1, maxGraphRowCount);
   }
 
   private void addWithoutOutliers(int[] rows) {
