@@ -84,11 +84,24 @@ final class ScanBenchmark {
       }
     } finally {
       for (int index = 1; index < arguments.length; index++) {
-        benchmark.builds.get(index - 1).stores().close();
+        benchmark.closeBuild(benchmark.builds.get(index - 1));
         Files.delete(directory.resolve("build-" + index));
       }
       Files.delete(directory);
     }
+  }
+
+  private void closeBuild(Build build) {
+    long heapBytes = measureHeapBytes();
+    build.stores().close();
+    System.out.printf(
+        "%s: heap %.1f bytes/row%n",
+        build.path(), (double) (heapBytes - measureHeapBytes()) / liveRows.size());
+  }
+
+  private static long measureHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   private static Dataset createDataset(String name) throws IOException {
