@@ -37,7 +37,7 @@
             <goals><goal>test</goal></goals>
             <configuration>
               <argLine>${jvm.options} -XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2</argLine>
-              <includes><include>SearcherTest</include></includes>
+              <includes><include>SearcherTest</include><include>PartBoundsTest</include></includes>
               <reportNameSuffix>256</reportNameSuffix>
               <excludedGroups>large</excludedGroups>
               <systemPropertyVariables><seed>2</seed></systemPropertyVariables>
@@ -48,7 +48,7 @@
             <goals><goal>test</goal></goals>
             <configuration>
               <argLine>${jvm.options} -XX:MaxVectorSize=16</argLine>
-              <includes><include>SearcherTest</include></includes>
+              <includes><include>SearcherTest</include><include>PartBoundsTest</include></includes>
               <reportNameSuffix>128</reportNameSuffix>
               <excludedGroups>large</excludedGroups>
               <systemPropertyVariables><seed>3</seed></systemPropertyVariables>
