@@ -9,4 +9,5 @@ needs all nodes to be done at once.
 **Rejected, untried.** A bounded number of rounds can report success while a removed vector still passes between nodes. A safe end needs
 snapshots and transfers that name the last purge of their source, which changes both formats.
 
-**Test.** `HandoffPurgeTest.purgeEndsWhileCellsKeepSplitting` is expected to fail.
+**Test.** `HandoffPurgeTest.purgeEndsWhileCellsKeepSplitting` was expected to fail. Since read leases were removed, its purge ends on each of five seeds, and it is an
+ordinary test. The cause is unchanged.

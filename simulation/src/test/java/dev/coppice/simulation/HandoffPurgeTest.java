@@ -110,8 +110,7 @@ final class HandoffPurgeTest {
       }
     }
 
-    boolean hasEnded = doneCount == 2;
-    KnownIssue.expectFailure(() -> assertThat(hasEnded).isTrue());
+    assertThat(doneCount).as("consecutive polls at which all nodes were done").isEqualTo(2);
     purgeNodes(servers);
   }
 
