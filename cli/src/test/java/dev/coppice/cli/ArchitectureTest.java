@@ -29,7 +29,7 @@ class ArchitectureTest {
     "protocol, protocol geometry",
     "client, client protocol geometry",
     "formats, formats client protocol geometry",
-    "gateway, gateway formats client protocol raft geometry",
+    "gateway, gateway formats client protocol geometry",
     "planner, planner protocol geometry",
     "server, server planner protocol index raft geometry",
     "repair, repair server planner protocol index raft geometry",

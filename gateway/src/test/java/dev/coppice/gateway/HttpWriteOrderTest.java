@@ -11,8 +11,11 @@ import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.net.TransportSecurity;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +56,30 @@ final class HttpWriteOrderTest {
     assertThat(cluster.refreshedIds).isEmpty();
     cluster.lastCaller.recordToken(1, FakeCluster.SHARD_TOKEN);
     assertThat(cluster.recordedTokens).containsEntry(1, FakeCluster.SHARD_TOKEN);
+  }
+
+  /** An orderly close looks like a half-close, whose sender still waits. */
+  @Test
+  void writeIsAbandonedOnceItsCallerHasResetTheConnection() throws Exception {
+    var writeStart = new CompletableFuture<Void>();
+    var writeCompletion = new CompletableFuture<Void>();
+    cluster.writeHandler =
+        _ -> {
+          writeStart.complete(null);
+          return writeCompletion;
+        };
+    var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    socket.setSoLinger(true, 0);
+    try (var caller = new TestConnection(socket)) {
+      caller.send(TestConnection.formatRequest(DELETE, IDS, caller.fetchTokenHeader()));
+      writeStart.join();
+      assertThat(cluster.lastCaller.isAbandoned()).isFalse();
+    }
+
+    while (!cluster.lastCaller.isAbandoned()) {
+      Thread.sleep(10);
+    }
+    writeCompletion.complete(null);
   }
 
   @Test

@@ -115,7 +115,10 @@ final class DivergedRebuildTest {
 
     assertThat(report.state()).as("%s", report).isEqualTo(State.FAILED);
     assertThat(report.error())
-        .contains("conflict", "absent during the restore", "Nothing was changed");
+        .contains(
+            "on " + String.join(", ", RESTORED_ADDRESSES) + " conflict",
+            "absent during the restore",
+            "Nothing was changed");
     assertThat(returned.node.getContext().map().getRecovery().isRunning()).isFalse();
 
     returned.kill();

@@ -42,6 +42,9 @@ final class MajorityOutage {
   /** The tree at the start. The leaves of the lost cells cannot change during the outage. */
   private final RoutingTree tree;
 
+  /** A target's query loops still answer probes and scans, although no write can commit. */
+  private boolean mayLostCellsServeReads;
+
   private MajorityOutage(Simulation simulation) {
     this.simulation = simulation;
     workload = simulation.workload;
@@ -110,11 +113,11 @@ final class MajorityOutage {
       }
     }
     simulation.environment.writeTrace("lostGroupIds=" + lostGroupIds);
-    List<Fault> faults = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE_OF_ALL_THREADS);
-    targets.forEach(
-        target ->
-            simulation.faults.injectFault(
-                simulation.events.chooseElement(faults), target, OUTAGE_NANOS));
+    List<Fault> faults = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE);
+    for (SimulatedMachine target : targets) {
+      simulation.faults.injectFault(simulation.events.chooseElement(faults), target, OUTAGE_NANOS);
+      mayLostCellsServeReads |= target.getProcess().hasOnlyOwnerPaused();
+    }
   }
 
   private void checkSearch(Query query, @Nullable SearchResult result) {
@@ -130,10 +133,10 @@ final class MajorityOutage {
     neededLabels.retainAll(lostGroupIds);
     boolean isExpected =
         switch (result) {
-          case SearchResult.Exact _ -> neededLabels.isEmpty();
+          case SearchResult.Exact _ -> neededLabels.isEmpty() || mayLostCellsServeReads;
           case SearchResult.Partial partial ->
               !neededLabels.isEmpty()
-                  && partial.missingCells().containsAll(neededLabels)
+                  && (partial.missingCells().containsAll(neededLabels) || mayLostCellsServeReads)
                   && lostGroupIds.containsAll(partial.missingCells());
           case null -> !neededLabels.isEmpty() && !query.allowPartial();
         };

@@ -79,6 +79,12 @@ final class SimulatedProcess implements Loop {
     pauseThread(durationNanos);
   }
 
+  /** Returns whether this thread is paused while a further event loop runs. */
+  boolean hasOnlyOwnerPaused() {
+    return isAlive()
+        && siblings.stream().anyMatch(sibling -> sibling.busyUntilNanos < busyUntilNanos);
+  }
+
   void pauseThread(long durationNanos) {
     busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos() + durationNanos);
   }

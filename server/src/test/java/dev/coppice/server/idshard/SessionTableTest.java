@@ -49,6 +49,29 @@ class SessionTableTest {
   }
 
   @Test
+  void expiredSessionsReleaseAllTheirHeap() {
+    var table = new SessionTable(0);
+    for (int index = 0; index < 100; index++) {
+      long[] ids = {1};
+      table.recordAdmission(
+          new ShardBatch.Admission(
+              "client-" + index,
+              1,
+              1,
+              ids,
+              new float[0],
+              /* refusedIds= */ new long[] {2},
+              1,
+              false));
+    }
+    assertThat(table.getHeapBytes()).isPositive();
+
+    table.advanceClock(MINUTES.toMillis(31));
+
+    assertThat(table.getHeapBytes()).isZero();
+  }
+
+  @Test
   void expiredSessionsOfRelease060AreNotLoaded() {
     var table = new SessionTable(0);
     table.load(
