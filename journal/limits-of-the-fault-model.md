@@ -2,7 +2,7 @@
 
 **Problem.** Seven of the 19 known ways in which 0.6.0 lost data or answered wrongly have no fix. Each was said to be indistinguishable from a run that must succeed.
 A model reviewer that wrote none of the code checked each argument again, against the code without leases. For each it looked for two runs that give the deciding
-process the same state and input, where one run requires service and the other a refusal. Nothing here was run, apart from the tests that the last section names.
+process the same state and input, where one run requires service and the other a refusal. It ran only the tests that the last section names.
 
 | Fault | The run that looks the same, and must succeed | Verdict |
 |---|---|---|
@@ -17,13 +17,15 @@ process the same state and input, where one run requires service and the other a
 ## Where an argument covers less than its limit
 
 - **A resumed node** is also missed if its peer has restarted, or if the node has sent as many batches again. Stored counts and random values could detect both. That is not built.
+- **Two old disks** can give two entries the same term and index. If a node of the lost history returns, Raft then takes the logs as equal, and an ID shard stopped its node
+  on a foreign entry in 3 of 8 seeds. That loses nothing more, and now has a message. Halting only that group was not built: the entry is partly applied by then, and `recover` would apply it again.
 - **The CSV argument** says that no reader is right about both files. It does not forbid asking. Removing the check for an evenly spaced first row therefore turned a refusal of 0.6.0 into a stored header.
 
 ## What still depends on a clock
 
 | Mechanism | With a wrong clock | Assessment |
 |---|---|---|
-| The membership lease of 20 s | Nodes that were stopped during `recover` start again without a reboot, on machines whose clocks stood still, and reach only each other. They serve the evicted history. A coordinator with a fast clock has the same effect. | A case of the second row: for those nodes it equals a quick restart beside an absent voter, which must serve. |
+| The membership lease of 20 s | Nodes that were stopped during `recover` start again without a reboot, on machines whose clocks stood still, and reach only each other. They serve the evicted history. A coordinator with a fast clock has the same effect: with one at 8 times the rate, a model tester got 46 stale results in 57 searches on real processes, and none in 40 with correct clocks. | A case of the second row, although the nodes were stopped: for them it equals a quick restart beside an absent voter, which must serve. Timing the wait on all present nodes would only need more clocks to be wrong. |
 | The expiry of sessions, and the read-only period of a rebuilt ID shard | After a jump of the leader's clock, the retry of a caller that still waits can apply a second time, over another client's write | The retry is acknowledged last, and no late write wins. But a reader can see the value, its replacement, and the value again. A shard could instead report an unknown outcome if a retry's first token precedes an expired session. That is not built. |
 | Leases, departure windows and tokens beside a node of 0.6.0 | As in 0.6.0 | It ends with the upgrade. |
 

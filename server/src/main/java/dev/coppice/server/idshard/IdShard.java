@@ -151,7 +151,11 @@ public final class IdShard implements StateMachine {
     order.recordBatch(index, batch.admissions().stream().map(ShardBatch.Admission::ids).toList());
     sessions.advanceClock(batch.elapsedMillis());
     for (long version : batch.completedVersions()) {
-      Intent intent = requireNonNull(openByVersion.remove(version));
+      Intent intent =
+          requireNonNull(
+              openByVersion.remove(version),
+              "the log completes an intent that is not open, as when voters have started from old"
+                  + " disks");
       openById.remove(intent.id());
       intentBytes -= intent.estimateHeapBytes();
     }
