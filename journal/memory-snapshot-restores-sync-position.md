@@ -42,6 +42,9 @@ live clones, the one with the lower count stops. A copy at another address was a
 
 **Test.** `ResumedNodeTest`, which gives a new simulated process the snapshot's disk, run id and count. It asserts that the process stops.
 
+**Read probes** first bypassed the check, as a model reviewer found. A resumed leader has an old commit index in the current term, so a round with any follower confirmed
+a stale scan, for as long as no Raft batch arrived. A probe and its reply now return the highest number too, and a process that fails the check takes part in no further round.
+
 **Failed attempt.** A count per peer stopped healthy nodes, because a replacement at a peer's address also gets that peer's batches.
 
 **Cost.** Four numbers per batch, and a table entry for each run of a peer.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.server.runtime.NodeConflictException;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -14,6 +16,8 @@ import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A running node returns to a memory snapshot. The simulator cannot copy a process, so a new one
@@ -67,6 +71,37 @@ final class ResumedNodeTest {
         .isNotEqualTo(Optional.empty());
     cluster.start(current.address, ADDRESSES, current.disk);
     assertThat(cluster.await(() -> client.get(2))).isPresent();
+  }
+
+  /**
+   * A resumed leader has an old commit index in the current term, which a round would take as its
+   * target. An idle cell exchanges no Raft batch that would stop that leader first.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedLeaderConfirmsNoScanWithAPeerThatHasHeardFromTheLaterState(boolean isReader)
+      throws ReflectiveOperationException {
+    Server leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL);
+    Server follower = servers.get((servers.indexOf(leader) + 1) % 3);
+    Object check = getInstanceCheck(leader);
+    Field sentCount = getField(check, "sentCount");
+    Object savedCount = sentCount.get(check);
+    ClientCore client = cluster.connect(ADDRESSES);
+    for (long id = 100; id < 200; id++) {
+      upsertPoint(client, id);
+    }
+    cluster.runSeconds(1);
+    servers.get((servers.indexOf(leader) + 2) % 3).kill();
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("RaftBatch") ? Rule.DROP : 0, SECONDS.toNanos(60));
+    String address = (isReader ? leader : follower).address;
+    var search = new SearchRequest(new float[1], 1, false, 1000);
+    assertThat(cluster.await(() -> cluster.call(address, search))).isInstanceOf(SearchReply.class);
+
+    sentCount.set(check, savedCount);
+
+    assertThat(cluster.await(() -> cluster.call(address, search)))
+        .isNotInstanceOf(SearchReply.class);
   }
 
   private void upsertPoint(ClientCore client, long id) {

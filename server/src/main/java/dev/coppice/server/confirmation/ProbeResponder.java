@@ -8,6 +8,7 @@ import dev.coppice.raft.ProbeState;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ReadProbeReply;
 import dev.coppice.server.replica.ProbeStates;
+import dev.coppice.server.replica.restart.InstanceCheck;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
@@ -48,12 +49,15 @@ public final class ProbeResponder {
     if (nowNanos - periodStartNanos >= Math.max(MIN_PERIOD_NANOS, 2 * intervalNanos)) {
       adjustInterval(nowNanos);
     }
+    InstanceCheck instanceCheck = states.getInstanceCheck();
+    instanceCheck.checkStamp(probe.stamp());
     var answers = new ArrayList<ProbeAnswer>(probe.labels().length);
     for (long label : probe.labels()) {
       ProbeState state = states.findState(label);
       answers.add(state == null ? ProbeAnswer.NONE : state.answer());
     }
-    return new ReadProbeReply(answers, intervalNanos);
+    return new ReadProbeReply(
+        answers, intervalNanos, instanceCheck.createReplyStamp(probe.stamp().runId()));
   }
 
   /** The loop's time outside of scans is taken to be spent equally on each probe and each scan. */

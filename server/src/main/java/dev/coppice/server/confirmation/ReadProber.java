@@ -13,6 +13,7 @@ import dev.coppice.raft.ProbeRound;
 import dev.coppice.raft.ProbeState;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ReadProbeReply;
+import dev.coppice.server.replica.restart.InstanceCheck;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -54,22 +55,29 @@ final class ReadProber {
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private static final class Peer {
+    final long nodeId;
     List<CellProbe> unsentProbes = new ArrayList<>();
     @Nullable PeerState state;
     long checkNanos = Long.MIN_VALUE;
     long unansweredSinceNanos = NOT_WAITING;
     long lastSendNanos;
     long intervalNanos;
+
+    Peer(long nodeId) {
+      this.nodeId = nodeId;
+    }
   }
 
   private final NodeContext context;
   private final HedgePolicy hedgePolicy;
+  private final InstanceCheck instanceCheck;
   private final Long2ObjectMap<Peer> peersByNodeId = new Long2ObjectOpenHashMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
   private long imposedIntervalNanos;
   private long imposedUntilNanos;
 
-  ReadProber(NodeContext context, HedgePolicy hedgePolicy) {
+  ReadProber(NodeContext context, HedgePolicy hedgePolicy, InstanceCheck instanceCheck) {
+    this.instanceCheck = instanceCheck;
     this.context = context;
     this.hedgePolicy = hedgePolicy;
   }
@@ -142,7 +150,7 @@ final class ReadProber {
           .rpc()
           .call(
               requireNonNull(peer.state).getAddress(),
-              new ReadProbe(labels),
+              new ReadProbe(labels, instanceCheck.createProbeStamp(peer.nodeId)),
               Limits.MAX_CELL_WAIT_NANOS,
               reply -> handleReply(peer, probes, reply));
     }
@@ -194,7 +202,7 @@ final class ReadProber {
   }
 
   private @Nullable Peer findResponsivePeer(long nodeId, long nowNanos) {
-    Peer peer = peersByNodeId.computeIfAbsent(nodeId, (long _) -> new Peer());
+    Peer peer = peersByNodeId.computeIfAbsent(nodeId, Peer::new);
     if (peer.unsentProbes.isEmpty() && peer.checkNanos != nowNanos) {
       peer.checkNanos = nowNanos;
       peer.state = context.caller().getSelector().findResponsivePeer(nodeId, nowNanos);
@@ -206,6 +214,9 @@ final class ReadProber {
     long nowNanos = context.nanoTime();
     peer.unansweredSinceNanos = NOT_WAITING;
     ReadProbeReply answers = reply instanceof ReadProbeReply probeReply ? probeReply : null;
+    if (answers != null) {
+      instanceCheck.checkStamp(answers.stamp());
+    }
     peer.intervalNanos = answers == null ? 0 : answers.intervalNanos();
     for (int index = 0; index < probes.size(); index++) {
       CellProbe probe = probes.get(index);
@@ -213,7 +224,10 @@ final class ReadProber {
       if (probe.isDone) {
         continue;
       }
-      if (probe.answers.addAnswer(answer)) {
+      if (instanceCheck.hasOtherInstance()) {
+        // The round has this process's own answer, which may be from a memory snapshot.
+        failProbe(probe);
+      } else if (probe.answers.addAnswer(answer)) {
         if (probe.answers.getMissingCount() == 0) {
           completeProbe(probe);
         }

@@ -69,7 +69,7 @@ public final class ScanConfirmer {
     this.context = context;
     this.barriers = barriers;
     hedgePolicy = new HedgePolicy(context.rpc());
-    prober = new ReadProber(context, hedgePolicy);
+    prober = new ReadProber(context, hedgePolicy, barriers.getProbeStates().getInstanceCheck());
     tick = new ProbeTick(context);
     tickTimer = new DeadlineTimer(context.scheduler(), this::deferTick);
   }

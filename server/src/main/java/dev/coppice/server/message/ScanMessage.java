@@ -3,6 +3,7 @@ package dev.coppice.server.message;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.raft.ProbeAnswer;
+import dev.coppice.server.message.ReplicationMessage.BatchStamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ public sealed interface ScanMessage extends NodeMessage {
    * FeatureLevel.CLOCK_FREE}.
    */
   @Added
-  record ReadProbe(long[] labels) implements ScanMessage {}
+  record ReadProbe(long[] labels, BatchStamp stamp) implements ScanMessage {}
 
   /**
    * One answer for each label of a {@link ReadProbe}, in the same order.
@@ -79,5 +80,6 @@ public sealed interface ScanMessage extends NodeMessage {
    * @param intervalNanos the time that a read replica should leave between two probes of this node
    */
   @Added
-  record ReadProbeReply(List<ProbeAnswer> answers, long intervalNanos) implements ScanMessage {}
+  record ReadProbeReply(List<ProbeAnswer> answers, long intervalNanos, BatchStamp stamp)
+      implements ScanMessage {}
 }

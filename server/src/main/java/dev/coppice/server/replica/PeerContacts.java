@@ -27,7 +27,7 @@ public final class PeerContacts {
   private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(2);
 
   private final NodeContext context;
-  private final InstanceCheck instanceCheck;
+  final InstanceCheck instanceCheck;
   private final Long2LongMap lastContactNanos = new Long2LongOpenHashMap();
 
   /** The nodes that have answered a message for another node at their address. */
@@ -87,10 +87,9 @@ public final class PeerContacts {
     if (instanceCheck.detectOtherInstance(nodeId, stamp)) {
       positions.invalidateSyncPosition();
       throw new NodeConflictException(
-          ("nodeId=%d has received messages of this run that this process has not sent, so it is a"
-                  + " clone or was resumed from a memory snapshot; restart it only if no other"
-                  + " instance runs")
-              .formatted(nodeId));
+          "another node has received messages of this run that this process has not sent, so it is"
+              + " a clone or was resumed from a memory snapshot; restart it only if no other"
+              + " instance runs");
     }
   }
 

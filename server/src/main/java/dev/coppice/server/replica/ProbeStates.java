@@ -1,6 +1,7 @@
 package dev.coppice.server.replica;
 
 import dev.coppice.raft.ProbeState;
+import dev.coppice.server.replica.restart.InstanceCheck;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProbeStates {
   private final Map<Long, ProbeState> statesByLabel = new ConcurrentHashMap<>();
+  private final InstanceCheck instanceCheck;
 
+  ProbeStates(InstanceCheck instanceCheck) {
+    this.instanceCheck = instanceCheck;
+  }
+
+  public InstanceCheck getInstanceCheck() {
+    return instanceCheck;
+  }
+
+  /** A process that has another instance has no state. The next Raft batch stops it. */
   public @Nullable ProbeState findState(long label) {
-    return statesByLabel.get(label);
+    return instanceCheck.hasOtherInstance() ? null : statesByLabel.get(label);
   }
 
   void storeState(long label, @Nullable ProbeState state) {

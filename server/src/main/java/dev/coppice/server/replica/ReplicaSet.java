@@ -82,7 +82,7 @@ public final class ReplicaSet {
   private final PeerContacts contacts;
   private final GroupFounder founder;
   private final RetainedReplicas retained = new RetainedReplicas(this);
-  private final ProbeStates probeStates = new ProbeStates();
+  private final ProbeStates probeStates;
   private final SoleVoterCheck soleVoterCheck;
   private final ErasureRule erasureRule;
   private final MembershipLease membershipLease;
@@ -119,6 +119,7 @@ public final class ReplicaSet {
         new LogBackpressure(
             store.getWal(), context.tuning().getMaxPendingWalBytes(), store::isDiskFull);
     contacts = new PeerContacts(context);
+    probeStates = new ProbeStates(contacts.instanceCheck);
     stalledNodes = new StalledNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
