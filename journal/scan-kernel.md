@@ -289,3 +289,21 @@ buffer at 10 to 20 ns per row. `WriteBurstBenchmark` reproduces that with 5,000 
 Rows scored per query still grow 1.5 to 2.7 times on `drives`, and stay there once the cell is merged: the burst makes the hot region 15
 times denser. Encoding each row on arrival with the model of an existing part was not built. Rows outside that model's ranges would need a
 second path, and the buffer was only a fifth of a scan once flushes were prompt.
+
+## Release 0.4.0
+
+CPU microseconds per query for all cells that it needs, with k = 20 and one million rows (`photos`: 845,000) in cells of up to
+110,000. A batch is the queries that a node has waiting, for any cell. Each figure is the fastest of several runs of 0.4.0 on one
+vCPU of a shared AMD EPYC (Zen 4) machine with the JVM options of a node; other load on the host can double it.
+
+| [Data](../docs/benchmarks.md#data) | Cells | Rows scored | Batch of 1 | 2 | 4 | 8 | 16 | 64 |
+|---|---|---|---|---|---|---|---|---|
+| `towns` | 2.2 | 3,400 | 23 | 22 | 23 | 22 | 23 | 22 |
+| `drives` | 2.4 | 11,600 | 26 | 25 | 25 | 25 | 25 | 25 |
+| `blobs` | 2.2 | 47,000 | 100 | 98 | 96 | 97 | 96 | 98 |
+| `tiles` | 7.3 | 249,000 | 315 | 324 | 286 | 273 | 260 | 227 |
+| `photos` | 9.8 | 452,000 | 634 | 583 | 558 | 501 | 472 | 387 |
+| `whitened` | 15.7 | 860,000 | 1,449 | 1,227 | 1,082 | 918 | 815 | 711 |
+
+The checksums of 0.6.0 [add 30 to 40%](segment-damage-hides-point.md) to these times. On `towns`, k = 10,000 takes 12 ms, and a query with a component of 1e6 takes 4 ms.
+In 0.5.0, batches of 16 on `blobs` take 10% less, and flushes and merges cost a hot cell's replica [about 7 us](hot-writes.md#buffered-rows-that-prune) per write.
