@@ -61,3 +61,9 @@ No seed of the first three rows failed. Those scenarios allow only the clients t
 
 `models/departure-cursor.pml` has no violation in 3.4 million states, and its 11 mutants fail. It has one point, one handoff, one new copy or restart, and one
 directory leader.
+
+The simulator caught nine of the ten inserted bugs of this rule within 62 seeds each. Ignoring a gap survived 400 seeds of `MOVING_POINTS`, where gaps have
+become rare, so `LOST_DEPARTURES` now drops records and replaces copies under slow scans. A handoff without a horizon survived 300 seeds of that; an equivalent
+change to the first version failed 3 of 60 `SPLIT_BURST` seeds, which is now its scenario.
+
+A rolling upgrade of five real nodes from 0.6.0, with clients of both releases, failed no request, and the checker found no violation in 161,418 searches and 118,732 writes.
