@@ -132,7 +132,7 @@ public final class ScanConfirmer {
     long nextStartNanos = Long.MAX_VALUE;
     for (Round round : dueRounds) {
       ProbeState state = mayProbe ? barriers.getProbeStates().findState(round.cell.label) : null;
-      long startNanos = state == null ? 0 : prober.getNextProbeNanos(state, nowNanos);
+      long startNanos = state == null ? 0 : prober.getNextProbeNanos(state, round.dueNanos, nowNanos);
       if (startNanos <= nowNanos) {
         round.start(state, nowNanos);
       } else {
@@ -170,6 +170,7 @@ public final class ScanConfirmer {
   private final class Round implements ReadProber.Listener {
     final CellRounds cell;
     final List<PendingRead> reads = new ArrayList<>();
+    final long dueNanos = context.nanoTime();
 
     private long startNanos;
     private @Nullable CellProbe probe;
