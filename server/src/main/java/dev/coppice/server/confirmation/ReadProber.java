@@ -93,15 +93,16 @@ final class ReadProber {
 
   /**
    * Returns the earliest start of a round. Only read replicas obey the intervals of the voters,
-   * because only their number has no bound. A message after {@code dueNanos}, when the round got its first
-   * read, does not postpone it: the probes of the node's other cells could do so forever.
+   * because only their number has no bound. A message after {@code dueNanos}, when the round got
+   * its first read, does not postpone it: the probes of the node's other cells could do so forever.
    */
   long getNextProbeNanos(ProbeState reader, long dueNanos, long nowNanos) {
     long nextNanos = 0;
     if (!reader.configuration().isVoter(reader.answer().memberId())) {
       for (long voterId : reader.configuration().voters()) {
         Peer peer = peersByNodeId.get(Ids.getNodeId(voterId));
-        long allowedNanos = peer == null ? 0 : Math.min(peer.lastSendNanos, dueNanos) + peer.intervalNanos;
+        long allowedNanos =
+            peer == null ? 0 : Math.min(peer.lastSendNanos, dueNanos) + peer.intervalNanos;
         if (peer != null && nowNanos < allowedNanos) {
           nextNanos = Math.max(nextNanos, allowedNanos);
           if (peer.intervalNanos >= getImposedIntervalNanos(nowNanos)) {

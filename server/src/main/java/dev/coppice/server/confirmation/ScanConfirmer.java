@@ -132,7 +132,8 @@ public final class ScanConfirmer {
     long nextStartNanos = Long.MAX_VALUE;
     for (Round round : dueRounds) {
       ProbeState state = mayProbe ? barriers.getProbeStates().findState(round.cell.label) : null;
-      long startNanos = state == null ? 0 : prober.getNextProbeNanos(state, round.dueNanos, nowNanos);
+      long startNanos =
+          state == null ? 0 : prober.getNextProbeNanos(state, round.dueNanos, nowNanos);
       if (startNanos <= nowNanos) {
         round.start(state, nowNanos);
       } else {

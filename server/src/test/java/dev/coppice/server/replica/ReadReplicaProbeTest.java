@@ -34,7 +34,10 @@ final class ReadReplicaProbeTest implements ReadBarriers {
   void waitsOneIntervalAlthoughTheOtherCellKeepsProbing() {
     fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
     storeState(VOTER_LABEL, new long[] {getMemberId(1), getMemberId(2), LOCAL_MEMBER_ID});
-    storeState(READ_REPLICA_LABEL, new long[] {getMemberId(1), getMemberId(2), getMemberId(3)}, LOCAL_MEMBER_ID);
+    storeState(
+        READ_REPLICA_LABEL,
+        new long[] {getMemberId(1), getMemberId(2), getMemberId(3)},
+        LOCAL_MEMBER_ID);
     fixture.responder =
         (nodeId, message) ->
             message instanceof ReadProbe probe
@@ -65,7 +68,13 @@ final class ReadReplicaProbeTest implements ReadBarriers {
   }
 
   private void storeState(long label, long[] voters, long... learners) {
-    states.storeState(label, new ProbeState(createAnswer(LOCAL_MEMBER_ID), new Configuration(1, voters, learners), true, getMemberId(1)));
+    states.storeState(
+        label,
+        new ProbeState(
+            createAnswer(LOCAL_MEMBER_ID),
+            new Configuration(1, voters, learners),
+            true,
+            getMemberId(1)));
   }
 
   private static long getMemberId(long nodeId) {
