@@ -32,21 +32,29 @@ final class FatalErrorIT {
         .contains("OutOfMemory", "JavaThread");
   }
 
-  /** A node that waits for {@code init} keeps listing its store. */
+  /** {@code init} makes the node create files in the store directory, which is missing. */
   @Test
   void storageFailureLeavesAStackTrace() throws Exception {
-    startNode("-Xmx256m");
+    String address = startNode("-Xmx256m");
     assertThat(node.errorReader(UTF_8).lines().anyMatch(line -> line.contains("Listening on")))
         .isTrue();
     Files.move(directory.resolve("store"), directory.resolve("moved"));
-
-    assertThat(node.waitFor()).isEqualTo(1);
+    // The node exits without a reply, so init would retry until its timeout.
+    Process init =
+        new ProcessBuilder(System.getProperty("coppice.launcher"), "init", "--seeds", address)
+            .start();
+    try {
+      assertThat(node.waitFor()).isEqualTo(1);
+    } finally {
+      init.destroyForcibly();
+    }
     assertThat(directory.resolve("fatal-error.log"))
         .content()
         .contains("UncheckedIOException", "at dev.coppice");
   }
 
-  private void startNode(String javaOptions) throws IOException {
+  /** Returns the node's address. */
+  private String startNode(String javaOptions) throws IOException {
     String address = "127.0.0.1:" + Ports.findFreeBasePort(1);
     var builder =
         new ProcessBuilder(
@@ -60,5 +68,6 @@ final class FatalErrorIT {
             address);
     builder.environment().put("COPPICE_JAVA_OPTIONS", javaOptions);
     node = builder.start();
+    return address;
   }
 }
