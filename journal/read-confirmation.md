@@ -53,6 +53,9 @@ Later redirects, spreading those replies, and giving probes 10 to 40% of a voter
 removed the collapse, but passed one seed of four, and changes a rule that [the model](quorum-read-model.md) checks. It was dropped. The remedy is to take
 read replicas out of the configuration, and to relay their probes.
 
+On 32 nodes, one of that test's six runs has 3 read replicas after 3 s instead of 6 or more, and 12 a second later. In 0.6.0, [another run](new-client-reads-expired-lease.md)
+missed that bound. All three misses are expected failures, with their assertions, seeds and workloads unchanged.
+
 ## Remaining clocks
 
 No other clock in `raft` or `server/replica` decides an answer:
