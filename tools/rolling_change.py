@@ -26,7 +26,7 @@ from rolling_cluster import CURRENT_RELEASE, WAIT_TIMEOUT_S, Cluster, Release, w
 CHANGES = ("addresses", "names", "certificates", "upgrade")
 FAULTS = ("kill", "pause", "isolate")
 FAILED_OUTCOMES = "failed|partial|refused|unknown"
-JAVA_REQUEST_RATE = 200
+DEFAULT_REQUEST_RATE = 200
 # Exceeds an election timeout , so that a paused leader wakes up deposed.
 PAUSE_S = 3
 # Outlasts the read lease under which an isolated leader of 0.6.0 keeps answering, while the others elect its successor.
@@ -134,11 +134,13 @@ def upgrade_nodes(cluster: Cluster, faults: Sequence[str]) -> None:
     install_release(0, CURRENT_RELEASE)
 
 
-def start_recorders(cluster: Cluster, release: Release, duration_s: int, seed: int) -> list[subprocess.Popen[bytes]]:
+def start_recorders(
+    cluster: Cluster, release: Release, duration_s: int, request_rate: int, seed: int
+) -> list[subprocess.Popen[bytes]]:
     """Starts the Java and the Python recorder of `release`. They end after their standard input."""
     java_command = [str(LAUNCHER), "chaos", "record", f"{cluster.directory}/java-{release.name}.jsonl", "--until-eof"]
     java_command += [f"--duration={duration_s}", "--points=5000", f"--seeds={cluster.get_seeds()}"]
-    java_command += [f"--rate={JAVA_REQUEST_RATE}"]
+    java_command += [f"--rate={request_rate}"]
     python_command = [sys.executable, python_recorder.__file__, f"{cluster.directory}/python-{release.name}.jsonl"]
     python_command += [f"--url=https://{cluster.get_host(0)}:{cluster.port + 1}", f"--hosts-file={cluster.hosts_file}"]
     return [
@@ -166,7 +168,9 @@ def check_histories(cluster: Cluster) -> dict[str, Any]:
     return {"clients": clients, **report}
 
 
-def run_change(cluster: Cluster, change: str, duration_s: int, faults: Sequence[str] = ()) -> dict[str, Any]:
+def run_change(
+    cluster: Cluster, change: str, duration_s: int, faults: Sequence[str] = (), request_rate: int = DEFAULT_REQUEST_RATE
+) -> dict[str, Any]:
     """Returns the checker's report, with the requests of each client and the time of the change."""
     releases = list(dict.fromkeys([cluster.releases[0], CURRENT_RELEASE]))
 
@@ -179,7 +183,7 @@ def run_change(cluster: Cluster, change: str, duration_s: int, faults: Sequence[
         cluster.create_cluster()
         recorders = []
         for seed, release in enumerate(releases):
-            for recorder in start_recorders(cluster, release, duration_s, seed):
+            for recorder in start_recorders(cluster, release, duration_s, request_rate, seed):
                 recorders.append(stack.enter_context(recorder))
                 stack.callback(recorder.kill)
         wait_until(lambda: all(map(has_load_started, releases)), "the load has started")
@@ -216,6 +220,7 @@ def main() -> int:
     parser.add_argument("change", choices=CHANGES)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--duration", type=int, default=60, help="the minimum seconds of load")
+    parser.add_argument("--rate", type=int, default=DEFAULT_REQUEST_RATE, help="requests/s of each Java recorder")
     parser.add_argument("--port", type=int, help="the binary port of every node; HTTP is on the next one")
     parser.add_argument("--previous", type=Path, help="a built checkout of the release to upgrade from")
     parser.add_argument(
@@ -241,7 +246,7 @@ def main() -> int:
     port = arguments.port or find_base_port(2)
     uses_names = arguments.change == "names"
     cluster = Cluster(directory, arguments.nodes, port, uses_names, release, arguments.node_option, allows_isolation)
-    report = run_change(cluster, arguments.change, arguments.duration, arguments.fault)
+    report = run_change(cluster, arguments.change, arguments.duration, arguments.fault, arguments.rate)
     print(json.dumps(report))
     if count_failures(report):
         return 1
