@@ -56,6 +56,17 @@ read replicas out of the configuration, and to relay their probes.
 On 32 nodes, one of that test's six runs has 3 read replicas after 3 s instead of 6 or more, and 12 a second later. In 0.6.0, [another run](new-client-reads-expired-lease.md)
 missed that bound. All three misses are expected failures, with their assertions, seeds and workloads unchanged.
 
+## Two defects of the interval
+
+Both showed only on real processes: four one-core nodes, `drives`, a pause, a resume and a kill. The simulator's hotspot tests have read replicas on
+otherwise idle nodes, and a simulated run with the same faults had no query above 53 ms. The first guesses, a retry that waits for a lagging replica and a
+hedge delay that grows without bound, were wrong. A trace of the slow queries showed rounds that were due and never started.
+
+| Defect | Fix | Longest query, one run each on a shared machine |
+|---|---|---|
+| A read replica or demoted voter waited for a gap of one interval in all probes of its node. The node's other cells left none. | Only messages from before the round was due count. | 3.6 to 10 s (four runs), then 0.5 s |
+| Voters' probes counted toward the share of 20%, but obey no interval, so it grew to its limit of 500 ms. | Only messages of read replicas count. | 0.5 s, then 0.1 s |
+
 ## Remaining clocks
 
 No other clock in `raft` or `server/replica` decides an answer:

@@ -18,7 +18,7 @@ import java.util.ArrayList;
  * bounds the work of a hot cell's voters, however many read replicas the cell has.
  */
 public final class ProbeResponder {
-  /** The interval is adjusted so that probes take at most this share of the loop's time. */
+  /** The interval is adjusted so that read replicas' probes take at most this share of the loop's time. */
   private static final double MAX_SHARE = 0.2;
 
   /** Bounds the work that is attributed to the few probes of a loop that does something else. */
@@ -37,6 +37,9 @@ public final class ProbeResponder {
   private long scanCountAtStart;
   private int probeCount;
 
+  /** The probes that the interval controls. If the others counted, it would grow to its limit. */
+  private int pacedProbeCount;
+
   public ProbeResponder(NodeContext context, ProbeStates states) {
     this.context = context;
     this.states = states;
@@ -44,6 +47,7 @@ public final class ProbeResponder {
 
   public ReadProbeReply answerProbe(ReadProbe probe) {
     probeCount++;
+    pacedProbeCount += probe.isPaced() ? 1 : 0;
     long nowNanos = context.nanoTime();
     // A change shows only once every sender has probed again.
     if (nowNanos - periodStartNanos >= Math.max(MIN_PERIOD_NANOS, 2 * intervalNanos)) {
@@ -70,7 +74,7 @@ public final class ProbeResponder {
             (messageNanos - messageNanosAtStart) / (probeCount + scanCount - scanCountAtStart),
             0,
             MAX_PROBE_NANOS);
-    double share = (double) probeNanos * probeCount / (nowNanos - periodStartNanos);
+    double share = (double) probeNanos * pacedProbeCount / (nowNanos - periodStartNanos);
     // The square root damps the changes, because the senders follow them late.
     double newIntervalNanos =
         Math.max(intervalNanos, MIN_INTERVAL_NANOS)
@@ -83,5 +87,6 @@ public final class ProbeResponder {
     messageNanosAtStart = messageNanos;
     scanCountAtStart = scanCount;
     probeCount = 0;
+    pacedProbeCount = 0;
   }
 }

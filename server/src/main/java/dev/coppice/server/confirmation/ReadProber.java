@@ -98,7 +98,7 @@ final class ReadProber {
    */
   long getNextProbeNanos(ProbeState reader, long dueNanos, long nowNanos) {
     long nextNanos = 0;
-    if (!reader.configuration().isVoter(reader.answer().memberId())) {
+    if (isReadReplica(reader)) {
       for (long voterId : reader.configuration().voters()) {
         Peer peer = peersByNodeId.get(Ids.getNodeId(voterId));
         long allowedNanos =
@@ -146,14 +146,16 @@ final class ReadProber {
       peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
       peer.lastSendNanos = nowNanos;
       long[] labels = new long[probes.size()];
+      boolean isPaced = true;
       for (int index = 0; index < labels.length; index++) {
         labels[index] = probes.get(index).label;
+        isPaced &= isReadReplica(probes.get(index).reader);
       }
       context
           .rpc()
           .call(
               requireNonNull(peer.state).getAddress(),
-              new ReadProbe(labels, instanceCheck.createProbeStamp(peer.nodeId)),
+              new ReadProbe(labels, instanceCheck.createProbeStamp(peer.nodeId), isPaced),
               Limits.MAX_CELL_WAIT_NANOS,
               reply -> handleReply(peer, probes, reply));
     }
@@ -201,7 +203,11 @@ final class ReadProber {
   /** The leader of many read replicas needs its time to send them its entries. */
   static boolean sparesLeader(ProbeState reader) {
     return reader.configuration().learners().length >= Placement.MIN_LEARNERS_FOR_IDLE_VOTERS
-        && !reader.configuration().isVoter(reader.answer().memberId());
+        && isReadReplica(reader);
+  }
+
+  private static boolean isReadReplica(ProbeState reader) {
+    return !reader.configuration().isVoter(reader.answer().memberId());
   }
 
   private @Nullable Peer findResponsivePeer(long nodeId, long nowNanos) {

@@ -16,7 +16,10 @@ import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ReadProbeReply;
 import dev.coppice.server.replica.restart.InstanceCheck;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +33,8 @@ final class ReadReplicaProbeTest implements ReadBarriers {
   private final CellFixture fixture = new CellFixture();
   private final ProbeStates states = new ProbeStates(new InstanceCheck(1));
 
+  private final List<ReadProbe> probes = new ArrayList<>();
+
   @Test
   void waitsOneIntervalAlthoughTheOtherCellKeepsProbing() {
     fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
@@ -40,7 +45,7 @@ final class ReadReplicaProbeTest implements ReadBarriers {
         LOCAL_MEMBER_ID);
     fixture.responder =
         (nodeId, message) ->
-            message instanceof ReadProbe probe
+            message instanceof ReadProbe probe && probes.add(probe)
                 ? new ReadProbeReply(
                     Collections.nCopies(probe.labels().length, createAnswer(getMemberId(nodeId))),
                     MILLISECONDS.toNanos(INTERVAL_MILLIS),
@@ -56,6 +61,7 @@ final class ReadReplicaProbeTest implements ReadBarriers {
     assertThat(read.isConfirmed).as("confirmed within the voter's interval").isFalse();
     readAsVoter(confirmer, INTERVAL_MILLIS);
     assertThat(read.isConfirmed).as("confirmed after the voter's interval").isTrue();
+    assertThat(probes).anyMatch(ReadProbe::isPaced).allMatch(probe -> probe.isPaced() == Arrays.equals(probe.labels(), new long[] {READ_REPLICA_LABEL}));
   }
 
   private void readAsVoter(ScanConfirmer confirmer, long durationMillis) {
