@@ -18,7 +18,10 @@ import java.util.ArrayList;
  * bounds the work of a hot cell's voters, however many read replicas the cell has.
  */
 public final class ProbeResponder {
-  /** The interval is adjusted so that read replicas' probes take at most this share of the loop's time. */
+  /**
+   * The interval is adjusted so that read replicas' probes take at most this share of the loop's
+   * time.
+   */
   private static final double MAX_SHARE = 0.2;
 
   /** Bounds the work that is attributed to the few probes of a loop that does something else. */

@@ -61,7 +61,11 @@ final class ReadReplicaProbeTest implements ReadBarriers {
     assertThat(read.isConfirmed).as("confirmed within the voter's interval").isFalse();
     readAsVoter(confirmer, INTERVAL_MILLIS);
     assertThat(read.isConfirmed).as("confirmed after the voter's interval").isTrue();
-    assertThat(probes).anyMatch(ReadProbe::isPaced).allMatch(probe -> probe.isPaced() == Arrays.equals(probe.labels(), new long[] {READ_REPLICA_LABEL}));
+    assertThat(probes)
+        .anyMatch(ReadProbe::isPaced)
+        .allMatch(
+            probe ->
+                probe.isPaced() == Arrays.equals(probe.labels(), new long[] {READ_REPLICA_LABEL}));
   }
 
   private void readAsVoter(ScanConfirmer confirmer, long durationMillis) {
