@@ -46,8 +46,8 @@ record PlanPosition(int index, int cellCount) {
   /**
    * Returns the node of one voter. Each third of {@code nodes} holds one copy of the plan, in
    * contiguous blocks. The blocks of the three copies are staggered, so that a range that one copy
-   * divides is whole in another, and the load of a node can flow to four others. A
-   * {@linkplain Allocator#isStriped striped} cluster stripes a different third of each copy.
+   * divides is whole in another, and the load of a node can flow to four others. A {@linkplain
+   * Allocator#isStriped striped} cluster stripes a different third of each copy.
    *
    * @param nodes in the order of {@link #sortNodes}
    */
