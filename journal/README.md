@@ -151,6 +151,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Requests fail after a power loss of all nodes (open)](power-loss-on-nine-nodes.md)
 - [A node that returned with its own disk stopped groups of two active voters](returned-disk-blocks-two-voter-groups.md)
 - [A returned voter cannot restore a majority (open; `recover` now needs no flag)](returned-voter-cannot-restore-majority.md)
+- [A write refused during a rolling restart](rolling-restart.md)
 - [Slow syncs prevented elections](slow-sync-prevents-election.md)
 - [An election among slow voters can take ten syncs (open)](slow-voters-split-the-vote.md)
 - [A split vote delayed a failover beyond 1 s](split-vote-delays-failover.md)
@@ -411,7 +412,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [The mutation `restarted-seed-needs-no-proof` survived the simulator](restarted-seed-mutation-survived.md)
 - [The rolling restart test failed on a busy machine](rolling-change-outlasts-load.md)
 - [Two seeds failed through the simulator's own mistakes](simulator-misjudges-two-seeds.md)
-- [The simulator and chaos trusted disks, which hid waits](trusted-disks-hid-waits.md) **Removed:** the node option `--trust-disks`.
+- [The simulator and chaos trusted disks, which hid waits](trusted-disks-hid-waits.md)
 
 ### Upgrades
 
@@ -441,7 +442,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Invalid client ids collided](invalid-client-id-drops-write.md)
 - [The intents of a lost cell stopped writes to healthy cells](lost-cell-intents-block-writes.md)
 - [Writes to a healthy cell fail while the id's shard is lost (open)](lost-id-shard.md)
-- [Large plain writes of new ids were refused as written again](new-ids-refused-as-stale.md) **Removed:** timing rules for late writes.
+- [Large plain writes of new ids were refused as written again](new-ids-refused-as-stale.md)
 - [Batches with common ids waited for each other until a timer ended](overlapping-batches-deadlock.md)
 - [Writes above a cell's capacity ended with an unknown outcome (partly fixed)](overloaded-writes-end-unknown.md)
 - [Pipelined writes undid a later write, although their caller had closed the connection](pipelined-writes-miss-gap.md) **Removed:** timing rules for late writes.
@@ -451,7 +452,6 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Refused writes to healthy cells](refused-writes.md)
 - [A cut link failed writes if the relay was far from the leader](relay-needs-near-node.md)
 - [A reused sequence was taken for a retry](reused-sequence-drops-write.md)
-- [A write refused during a rolling restart](rolling-restart.md)
 - [A write over a slow link never succeeded while another client updated its id](slow-writer-starves.md)
 - [The second request of a stalled TLS record undid a later delete](stalled-tls-record-with-two-requests.md) **Removed:** timing rules for late writes.
 - [A timed-out write replaced a later one](timed-out-write-overtakes-later-write.md) **Removed:** timing rules for late writes.
