@@ -32,6 +32,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 ### Queries
 
 - [Confirming reads without a clock](read-confirmation.md)
+- [What reads without clocks cost](cost-of-reads-without-clocks.md)
 - [A model of the confirmation of scans](quorum-read-model.md)
 - [Departure windows without clocks](departure-cursors.md)
 - [Departure horizon](departure-horizon.md) **Removed:** timed departure windows.
