@@ -57,13 +57,18 @@ class BenchRun:
         if self.process.wait() != 0:
             raise subprocess.CalledProcessError(self.process.returncode, self.process.args)
 
+    def read_phases(self) -> list[dict[str, Any]]:
+        self.wait()
+        return list(json.loads(self.report_file.read_text())["phases"])
+
 
 class QueryBenchmark:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
         self.directory: Path = arguments.data_dir
         self.cluster = LocalCluster(self.directory / "cluster")
-        self.first_client_core: int = arguments.first_core + arguments.nodes * arguments.cores_per_node
+        cores = sorted(core for core in os.sched_getaffinity(0) if core >= arguments.first_core)
+        self.client_cores = cores[arguments.nodes * arguments.cores_per_node :][: arguments.client_cores]
         self.max_rate: float = arguments.max_rate
         self.run_count = 0
 
@@ -81,9 +86,9 @@ class QueryBenchmark:
 
     def pin_to_client_cores(self) -> list[str]:
         """Returns the prefix of a command that runs on the generator's cores."""
-        return ["taskset", "-c", f"{self.first_client_core}-{self.first_client_core + self.arguments.client_cores - 1}"]
+        return ["taskset", "-c", ",".join(map(str, self.client_cores))]
 
-    def start_bench(self, scenario: str, *options: object, phase_count: int = 1) -> BenchRun:
+    def start_bench(self, scenario: str, *options: object, phase_count: float = 1) -> BenchRun:
         """Starts a generator. A workload directory stands for every scenario."""
         self.run_count += 1
         report_file = self.directory / f"report-{self.run_count}.json"
@@ -104,8 +109,7 @@ class QueryBenchmark:
         return self.start_bench(scenario, "--skip-load", rate, "--warm-up=8", f"--check-count={check_count}", *options)
 
     def report_run(self, step: str, run: BenchRun) -> list[dict[str, Any]]:
-        run.wait()
-        phases: list[dict[str, Any]] = json.loads(run.report_file.read_text())["phases"]
+        phases = run.read_phases()
         for phase in phases:
             result = {name: round(phase[name], 2) for name in REPORTED_FIELDS if phase.get(name) is not None}
             answer_count = max(1, phase["achieved_qps"] * phase["duration_s"])
@@ -115,6 +119,14 @@ class QueryBenchmark:
                 result[name] = [round(value) for value in phase.get(name, [])]
             print(json.dumps({"step": step, "phase": phase["name"], **result}), flush=True)
         return phases
+
+    def prepare_cluster(self) -> None:
+        """Starts, loads and warms up the cluster, and finds its highest rate unless that is given."""
+        self.start_nodes()
+        self.load_base()
+        self.compile_write_path()
+        if not self.max_rate:
+            self.max_rate = self.find_max_rate("uniform", self.arguments.first_rate, self.arguments.warm_up)
 
     def load_base(self) -> None:
         """Imports the base, and waits until the nodes have built the codes of its segments."""
@@ -238,11 +250,11 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    """Returns a parser of the options that `QueryBenchmark` reads."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--data", required=True, help="the data options of `coppice bench`, or --workload=DIRECTORY")
     parser.add_argument("--data-dir", type=Path, required=True, help="a new directory for the cluster and reports")
-    parser.add_argument("--steps", nargs="*", choices=STEPS, default=list(STEPS))
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--cores-per-node", type=int, default=1)
     parser.add_argument("--first-core", type=int, default=0, help="the index of the first node's first core")
@@ -252,22 +264,28 @@ def main() -> None:
     parser.add_argument("--first-rate", type=int, default=2000, help="where the search for the highest rate starts")
     parser.add_argument("--warm-up", type=int, default=30, help="the seconds of load before that search")
     parser.add_argument("--max-rate", type=int, default=0, help="a known highest rate, which replaces the search")
-    parser.add_argument("--overload-factors", type=float, nargs="+", default=[2, 5, 10])
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--cluster-options", default="", help="further options of `coppice cluster start`")
     parser.add_argument("--launcher", default=str(LAUNCHER), help="the build to measure")
+    return parser
+
+
+def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.data_dir.exists():
         parser.error(f"--data-dir={arguments.data_dir} already exists")
     arguments.data_dir.mkdir(parents=True)
+    return arguments
 
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--steps", nargs="*", choices=STEPS, default=list(STEPS))
+    parser.add_argument("--overload-factors", type=float, nargs="+", default=[2, 5, 10])
+    arguments = parse_arguments(parser)
     benchmark = QueryBenchmark(arguments)
     try:
-        benchmark.start_nodes()
-        benchmark.load_base()
-        benchmark.compile_write_path()
-        if not benchmark.max_rate:
-            benchmark.max_rate = benchmark.find_max_rate("uniform", arguments.first_rate, arguments.warm_up)
+        benchmark.prepare_cluster()
         if arguments.steps and not benchmark.max_rate:
             sys.exit(f"no rate met the latency limit, so steps={arguments.steps} have no base rate")
         for step in arguments.steps:

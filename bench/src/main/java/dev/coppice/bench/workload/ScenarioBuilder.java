@@ -21,6 +21,7 @@ final class ScenarioBuilder {
   private static final double FAR_OFFSET = 1e6;
   private static final int RAMP_STEP_COUNT = 8;
   private static final double ALTERNATION_SECONDS = 10;
+  private static final double MAX_SECONDS_BEFORE_JUMP = 10;
 
   /** Outlasts the 310 s for which unneeded read replicas are kept. */
   private static final double MAX_COOL_DOWN_SECONDS = 340;
@@ -67,6 +68,11 @@ final class ScenarioBuilder {
         if (spec.scenario() == Scenario.HOTSPOT_ENDING) {
           addMixedPhase("cool-down", 2 * seconds, uniformQueries);
         }
+      }
+      case HOTSPOT_JUMP -> {
+        addMixedPhase("uniform", Math.min(seconds, MAX_SECONDS_BEFORE_JUMP), uniformQueries);
+        Rows region = findRegion(MAX_REGION_COUNT + 2);
+        addHotPhase("hotspot", seconds, createHotspot(region, spec.hotQueryShare()));
       }
       case HOTSPOT_RAMP -> addRampPhases();
       case HOTSPOT_ALTERNATING -> addAlternatingPhases();

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 final class WorkloadOptions {
   static final String NAMES =
       "arcs, blobs, drives, grains or towns (steady skewed load), or a scenario: steady, uniform,"
-          + " hotspot, hotspot-ramp, hotspot-moving, hotspot-alternating, repeated-query,"
+          + " hotspot, hotspot-jump, hotspot-ramp, hotspot-moving, hotspot-alternating, repeated-query,"
           + " identical-vectors, hotspot-ending, moving-cell, stale-routers, growth, shrink,"
           + " churn.";
 
