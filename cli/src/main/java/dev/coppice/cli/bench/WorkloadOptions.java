@@ -15,9 +15,9 @@ import picocli.CommandLine.Option;
 final class WorkloadOptions {
   static final String NAMES =
       "arcs, blobs, drives, grains or towns (steady skewed load), or a scenario: steady, uniform,"
-          + " hotspot, hotspot-jump, hotspot-ramp, hotspot-moving, hotspot-alternating, repeated-query,"
-          + " identical-vectors, hotspot-ending, moving-cell, stale-routers, growth, shrink,"
-          + " churn.";
+          + " hotspot, hotspot-jump, hotspot-ramp, hotspot-moving, hotspot-alternating,"
+          + " repeated-query, identical-vectors, hotspot-ending, moving-cell, stale-routers,"
+          + " growth, shrink, churn.";
 
   private static final long DEFAULT_COUNT = 1_000_000;
   private static final double DEFAULT_QUERY_RATE = 2_000;
