@@ -1,5 +1,6 @@
 package dev.coppice.planner.message;
 
+import dev.coppice.protocol.codec.Added;
 /**
  * An order from the planner to the leader of a group. A leader runs one operation at a time,
  * ignores one that it cannot start, and forgets it when it loses leadership.
@@ -45,6 +46,10 @@ public sealed interface Operation {
 
   /** Drops the cell's balls that hold no points, or hands them to the cells that can drop them. */
   record DropUnusedBalls(long groupId) implements Operation {}
+
+  /** Replaces the cache set of a cell. The directory's leader carries it out itself. */
+  @Added
+  record SetCaches(long groupId, long[] nodeIds) implements Operation {}
 
   /** Why a cell splits. */
   enum SplitCause {

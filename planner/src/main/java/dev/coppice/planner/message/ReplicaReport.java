@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param isServing false while the replica still waits for its first snapshot or log entries
  * @param leader present if the replica leads its group
  * @param coVisits present in the first report after the replica has examined a sample of queries
+ * @param isCache whether the report is that of a cache, which is no member of the group
  */
 public record ReplicaReport(
     long groupId,
@@ -26,7 +27,12 @@ public record ReplicaReport(
     double writeCores,
     boolean isServing,
     @Nullable LeaderReport leader,
-    @Nullable List<CoVisit> coVisits) {
+    @Nullable List<CoVisit> coVisits, @Added boolean isCache) {
+  /** Creates the report of a member of the group. */
+  public ReplicaReport(long groupId, long pointCount, long byteCount, double scanRate, double scanCores, double writeRate, double writeCores, boolean isServing, @Nullable LeaderReport leader, @Nullable List<CoVisit> coVisits) {
+   this(groupId, pointCount, byteCount, scanRate, scanCores, writeRate, writeCores, isServing, leader, coVisits, false);
+  }
+
   /** The share of the sampled scans whose queries also need the cell {@code label}. */
   public record CoVisit(long label, float share) {}
 

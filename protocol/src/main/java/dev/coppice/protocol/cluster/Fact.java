@@ -140,6 +140,14 @@ public sealed interface Fact {
     }
   }
 
+  /**
+   * The nodes that keep a cache of a cell: a copy outside its Raft group. The directory writes it.
+   *
+   * @param nodeIds in the order of the trees through which they copy the cell and pull its entries
+   */
+  @Added
+  record CacheSet(long label, long version, long[] nodeIds) implements Fact {}
+
   /** A node of the routing tree. The log of the cell that owns its region writes it. */
   record Region(TreeNode node) implements Fact {}
 

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
@@ -48,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterMap {
   private static final long UNPUBLISHED = 0;
+ private static final long[] NO_NODE_IDS = {};
 
   /** The type of a fact. */
   public enum Kind {
@@ -55,8 +57,8 @@ public final class ClusterMap {
     PLACEMENT,
     REGION,
     RECOVERY,
-    RETIRED_CELLS
-  }
+    RETIRED_CELLS,
+ CACHE_SET }
 
   /** Identifies the subject of a fact. */
   public record Key(Kind kind, long id) {}
@@ -68,7 +70,8 @@ public final class ClusterMap {
   private final Long2ObjectMap<Placement> placements = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RetiredCells> retiredCellsByBlockIndex =
       new Long2ObjectLinkedOpenHashMap<>();
-  private final LongArrayList nodeIds = new LongArrayList();
+  private final Long2ObjectMap<CacheSet> cacheSets = new Long2ObjectLinkedOpenHashMap<>();
+private final LongArrayList nodeIds = new LongArrayList();
 
   /** For an unpublished fact, the negated {@link #mergeCount} at which this map learned it. */
   private final Map<Key, Long> publishedVersions = new HashMap<>();
@@ -135,6 +138,7 @@ public final class ClusterMap {
     nodes.clear();
     nodeIds.clear();
     placements.clear();
+cacheSets.clear();
     retiredCellsByBlockIndex.clear();
     publishedVersions.clear();
     keysByPublishedVersion.clear();
@@ -220,6 +224,21 @@ public final class ClusterMap {
     }
     RetiredCells block = retiredCellsByBlockIndex.get(groupId / RetiredCells.BLOCK_SIZE);
     return block != null && block.contains(groupId) ? Placement.createRetired(groupId) : null;
+  }
+
+  /** Returns the nodes that should have a cache of the cell. The caller must not modify them. */
+  public long[] getCacheNodeIds(long label) {
+    CacheSet cacheSet = cacheSets.get(label);
+    return cacheSet == null ? NO_NODE_IDS : cacheSet.nodeIds();
+  }
+
+  public @Nullable CacheSet getCacheSet(long label) {
+    return cacheSets.get(label);
+  }
+
+  /** Returns the cache sets, the emptied ones included. That of a retired cell is removed. */
+  public Collection<CacheSet> getCacheSets() {
+    return Collections.unmodifiableCollection(cacheSets.values());
   }
 
   Collection<RetiredCells> getRetiredCells() {
@@ -337,6 +356,9 @@ public final class ClusterMap {
 
   /** Returns whether {@code fact} is newer than the record that the map holds for its key. */
   public boolean isNewer(Fact fact) {
+    if (fact instanceof CacheSet cacheSet && isRetired(cacheSet.label())) {
+      return false;
+    }
     Fact current = getFact(getKey(fact));
     return current == null || getFactVersion(uniteWithCurrent(fact)) > getFactVersion(current);
   }
@@ -429,6 +451,17 @@ public final class ClusterMap {
     retiredCellsByBlockIndex.put(block.blockIndex(), block);
     block.streamLabels().forEach(placements::remove);
     block.streamLabels().forEach(label -> removeKey(new Key(Kind.PLACEMENT, label)));
+    block.streamLabels().forEach(this::removeCacheSet);
+  }
+
+  private boolean isRetired(long label) {
+    Placement placement = getPlacement(label);
+    return placement != null && placement.isRetired();
+  }
+
+  private void removeCacheSet(long label) {
+    cacheSets.remove(label);
+    removeKey(new Key(Kind.CACHE_SET, label));
   }
 
   private void mergeFacts(List<? extends Fact> facts, IntToLongFunction getPublishedVersion) {
@@ -442,6 +475,9 @@ public final class ClusterMap {
         changedFacts.add(fact);
         if (fact instanceof Placement placement) {
           placements.put(placement.groupId(), placement);
+ if (placement.isRetired()) { removeCacheSet(placement.groupId()); }
+ } else if (fact instanceof CacheSet cacheSet) {
+ cacheSets.put(cacheSet.label(), cacheSet);
         } else if (uniteWithCurrent(fact) instanceof RetiredCells block) {
           addRetiredCells(block);
         } else if (fact instanceof Recovery newRecovery) {
@@ -501,6 +537,7 @@ public final class ClusterMap {
       case PLACEMENT -> getPlacement(key.id());
       case RETIRED_CELLS -> retiredCellsByBlockIndex.get(key.id());
       case RECOVERY -> recovery;
+case CACHE_SET -> cacheSets.get(key.id());
       case REGION -> {
         TreeNode node = tree.getNode(key.id());
         yield node == null ? null : new Region(node);
@@ -514,6 +551,7 @@ public final class ClusterMap {
       case Placement placement -> new Key(Kind.PLACEMENT, placement.groupId());
       case Region region -> new Key(Kind.REGION, region.node().id());
       case Recovery _ -> new Key(Kind.RECOVERY, 0);
+case CacheSet cacheSet -> new Key(Kind.CACHE_SET, cacheSet.label());
       case RetiredCells block -> new Key(Kind.RETIRED_CELLS, block.blockIndex());
     };
   }
@@ -524,6 +562,7 @@ public final class ClusterMap {
       case Placement placement -> placement.version();
       case Region region -> region.node().version();
       case Recovery state -> state.version();
+case CacheSet cacheSet -> cacheSet.version();
       case RetiredCells block -> block.getCount();
     };
   }

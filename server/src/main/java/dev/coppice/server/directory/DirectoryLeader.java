@@ -1,5 +1,10 @@
 package dev.coppice.server.directory;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
+import dev.coppice.planner.message.Operation.SetCaches;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.planner.Decision;
@@ -77,7 +82,10 @@ public final class DirectoryLeader implements LeaderRole {
   /** The newest record of each node that this leader has proposed, applied or not. */
   private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
 
-  private final LongSet drainingNodeIds;
+  /** The cache sets that this leader has issued, and the directory has not yet applied. */
+ private final Long2ObjectMap<CacheSet> proposedCacheSets = new Long2ObjectOpenHashMap<>();
+
+ private final LongSet drainingNodeIds;
   private boolean isProposing;
   private boolean isClosed;
 
@@ -339,13 +347,30 @@ public final class DirectoryLeader implements LeaderRole {
       return;
     }
     for (Decision decision : decisions) {
-      context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
+      if (decision.operation() instanceof SetCaches(long label, long[] nodeIds)) {
+ setCaches(label, nodeIds);
+} else { context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation())); }
       if (decision.kind() != null) {
         recordEvent(decision.kind(), decision.operation().groupId(), decision.reason());
       }
     }
     status.evaluateIfDue(directory.events, directory.totals);
     proposePending();
+  }
+
+  /** Publishes {@code nodeIds} as the cache set of a cell, once all nodes know caches. */
+  public void setCaches(long label, long[] nodeIds) {
+    CacheSet previous =
+                    Stream.of(proposedCacheSets.get(label), directory.map.getCacheSet(label), context.map().getCacheSet(label))
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(CacheSet::version))
+                .orElse(new CacheSet(label, 0, new long[0]));
+    if (directory.map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
+        && !Arrays.equals(previous.nodeIds(), nodeIds)) {
+      var cacheSet = new CacheSet(label, previous.version() + 1, nodeIds);
+      proposedCacheSets.put(label, cacheSet);
+      addPendingFact(cacheSet);
+    }
   }
 
   private void proposePending() {
@@ -378,6 +403,7 @@ public final class DirectoryLeader implements LeaderRole {
         command,
         _ -> {
           isProposing = false;
+proposedCacheSets.values().removeIf(cacheSet -> !directory.map.isNewer(cacheSet));
           context.map().merge(directory.map.createDelta(context.map().getVersion()));
           proposePending();
         });

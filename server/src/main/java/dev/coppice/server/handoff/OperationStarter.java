@@ -95,7 +95,8 @@ final class OperationStarter {
       case RepairFanOut _ -> startFanOutRepair(regions);
       case RebuildSubtree rebuild ->
           new SubtreeRebuilder(collector, rebuild, this::endOperation).start();
-      case DropUnusedBalls _ ->
+      case Operation.SetCaches _ -> {}
+case DropUnusedBalls _ ->
           new BallDropper(
                   collector,
                   plans -> {
