@@ -331,7 +331,7 @@ final class Rebuild {
                 switch (fact) {
                   case Placement placement -> LongStream.of(placement.groupId());
                   case Fact.RetiredCells block -> block.streamLabels();
-case Fact.CacheSet cacheSet -> LongStream.of(cacheSet.label());
+                  case Fact.CacheSet cacheSet -> LongStream.of(cacheSet.label());
                   default -> LongStream.empty();
                 })
         .filter(groupId -> groupId < limit)

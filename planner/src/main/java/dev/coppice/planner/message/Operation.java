@@ -1,6 +1,7 @@
 package dev.coppice.planner.message;
 
 import dev.coppice.protocol.codec.Added;
+
 /**
  * An order from the planner to the leader of a group. A leader runs one operation at a time,
  * ignores one that it cannot start, and forgets it when it loses leadership.

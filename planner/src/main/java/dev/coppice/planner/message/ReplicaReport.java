@@ -27,10 +27,32 @@ public record ReplicaReport(
     double writeCores,
     boolean isServing,
     @Nullable LeaderReport leader,
-    @Nullable List<CoVisit> coVisits, @Added boolean isCache) {
+    @Nullable List<CoVisit> coVisits,
+    @Added boolean isCache) {
   /** Creates the report of a member of the group. */
-  public ReplicaReport(long groupId, long pointCount, long byteCount, double scanRate, double scanCores, double writeRate, double writeCores, boolean isServing, @Nullable LeaderReport leader, @Nullable List<CoVisit> coVisits) {
-   this(groupId, pointCount, byteCount, scanRate, scanCores, writeRate, writeCores, isServing, leader, coVisits, false);
+  public ReplicaReport(
+      long groupId,
+      long pointCount,
+      long byteCount,
+      double scanRate,
+      double scanCores,
+      double writeRate,
+      double writeCores,
+      boolean isServing,
+      @Nullable LeaderReport leader,
+      @Nullable List<CoVisit> coVisits) {
+    this(
+        groupId,
+        pointCount,
+        byteCount,
+        scanRate,
+        scanCores,
+        writeRate,
+        writeCores,
+        isServing,
+        leader,
+        coVisits,
+        false);
   }
 
   /** The share of the sampled scans whose queries also need the cell {@code label}. */

@@ -1,6 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
@@ -8,6 +7,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterMap {
   private static final long UNPUBLISHED = 0;
- private static final long[] NO_NODE_IDS = {};
+  private static final long[] NO_NODE_IDS = {};
 
   /** The type of a fact. */
   public enum Kind {
@@ -58,7 +58,8 @@ public final class ClusterMap {
     REGION,
     RECOVERY,
     RETIRED_CELLS,
- CACHE_SET }
+    CACHE_SET
+  }
 
   /** Identifies the subject of a fact. */
   public record Key(Kind kind, long id) {}
@@ -71,7 +72,7 @@ public final class ClusterMap {
   private final Long2ObjectMap<RetiredCells> retiredCellsByBlockIndex =
       new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<CacheSet> cacheSets = new Long2ObjectLinkedOpenHashMap<>();
-private final LongArrayList nodeIds = new LongArrayList();
+  private final LongArrayList nodeIds = new LongArrayList();
 
   /** For an unpublished fact, the negated {@link #mergeCount} at which this map learned it. */
   private final Map<Key, Long> publishedVersions = new HashMap<>();
@@ -138,7 +139,7 @@ private final LongArrayList nodeIds = new LongArrayList();
     nodes.clear();
     nodeIds.clear();
     placements.clear();
-cacheSets.clear();
+    cacheSets.clear();
     retiredCellsByBlockIndex.clear();
     publishedVersions.clear();
     keysByPublishedVersion.clear();
@@ -475,9 +476,11 @@ cacheSets.clear();
         changedFacts.add(fact);
         if (fact instanceof Placement placement) {
           placements.put(placement.groupId(), placement);
- if (placement.isRetired()) { removeCacheSet(placement.groupId()); }
- } else if (fact instanceof CacheSet cacheSet) {
- cacheSets.put(cacheSet.label(), cacheSet);
+          if (placement.isRetired()) {
+            removeCacheSet(placement.groupId());
+          }
+        } else if (fact instanceof CacheSet cacheSet) {
+          cacheSets.put(cacheSet.label(), cacheSet);
         } else if (uniteWithCurrent(fact) instanceof RetiredCells block) {
           addRetiredCells(block);
         } else if (fact instanceof Recovery newRecovery) {
@@ -537,7 +540,7 @@ cacheSets.clear();
       case PLACEMENT -> getPlacement(key.id());
       case RETIRED_CELLS -> retiredCellsByBlockIndex.get(key.id());
       case RECOVERY -> recovery;
-case CACHE_SET -> cacheSets.get(key.id());
+      case CACHE_SET -> cacheSets.get(key.id());
       case REGION -> {
         TreeNode node = tree.getNode(key.id());
         yield node == null ? null : new Region(node);
@@ -551,7 +554,7 @@ case CACHE_SET -> cacheSets.get(key.id());
       case Placement placement -> new Key(Kind.PLACEMENT, placement.groupId());
       case Region region -> new Key(Kind.REGION, region.node().id());
       case Recovery _ -> new Key(Kind.RECOVERY, 0);
-case CacheSet cacheSet -> new Key(Kind.CACHE_SET, cacheSet.label());
+      case CacheSet cacheSet -> new Key(Kind.CACHE_SET, cacheSet.label());
       case RetiredCells block -> new Key(Kind.RETIRED_CELLS, block.blockIndex());
     };
   }
@@ -562,7 +565,7 @@ case CacheSet cacheSet -> new Key(Kind.CACHE_SET, cacheSet.label());
       case Placement placement -> placement.version();
       case Region region -> region.node().version();
       case Recovery state -> state.version();
-case CacheSet cacheSet -> cacheSet.version();
+      case CacheSet cacheSet -> cacheSet.version();
       case RetiredCells block -> block.getCount();
     };
   }

@@ -165,7 +165,7 @@ public final class MapServer {
     map.getTree().getNodes().forEach(node -> facts.add(new Region(node)));
     map.getPlacements().stream().filter(group -> Ids.isCell(group.groupId())).forEach(facts::add);
     facts.addAll(map.getRetiredCells());
-facts.addAll(map.getCacheSets());
+    facts.addAll(map.getCacheSets());
     var boundaries = IntArrayList.of(0);
     long byteCount = 0;
     for (int index = rootIndex; index < facts.size() - 1; index++) {

@@ -1,18 +1,15 @@
 package dev.coppice.server.directory;
 
-import java.util.Objects;
-import java.util.stream.Stream;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import dev.coppice.protocol.cluster.Fact.CacheSet;
-import dev.coppice.planner.message.Operation.SetCaches;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.planner.Decision;
 import dev.coppice.planner.Planner;
 import dev.coppice.planner.PlannerOptions;
 import dev.coppice.planner.PlannerRunner;
+import dev.coppice.planner.message.Operation.SetCaches;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -40,6 +37,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -49,10 +47,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,9 +83,9 @@ public final class DirectoryLeader implements LeaderRole {
   private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
 
   /** The cache sets that this leader has issued, and the directory has not yet applied. */
- private final Long2ObjectMap<CacheSet> proposedCacheSets = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<CacheSet> proposedCacheSets = new Long2ObjectOpenHashMap<>();
 
- private final LongSet drainingNodeIds;
+  private final LongSet drainingNodeIds;
   private boolean isProposing;
   private boolean isClosed;
 
@@ -348,8 +348,10 @@ public final class DirectoryLeader implements LeaderRole {
     }
     for (Decision decision : decisions) {
       if (decision.operation() instanceof SetCaches(long label, long[] nodeIds)) {
- setCaches(label, nodeIds);
-} else { context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation())); }
+        setCaches(label, nodeIds);
+      } else {
+        context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
+      }
       if (decision.kind() != null) {
         recordEvent(decision.kind(), decision.operation().groupId(), decision.reason());
       }
@@ -361,10 +363,13 @@ public final class DirectoryLeader implements LeaderRole {
   /** Publishes {@code nodeIds} as the cache set of a cell, once all nodes know caches. */
   public void setCaches(long label, long[] nodeIds) {
     CacheSet previous =
-                    Stream.of(proposedCacheSets.get(label), directory.map.getCacheSet(label), context.map().getCacheSet(label))
-                .filter(Objects::nonNull)
-                .max(Comparator.comparingLong(CacheSet::version))
-                .orElse(new CacheSet(label, 0, new long[0]));
+        Stream.of(
+                proposedCacheSets.get(label),
+                directory.map.getCacheSet(label),
+                context.map().getCacheSet(label))
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(CacheSet::version))
+            .orElse(new CacheSet(label, 0, new long[0]));
     if (directory.map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
         && !Arrays.equals(previous.nodeIds(), nodeIds)) {
       var cacheSet = new CacheSet(label, previous.version() + 1, nodeIds);
@@ -403,7 +408,7 @@ public final class DirectoryLeader implements LeaderRole {
         command,
         _ -> {
           isProposing = false;
-proposedCacheSets.values().removeIf(cacheSet -> !directory.map.isNewer(cacheSet));
+          proposedCacheSets.values().removeIf(cacheSet -> !directory.map.isNewer(cacheSet));
           context.map().merge(directory.map.createDelta(context.map().getVersion()));
           proposePending();
         });

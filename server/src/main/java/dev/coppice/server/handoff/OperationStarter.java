@@ -96,7 +96,7 @@ final class OperationStarter {
       case RebuildSubtree rebuild ->
           new SubtreeRebuilder(collector, rebuild, this::endOperation).start();
       case Operation.SetCaches _ -> {}
-case DropUnusedBalls _ ->
+      case DropUnusedBalls _ ->
           new BallDropper(
                   collector,
                   plans -> {

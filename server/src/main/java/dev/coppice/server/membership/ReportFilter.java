@@ -92,7 +92,8 @@ final class ReportFilter {
   private boolean isMaterialChange(
       @Nullable ReplicaReport previous, ReplicaReport current, double marginCores) {
     return previous == null
-        || previous.isServing() != current.isServing() || previous.isCache() != current.isCache()
+        || previous.isServing() != current.isServing()
+        || previous.isCache() != current.isCache()
         || !Objects.equals(getStructure(previous), getStructure(current))
         || Math.abs(previous.scanCores() - current.scanCores()) > marginCores
         || current.pointCount() > Math.max(previous.pointCount(), maxCellSize);
