@@ -95,6 +95,7 @@ final class OperationStarter {
       case RepairFanOut _ -> startFanOutRepair(regions);
       case RebuildSubtree rebuild ->
           new SubtreeRebuilder(collector, rebuild, this::endOperation).start();
+      case Operation.SetCaches _ -> {}
       case DropUnusedBalls _ ->
           new BallDropper(
                   collector,
