@@ -78,7 +78,7 @@ final class MaintenancePolicy {
   @Nullable Plan planFlush(List<StoreMember> members, boolean isIdle, boolean canRewriteLarge) {
     long bufferedRowCount = 0;
     for (StoreMember member : members) {
-      bufferedRowCount += member.isBuffer() ? member.source.getRowCount() : 0;
+      bufferedRowCount += member.isBuffer() ? StoreMember.getWeight(member.source, member.source.getRowCount()) : 0;
     }
     Mode mode = getMode(isIdle);
     if (!isFlushDue(bufferedRowCount, mode)) {
@@ -89,9 +89,9 @@ final class MaintenancePolicy {
     scanCount = 0;
     List<StoreMember> inputs = chooseBuffers(members);
     // Absorbing the small segments at once saves writing a file that would be merged next.
-    long rowCount = countLiveRows(inputs);
+    long rowCount = sumWeights(inputs);
     List<StoreMember> segments = chooseSegments(members, rowCount, mode, canRewriteLarge);
-    if (!isLarge(rowCount + countLiveRows(segments))) {
+    if (!isLarge(rowCount + sumWeights(segments))) {
       inputs.addAll(segments);
     }
     return new Plan(inputs, isSearchable);
@@ -162,13 +162,13 @@ final class MaintenancePolicy {
     for (StoreMember member : members) {
       if (member.isBuffer()
           && (buffers.isEmpty()
-              || rowCount + member.getLiveRowCount() <= options.maxSegmentRowCount())) {
+              || rowCount + member.getWeight() <= options.maxSegmentRowCount())) {
         buffers.add(member);
-        rowCount += member.getLiveRowCount();
+        rowCount += member.getWeight();
       }
     }
     // Otherwise each retry of a failing flush would close the newest buffer and start another.
-    if (2L * buffers.getLast().getLiveRowCount() < rowCount) {
+    if (2L * buffers.getLast().getWeight() < rowCount) {
       buffers.removeLast();
     }
     return buffers;
@@ -180,15 +180,15 @@ final class MaintenancePolicy {
     double mergeRatio = getMergeRatio(mode);
     List<StoreMember> candidates = new ArrayList<>();
     for (StoreMember member : members) {
-      if (!member.isBuffer() && member.source.getRowCount() <= options.maxSegmentRowCount() / 2) {
+      if (!member.isBuffer() && StoreMember.getWeight(member.source, member.source.getRowCount()) <= options.maxSegmentRowCount() / 2) {
         candidates.add(member);
       }
     }
-    candidates.sort(Comparator.comparingInt(StoreMember::getLiveRowCount));
+    candidates.sort(Comparator.comparingInt(StoreMember::getWeight));
     long rowCount = otherRowCount;
     int chosenCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
-      int size = candidates.get(index).getLiveRowCount();
+      int size = candidates.get(index).getWeight();
       if (!canRewriteLarge && isLarge(rowCount + size)) {
         break;
       }
@@ -204,7 +204,7 @@ final class MaintenancePolicy {
     return candidates.subList(0, chosenCount);
   }
 
-  static long countLiveRows(List<StoreMember> members) {
-    return members.stream().mapToLong(StoreMember::getLiveRowCount).sum();
+  static long sumWeights(List<StoreMember> members) {
+    return members.stream().mapToLong(StoreMember::getWeight).sum();
   }
 }

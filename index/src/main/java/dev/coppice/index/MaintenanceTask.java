@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import java.lang.foreign.MemorySegment;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -46,7 +47,8 @@ public final class MaintenanceTask implements Runnable {
     this.catalog = catalog;
     this.plan = plan;
     this.views = views;
-    hasSectionTable = catalog.allowsSectionTable();
+    // A payload proves that the cluster has left 0.6.0, even if this node has not heard so yet.
+    hasSectionTable = catalog.allowsSectionTable() || views.stream().anyMatch(view -> view.source().getPayloadBytes() > 0);
     catalog.retainAll(views);
   }
 
@@ -70,8 +72,8 @@ public final class MaintenanceTask implements Runnable {
     var writer = new SegmentWriter(dimension, views);
     // The automatic arena would free the memory late, and closing a shared one stops every thread.
     try (Arena arena = Arena.ofConfined()) {
-      var contents = writer.buildFile(plan.hasCodes(), hasSectionTable, arena);
-      verifyInputs();
+      MemorySegment contents;
+try { contents = writer.buildFile(plan.hasCodes(), hasSectionTable, arena); } finally { verifyInputs(); }
       int[][] rowMapping = writer.createRowMapping();
       Segment segment = catalog.createSegment(contents);
       if (isSearchable) {

@@ -113,7 +113,8 @@ public final class PointStore {
             manifest.bufferedIds()[row],
             manifest.bufferedVersions()[row],
             manifest.bufferedVectors(),
-            row * dimension);
+            row * dimension,
+ manifest.getBufferedPayload(row));
       }
     } catch (RuntimeException exception) {
       opened.forEach(catalog::abandonSegment);
@@ -122,11 +123,22 @@ public final class PointStore {
     return store;
   }
 
+  /** Inserts a row without a payload. */
+  public boolean insert(long id, long version, float[] vectors, int offset) {
+    return insert(id, version, vectors, offset, Row.NO_PAYLOAD);
+  }
+
   /**
    * Inserts a copy of the vector at element {@code offset} of {@code vectors}, whose components
    * must be finite. Returns false, and changes nothing, if the key exists.
+   *
+   * @param payload kept without a copy, so nobody may modify it; empty for none
    */
-  public boolean insert(long id, long version, float[] vectors, int offset) {
+  public boolean insert(long id, long version, float[] vectors, int offset, byte[] payload) {
+    if (payload.length > RowSource.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "the payload's size=%d exceeds %d bytes".formatted(payload.length, RowSource.MAX_PAYLOAD_BYTES));
+    }
     Objects.checkFromIndexSize(offset, dimension, vectors.length);
     for (StoreMember member : members) {
       if (findExactRow(member, id, version) != NO_ROW) {
@@ -134,12 +146,12 @@ public final class PointStore {
       }
     }
     WriteBuffer buffer = activeBuffer;
-    if (buffer == null || buffer.getRowCount() == options.maxSegmentRowCount()) {
+    if (buffer == null || StoreMember.getWeight(buffer, buffer.getRowCount()) >= options.maxSegmentRowCount()) {
       buffer = new WriteBuffer(dimension);
       activeBuffer = buffer;
       addMember(new StoreMember(buffer, new DeletionBitmap()));
     }
-    buffer.appendRow(id, version, vectors, offset);
+    buffer.appendRow(id, version, vectors, offset, payload);
     rowCount++;
     invalidateSnapshot();
     return true;
@@ -177,7 +189,7 @@ public final class PointStore {
     }
     float[] vector = new float[dimension];
     bestSource.copyVector(bestRow, vector, 0);
-    return new Row(id, bestSource.getVersion(bestRow), vector);
+    return new Row(id, bestSource.getVersion(bestRow), vector, RowVerifier.readPayload(bestSource, bestRow));
   }
 
   public int getDimension() {
@@ -268,7 +280,7 @@ public final class PointStore {
       return null;
     }
     TaskKind kind =
-        policy.isLarge(MaintenancePolicy.countLiveRows(plan.inputs()))
+        policy.isLarge(MaintenancePolicy.sumWeights(plan.inputs()))
             ? TaskKind.LARGE_REWRITE
             : TaskKind.FLUSH_OR_SMALL_REWRITE;
     return tasks.containsKey(kind) ? null : createTask(kind, plan);
@@ -285,12 +297,12 @@ public final class PointStore {
     }
     removeMembers(member -> member.getLiveRowCount() == 0 && !isTaskInput(member));
     var buffers = new ArrayList<StoreMember>();
-    long flushedRowCount = 0;
+    long flushedWeight = 0;
     for (StoreMember member : listIdleMembers()) {
       if (member.isBuffer()
-          && flushedRowCount + member.getLiveRowCount() <= options.maxSegmentRowCount()) {
+          && (buffers.isEmpty() || flushedWeight + member.getWeight() <= options.maxSegmentRowCount())) {
         buffers.add(member);
-        flushedRowCount += member.getLiveRowCount();
+        flushedWeight += member.getWeight();
       }
     }
     return buffers.isEmpty()
@@ -395,16 +407,17 @@ public final class PointStore {
   public @Nullable MaintenanceTask startEarlyCompaction(Selection selection) {
     var inputs = new ArrayList<StoreMember>();
     var views = new ArrayList<RowView>();
-    long keptRowCount = 0;
+    long keptWeight = 0;
     for (StoreMember member : members) {
       if (member.hasCodes()
           && policy.isLarge(member.getLiveRowCount())
           && selection.hasResults(member.source)) {
         RowView kept = selection.excludeMatches(member.getView());
+        int weight = StoreMember.getWeight(member.source, kept.getLiveRowCount());
         if (kept.getLiveRowCount() > 0
             && kept.getLiveRowCount() < member.getLiveRowCount()
-            && keptRowCount + kept.getLiveRowCount() <= options.maxSegmentRowCount()) {
-          keptRowCount += kept.getLiveRowCount();
+            && keptWeight + weight <= options.maxSegmentRowCount()) {
+          keptWeight += weight;
           inputs.add(member);
           views.add(kept);
         }

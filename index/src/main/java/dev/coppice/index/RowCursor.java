@@ -47,6 +47,15 @@ public final class RowCursor {
     verifier.copyVector(getSource(), row, target, offset);
   }
 
+  /**
+   * Returns the payload of the current row, which the caller must not modify.
+   *
+   * @throws CorruptSegmentException if it fails its checksum
+   */
+  public byte[] getPayload() {
+    return RowVerifier.readPayload(getSource(), row);
+  }
+
   private RowSource getSource() {
     if (row < 0) {
       throw new IllegalStateException("the cursor has no current row");

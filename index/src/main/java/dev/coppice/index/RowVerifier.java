@@ -35,4 +35,18 @@ final class RowVerifier {
           segment.getFileId(), "row=%d fails its checksum".formatted(row));
     }
   }
+
+  /**
+   * Returns the payload of {@code row}.
+   *
+   * @throws CorruptSegmentException if the row's payload, id or version is damaged
+   */
+  static byte[] readPayload(RowSource source, int row) {
+    byte[] payload = source.readPayload(row);
+    if (payload == null) {
+      throw new CorruptSegmentException(
+          ((Segment) source).getFileId(), "the payload of row=%d fails its checksum".formatted(row));
+    }
+    return payload;
+  }
 }

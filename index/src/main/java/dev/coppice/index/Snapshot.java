@@ -59,7 +59,10 @@ public final class Snapshot {
       if (view.source() instanceof Segment segment) {
         for (long id : ids) {
           // Verifying a row reads its vector.
-          segment.findRow(id, Long.MAX_VALUE, view.deletions(), checksum);
+          int row = segment.findRow(id, Long.MAX_VALUE, view.deletions(), checksum);
+          if (row >= 0) {
+            var _ = segment.readPayload(row);
+          }
         }
       }
     }
@@ -87,13 +90,16 @@ public final class Snapshot {
     long[] ids = new long[rowCount];
     long[] versions = new long[rowCount];
     float[] vectors = new float[Math.multiplyExact(rowCount, dimension)];
+    List<byte[]> payloads = new ArrayList<>();
     var cursor = new RowCursor(buffers);
     for (int row = 0; cursor.next(); row++) {
       ids[row] = cursor.getId();
       versions[row] = cursor.getVersion();
       cursor.copyVector(vectors, row * dimension);
+      payloads.add(cursor.getPayload());
     }
-    return new StoreManifest(List.copyOf(entries), ids, versions, vectors);
+    boolean hasPayloads = payloads.stream().anyMatch(payload -> payload.length > 0);
+    return new StoreManifest(List.copyOf(entries), ids, versions, vectors, hasPayloads ? payloads : List.of());
   }
 
   /** Releases one acquisition, on the owner thread. */

@@ -9,15 +9,17 @@ import java.util.function.LongUnaryOperator;
  * file yet.
  *
  * @param bufferedVectors row-major, one row per element of {@code bufferedIds}
+ * @param bufferedPayloads one per element of {@code bufferedIds}; empty if no such row has one
  */
 public record StoreManifest(
     List<SegmentEntry> segments,
     long[] bufferedIds,
     long[] bufferedVersions,
-    float[] bufferedVectors) {
+    float[] bufferedVectors,
+ @Added List<byte[]> bufferedPayloads) {
   /** The manifest of a store without rows. */
   public static final StoreManifest EMPTY =
-      new StoreManifest(List.of(), new long[0], new long[0], new float[0]);
+      new StoreManifest(List.of(), new long[0], new long[0], new float[0], List.of());
 
   /**
    * One segment file of a store.
@@ -36,6 +38,11 @@ public record StoreManifest(
     }
   }
 
+  /** Returns the payload of a buffered row. */
+  public byte[] getBufferedPayload(int row) {
+    return bufferedPayloads.isEmpty() ? Row.NO_PAYLOAD : bufferedPayloads.get(row);
+  }
+
   /** Returns the distinct ids of the files that this manifest names. */
   public long[] getFileIds() {
     return segments.stream().mapToLong(SegmentEntry::fileId).distinct().toArray();
@@ -50,6 +57,6 @@ public record StoreManifest(
                     new SegmentEntry(
                         mapping.applyAsLong(entry.fileId()), entry.checksum(), entry.deletedRows()))
             .toList();
-    return new StoreManifest(mapped, bufferedIds, bufferedVersions, bufferedVectors);
+    return new StoreManifest(mapped, bufferedIds, bufferedVersions, bufferedVectors, bufferedPayloads);
   }
 }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A segment or write buffer within one store, with that store's deletions. */
 final class StoreMember {
+  /** With the default options: 2 MiB of payloads per flush, and 256 MiB per segment. */
+  private static final int PAYLOAD_BYTES_PER_WEIGHT = 512;
+
   final RowSource source;
   final DeletionBitmap deletions;
   private @Nullable RowView lastView;
@@ -27,6 +30,19 @@ final class StoreMember {
 
   int getLiveRowCount() {
     return source.getRowCount() - deletions.getCount();
+  }
+
+  /** Returns the {@linkplain #getWeight(RowSource, int) weight} of the live rows. */
+  int getWeight() {
+    return getWeight(source, getLiveRowCount());
+  }
+
+  /**
+   * Returns what some rows of {@code source} count for against the limits of {@link StoreOptions}:
+   * their number, or more if payloads are large, so that those limits also bound memory.
+   */
+  static int getWeight(RowSource source, int rowCount) {
+    return Math.max(rowCount, Math.toIntExact(source.getPayloadBytes() / PAYLOAD_BYTES_PER_WEIGHT));
   }
 
   /** Returns an immutable view of the current rows. */

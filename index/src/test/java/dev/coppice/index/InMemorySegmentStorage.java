@@ -17,12 +17,17 @@ public final class InMemorySegmentStorage implements SegmentStorage {
   @Override
   public synchronized long write(MemorySegment contents) {
     MemorySegment file = Arena.ofAuto().allocate(contents.byteSize(), ALIGNMENT_BYTES);
-    files.put(nextFileId, file.copyFrom(contents).asReadOnly());
+    files.put(nextFileId, file.copyFrom(contents));
     return nextFileId++;
   }
 
   @Override
-  public synchronized MemorySegment map(long fileId) {
+  public MemorySegment map(long fileId) {
+    return mapWritable(fileId).asReadOnly();
+  }
+
+  /** Returns the bytes of a file, for a test that damages them. */
+  public synchronized MemorySegment mapWritable(long fileId) {
     MemorySegment file = files.get(fileId);
     if (file == null) {
       throw new UncheckedIOException(new FileNotFoundException("fileId=" + fileId));

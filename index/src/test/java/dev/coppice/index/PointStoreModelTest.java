@@ -39,6 +39,7 @@ class PointStoreModelTest {
   private boolean isSearchable;
   private boolean isDiskFull;
   private long nextVersion;
+  private int maxPayloadBytes;
 
   private final class FailingStorage implements SegmentStorage {
     @Override
@@ -71,6 +72,7 @@ class PointStoreModelTest {
     sampler = VectorFamily.BLOBS.createSampler(DIMENSION, 3, seed);
     options = new StoreOptions(random.nextInt(1, 40), random.nextInt(40, 400));
     isSearchable = seed % 3 != 0;
+    maxPayloadBytes = new int[] {0, 40, 0, 4000}[(int) (seed % 4)];
     stores.add(
         new ModelStore(
             new PointStore(DIMENSION, isSearchable, catalog, options), new TreeSet<>(KEY_ORDER)));
@@ -124,9 +126,15 @@ class PointStoreModelTest {
   }
 
   private void insertRow(ModelStore model, long id) {
-    var row = new Row(id, nextVersion++, sampler.get());
-    assertThat(model.store().insert(id, row.version(), row.vector(), 0)).isTrue();
+    var row = new Row(id, nextVersion++, sampler.get(), createPayload());
+    assertThat(model.store().insert(id, row.version(), row.vector(), 0, row.payload())).isTrue();
     model.rows().add(row);
+  }
+
+  private byte[] createPayload() {
+    byte[] payload = new byte[random.nextBoolean() ? 0 : random.nextInt(maxPayloadBytes + 1)];
+    random.nextBytes(payload);
+    return payload;
   }
 
   private void checkLookup(ModelStore model, long id) {
@@ -137,6 +145,7 @@ class PointStoreModelTest {
     } else {
       assertThat(actual.version()).isEqualTo(expected.version());
       assertThat(actual.vector()).isEqualTo(expected.vector());
+assertThat(actual.payload()).isEqualTo(expected.payload());
       assertThat(model.store().insert(id, expected.version(), sampler.get(), 0)).isFalse();
     }
   }
@@ -219,7 +228,7 @@ class PointStoreModelTest {
         .containsAll(LongStream.of(snapshot.createManifest().getFileIds()).boxed().toList());
     List<Row> actual = new ArrayList<>();
     for (RowCursor cursor = snapshot.openCursor(); cursor.next(); ) {
-      actual.add(new Row(cursor.getId(), cursor.getVersion(), new float[DIMENSION]));
+      actual.add(new Row(cursor.getId(), cursor.getVersion(), new float[DIMENSION], cursor.getPayload()));
       cursor.copyVector(actual.getLast().vector(), 0);
     }
     actual.sort(KEY_ORDER);
@@ -227,6 +236,7 @@ class PointStoreModelTest {
     for (int index = 0; index < expected.size(); index++) {
       assertThat(KEY_ORDER.compare(actual.get(index), expected.get(index))).isZero();
       assertThat(actual.get(index).vector()).isEqualTo(expected.get(index).vector());
+assertThat(actual.get(index).payload()).isEqualTo(expected.get(index).payload());
     }
 
     StoreFixtures.checkSearch(

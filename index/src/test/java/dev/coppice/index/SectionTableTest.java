@@ -114,7 +114,7 @@ class SectionTableTest {
         true,
         new SegmentCatalog(new ArrayStorage(contents)),
         StoreOptions.DEFAULT,
-        new StoreManifest(List.of(entry), new long[0], new long[0], new float[0]));
+        new StoreManifest(List.of(entry), new long[0], new long[0], new float[0], List.of()));
   }
 
   private void assertServesRows(PointStore opened, List<Row> expectedRows) {

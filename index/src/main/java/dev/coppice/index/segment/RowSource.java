@@ -1,5 +1,6 @@
 package dev.coppice.index.segment;
 
+import org.jspecify.annotations.Nullable;
 import dev.coppice.index.part.VectorSource;
 
 /** Rows that never change once they exist. Deletions are recorded outside, in bitmaps. */
@@ -9,6 +10,9 @@ public sealed interface RowSource extends VectorSource permits Segment, WriteBuf
 
   /** The result of a lookup that reads bytes which fail their checksum. */
   int DAMAGED = -2;
+
+  /** The size of the largest payload. */
+  int MAX_PAYLOAD_BYTES = 64 * 1024;
 
   /** Returns the number of rows, deleted or not. */
   int getRowCount();
@@ -24,6 +28,15 @@ public sealed interface RowSource extends VectorSource permits Segment, WriteBuf
 
   /** Returns the version of a row. */
   long getVersion(int row);
+
+  /** Returns the total size of the payloads of all rows, deleted or not. */
+  long getPayloadBytes();
+
+  /**
+   * Returns the payload of a row, which the caller must not modify: empty if the row has none, and
+   * null if it fails its checksum.
+   */
+  byte @Nullable [] readPayload(int row);
 
   /**
    * Returns the row of {@code id} with the highest version up to {@code maxVersion} that is not in

@@ -17,7 +17,9 @@ enum SectionType {
   BOXES(6, true),
   CODES(7, true),
   /** The int32 words of a {@link dev.coppice.index.part.SupportTable}. */
-  SUPPORTS(8, false);
+  SUPPORTS(8, false),
+  /** See {@link PayloadSection}. */
+  PAYLOADS(16, true);
 
   final int code;
 

@@ -1,5 +1,7 @@
 package dev.coppice.index.segment;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import org.jspecify.annotations.Nullable;
 import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.part.PartBounds;
 import dev.coppice.index.part.PartModel;
@@ -19,6 +21,7 @@ public final class Segment implements RowSource {
   private final int partCount;
   private final VectorSection vectors;
   private final KeySection keys;
+  private final @Nullable PayloadSection payloads;
   private final IdIndex idIndex;
   private final List<Part> parts;
   private final PartBounds partBounds;
@@ -42,6 +45,7 @@ public final class Segment implements RowSource {
         header.formatVersion() == 2
             ? LegacyFormat.readVersion2Keys(table, vectors, rowCount)
             : new KeySection(table, vectors, rowCount);
+    payloads = table.hasSection(SectionType.PAYLOADS) ? new PayloadSection(table, keys, rowCount) : null;
     idIndex = new IdIndex(table, header.ids(), rowCount);
     parts = (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
     int[] supports =
@@ -134,6 +138,16 @@ public final class Segment implements RowSource {
   @Override
   public long getVersion(int row) {
     return keys.getVersion(row);
+  }
+
+  @Override
+  public long getPayloadBytes() {
+    return payloads == null ? 0 : payloads.getPayloadBytes();
+  }
+
+  @Override
+  public byte @Nullable [] readPayload(int row) {
+    return payloads == null ? ByteArrays.EMPTY_ARRAY : payloads.readPayload(row);
   }
 
   /** Returns whether a row matches its checksum. */

@@ -46,12 +46,16 @@ public final class SegmentWriter {
    * Returns the contents of the file, allocated in {@code arena}.
    *
    * @param hasSectionTable whether to write the current format version, instead of the version that
-   *     release 0.6.0 reads
+   *     release 0.6.0 reads; rows with payloads need the current one
    */
   public MemorySegment buildFile(boolean hasCodes, boolean hasSectionTable, Arena arena) {
     List<EncodedPart> parts = hasCodes ? encodeParts() : List.of();
     Map<SectionType, Long> sizes = new EnumMap<>(getRowSectionSizes(dimension, order.length));
     sizes.putAll(PartSections.getSizes(parts));
+    long payloadBytes = countPayloadBytes();
+    if (payloadBytes > 0) {
+      sizes.put(SectionType.PAYLOADS, PayloadSection.getByteCount(order.length, payloadBytes));
+    }
     int[] supports =
         hasSectionTable ? SupportTable.computeWords(this::copyVector, parts) : new int[0];
     if (supports.length > 0) {
@@ -119,7 +123,23 @@ public final class SegmentWriter {
     getSource(input).copyVector(sourceRows[input], target, offset);
   }
 
-  /** Writes the vectors and keys, and returns the ids. */
+  private long countPayloadBytes() {
+    long byteCount = 0;
+    for (int input = 0; input < order.length; input++) {
+      byteCount += readPayload(input).length;
+    }
+    return byteCount;
+  }
+
+  private byte[] readPayload(int input) {
+    byte[] payload = getSource(input).readPayload(sourceRows[input]);
+    if (payload == null) {
+      throw new IllegalStateException("the payload of row=%d fails its checksum".formatted(sourceRows[input]));
+    }
+    return payload;
+  }
+
+  /** Writes the vectors, keys and payloads, and returns the ids. */
   private long[] writeRows(SectionTable table) {
     var vectors = new VectorSection(table, dimension, order.length);
     var keys = new KeySection(table, vectors, order.length);
@@ -133,6 +153,12 @@ public final class SegmentWriter {
       vectors.writeVector(row, vector);
       ids[row] = source.getId(sourceRow);
       keys.writeKey(row, ids[row], source.getVersion(sourceRow), checksum);
+    }
+    if (table.hasSection(SectionType.PAYLOADS)) {
+      var payloads = new PayloadSection(table, keys, order.length);
+      for (int row = 0; row < order.length; row++) {
+        payloads.writePayload(row, readPayload(order[row]));
+      }
     }
     return ids;
   }

@@ -1,5 +1,6 @@
 package dev.coppice.index.segment;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -19,6 +20,9 @@ public final class WriteBuffer implements RowSource {
     final long[] keys;
     final float[] vectors;
 
+    /** Null until a row of this chunk has a payload; an element is null for a row without one. */
+    volatile byte @Nullable [][] payloads;
+
     /** The codes of the rows from this chunk on. Threads that race for them build equal ones. */
     @Nullable ByteCodes codes;
 
@@ -37,6 +41,7 @@ public final class WriteBuffer implements RowSource {
   private final IntArrayList previousRows = new IntArrayList();
 
   private volatile Chunk[] chunks = new Chunk[4];
+  private volatile long payloadBytes;
 
   /** Creates an empty buffer. */
   public WriteBuffer(int dimension) {
@@ -47,8 +52,9 @@ public final class WriteBuffer implements RowSource {
     lastRowById.defaultReturnValue(NO_ROW);
   }
 
-  /** Appends the vector at {@code offset} of {@code vectors}. */
-  public void appendRow(long id, long version, float[] vectors, int offset) {
+  /** Appends the vector at {@code offset} of {@code vectors}, and keeps {@code payload}. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread appends.
+  public void appendRow(long id, long version, float[] vectors, int offset, byte[] payload) {
     int row = getRowCount();
     int slot = row & chunkMask;
     if (slot == 0) {
@@ -61,6 +67,15 @@ public final class WriteBuffer implements RowSource {
     System.arraycopy(vectors, offset, chunk.vectors, slot * dimension, dimension);
     chunk.keys[2 * slot] = id;
     chunk.keys[2 * slot + 1] = version;
+    if (payload.length > 0) {
+      byte[][] payloads = chunk.payloads;
+      if (payloads == null) {
+        payloads = new byte[1 << chunkShift][];
+        chunk.payloads = payloads;
+      }
+      payloads[slot] = payload;
+      payloadBytes += payload.length;
+    }
     previousRows.add(lastRowById.put(id, row));
   }
 
@@ -100,7 +115,19 @@ public final class WriteBuffer implements RowSource {
 
   @Override
   public long getByteCount() {
-    return getRowCount() * (2L * Long.BYTES + (long) dimension * Float.BYTES);
+    return getRowCount() * (2L * Long.BYTES + (long) dimension * Float.BYTES) + payloadBytes;
+  }
+
+  @Override
+  public long getPayloadBytes() {
+    return payloadBytes;
+  }
+
+  @Override
+  public byte[] readPayload(int row) {
+    byte[][] payloads = getChunk(row).payloads;
+    byte[] payload = payloads == null ? null : payloads[row & chunkMask];
+    return payload == null ? ByteArrays.EMPTY_ARRAY : payload;
   }
 
   @Override
