@@ -78,7 +78,8 @@ final class MaintenancePolicy {
   @Nullable Plan planFlush(List<StoreMember> members, boolean isIdle, boolean canRewriteLarge) {
     long bufferedRowCount = 0;
     for (StoreMember member : members) {
-      bufferedRowCount += member.isBuffer() ? StoreMember.getWeight(member.source, member.source.getRowCount()) : 0;
+      bufferedRowCount +=
+          member.isBuffer() ? StoreMember.getWeight(member.source, member.source.getRowCount()) : 0;
     }
     Mode mode = getMode(isIdle);
     if (!isFlushDue(bufferedRowCount, mode)) {
@@ -161,8 +162,7 @@ final class MaintenancePolicy {
     long rowCount = 0;
     for (StoreMember member : members) {
       if (member.isBuffer()
-          && (buffers.isEmpty()
-              || rowCount + member.getWeight() <= options.maxSegmentRowCount())) {
+          && (buffers.isEmpty() || rowCount + member.getWeight() <= options.maxSegmentRowCount())) {
         buffers.add(member);
         rowCount += member.getWeight();
       }
@@ -180,7 +180,9 @@ final class MaintenancePolicy {
     double mergeRatio = getMergeRatio(mode);
     List<StoreMember> candidates = new ArrayList<>();
     for (StoreMember member : members) {
-      if (!member.isBuffer() && StoreMember.getWeight(member.source, member.source.getRowCount()) <= options.maxSegmentRowCount() / 2) {
+      if (!member.isBuffer()
+          && StoreMember.getWeight(member.source, member.source.getRowCount())
+              <= options.maxSegmentRowCount() / 2) {
         candidates.add(member);
       }
     }

@@ -1,11 +1,11 @@
 package dev.coppice.index;
 
-import java.lang.foreign.MemorySegment;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.SegmentWriter;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,9 @@ public final class MaintenanceTask implements Runnable {
     this.plan = plan;
     this.views = views;
     // A payload proves that the cluster has left 0.6.0, even if this node has not heard so yet.
-    hasSectionTable = catalog.allowsSectionTable() || views.stream().anyMatch(view -> view.source().getPayloadBytes() > 0);
+    hasSectionTable =
+        catalog.allowsSectionTable()
+            || views.stream().anyMatch(view -> view.source().getPayloadBytes() > 0);
     catalog.retainAll(views);
   }
 
@@ -73,7 +75,11 @@ public final class MaintenanceTask implements Runnable {
     // The automatic arena would free the memory late, and closing a shared one stops every thread.
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment contents;
-try { contents = writer.buildFile(plan.hasCodes(), hasSectionTable, arena); } finally { verifyInputs(); }
+      try {
+        contents = writer.buildFile(plan.hasCodes(), hasSectionTable, arena);
+      } finally {
+        verifyInputs();
+      }
       int[][] rowMapping = writer.createRowMapping();
       Segment segment = catalog.createSegment(contents);
       if (isSearchable) {

@@ -114,7 +114,7 @@ public final class PointStore {
             manifest.bufferedVersions()[row],
             manifest.bufferedVectors(),
             row * dimension,
- manifest.getBufferedPayload(row));
+            manifest.getBufferedPayload(row));
       }
     } catch (RuntimeException exception) {
       opened.forEach(catalog::abandonSegment);
@@ -137,7 +137,8 @@ public final class PointStore {
   public boolean insert(long id, long version, float[] vectors, int offset, byte[] payload) {
     if (payload.length > RowSource.MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
-          "the payload's size=%d exceeds %d bytes".formatted(payload.length, RowSource.MAX_PAYLOAD_BYTES));
+          "the payload's size=%d exceeds %d bytes"
+              .formatted(payload.length, RowSource.MAX_PAYLOAD_BYTES));
     }
     Objects.checkFromIndexSize(offset, dimension, vectors.length);
     for (StoreMember member : members) {
@@ -146,7 +147,8 @@ public final class PointStore {
       }
     }
     WriteBuffer buffer = activeBuffer;
-    if (buffer == null || StoreMember.getWeight(buffer, buffer.getRowCount()) >= options.maxSegmentRowCount()) {
+    if (buffer == null
+        || StoreMember.getWeight(buffer, buffer.getRowCount()) >= options.maxSegmentRowCount()) {
       buffer = new WriteBuffer(dimension);
       activeBuffer = buffer;
       addMember(new StoreMember(buffer, new DeletionBitmap()));
@@ -189,7 +191,8 @@ public final class PointStore {
     }
     float[] vector = new float[dimension];
     bestSource.copyVector(bestRow, vector, 0);
-    return new Row(id, bestSource.getVersion(bestRow), vector, RowVerifier.readPayload(bestSource, bestRow));
+    return new Row(
+        id, bestSource.getVersion(bestRow), vector, RowVerifier.readPayload(bestSource, bestRow));
   }
 
   public int getDimension() {
@@ -300,7 +303,8 @@ public final class PointStore {
     long flushedWeight = 0;
     for (StoreMember member : listIdleMembers()) {
       if (member.isBuffer()
-          && (buffers.isEmpty() || flushedWeight + member.getWeight() <= options.maxSegmentRowCount())) {
+          && (buffers.isEmpty()
+              || flushedWeight + member.getWeight() <= options.maxSegmentRowCount())) {
         buffers.add(member);
         flushedWeight += member.getWeight();
       }

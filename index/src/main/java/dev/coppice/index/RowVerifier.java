@@ -45,7 +45,8 @@ final class RowVerifier {
     byte[] payload = source.readPayload(row);
     if (payload == null) {
       throw new CorruptSegmentException(
-          ((Segment) source).getFileId(), "the payload of row=%d fails its checksum".formatted(row));
+          ((Segment) source).getFileId(),
+          "the payload of row=%d fails its checksum".formatted(row));
     }
     return payload;
   }

@@ -99,7 +99,8 @@ public final class Snapshot {
       payloads.add(cursor.getPayload());
     }
     boolean hasPayloads = payloads.stream().anyMatch(payload -> payload.length > 0);
-    return new StoreManifest(List.copyOf(entries), ids, versions, vectors, hasPayloads ? payloads : List.of());
+    return new StoreManifest(
+        List.copyOf(entries), ids, versions, vectors, hasPayloads ? payloads : List.of());
   }
 
   /** Releases one acquisition, on the owner thread. */

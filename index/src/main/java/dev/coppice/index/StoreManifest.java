@@ -16,7 +16,7 @@ public record StoreManifest(
     long[] bufferedIds,
     long[] bufferedVersions,
     float[] bufferedVectors,
- @Added List<byte[]> bufferedPayloads) {
+    @Added List<byte[]> bufferedPayloads) {
   /** The manifest of a store without rows. */
   public static final StoreManifest EMPTY =
       new StoreManifest(List.of(), new long[0], new long[0], new float[0], List.of());
@@ -57,6 +57,7 @@ public record StoreManifest(
                     new SegmentEntry(
                         mapping.applyAsLong(entry.fileId()), entry.checksum(), entry.deletedRows()))
             .toList();
-    return new StoreManifest(mapped, bufferedIds, bufferedVersions, bufferedVectors, bufferedPayloads);
+    return new StoreManifest(
+        mapped, bufferedIds, bufferedVersions, bufferedVectors, bufferedPayloads);
   }
 }

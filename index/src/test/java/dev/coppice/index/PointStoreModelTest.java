@@ -145,7 +145,7 @@ class PointStoreModelTest {
     } else {
       assertThat(actual.version()).isEqualTo(expected.version());
       assertThat(actual.vector()).isEqualTo(expected.vector());
-assertThat(actual.payload()).isEqualTo(expected.payload());
+      assertThat(actual.payload()).isEqualTo(expected.payload());
       assertThat(model.store().insert(id, expected.version(), sampler.get(), 0)).isFalse();
     }
   }
@@ -228,7 +228,8 @@ assertThat(actual.payload()).isEqualTo(expected.payload());
         .containsAll(LongStream.of(snapshot.createManifest().getFileIds()).boxed().toList());
     List<Row> actual = new ArrayList<>();
     for (RowCursor cursor = snapshot.openCursor(); cursor.next(); ) {
-      actual.add(new Row(cursor.getId(), cursor.getVersion(), new float[DIMENSION], cursor.getPayload()));
+      actual.add(
+          new Row(cursor.getId(), cursor.getVersion(), new float[DIMENSION], cursor.getPayload()));
       cursor.copyVector(actual.getLast().vector(), 0);
     }
     actual.sort(KEY_ORDER);
@@ -236,7 +237,7 @@ assertThat(actual.payload()).isEqualTo(expected.payload());
     for (int index = 0; index < expected.size(); index++) {
       assertThat(KEY_ORDER.compare(actual.get(index), expected.get(index))).isZero();
       assertThat(actual.get(index).vector()).isEqualTo(expected.get(index).vector());
-assertThat(actual.get(index).payload()).isEqualTo(expected.get(index).payload());
+      assertThat(actual.get(index).payload()).isEqualTo(expected.get(index).payload());
     }
 
     StoreFixtures.checkSearch(

@@ -42,7 +42,8 @@ class ReleasedFormatTest {
       long fileId = storage.write(MemorySegment.ofArray(input.readAllBytes()));
       int checksum = new Segment(fileId, storage.map(fileId)).getChecksum();
       var entry = new StoreManifest.SegmentEntry(fileId, checksum, new long[0]);
-      var manifest = new StoreManifest(List.of(entry), new long[0], new long[0], new float[0], List.of());
+      var manifest =
+          new StoreManifest(List.of(entry), new long[0], new long[0], new float[0], List.of());
       store = PointStore.open(DIMENSION, true, catalog, StoreOptions.DEFAULT, manifest);
     }
   }

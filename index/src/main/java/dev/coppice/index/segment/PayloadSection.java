@@ -50,7 +50,6 @@ final class PayloadSection {
     entries.set(INT, (long) row * ENTRY_BYTES + Long.BYTES, computeChecksum(row, payload));
   }
 
-
   /** Returns a copy of the payload of a row, or null if it fails its checksum. */
   byte @Nullable [] readPayload(int row) {
     long start = getEnd(row - 1);
@@ -76,7 +75,8 @@ final class PayloadSection {
     var checksum = new CRC32C();
     checksum.update(payload);
     // The constant keeps a zeroed entry of the key (0, 0) from passing as an empty payload.
-    long keyHash = (keys.getId(row) * 0x9E3779B97F4A7C15L + keys.getVersion(row) + 1) * 0xBF58476D1CE4E5B9L;
+    long keyHash =
+        (keys.getId(row) * 0x9E3779B97F4A7C15L + keys.getVersion(row) + 1) * 0xBF58476D1CE4E5B9L;
     return (int) checksum.getValue() ^ (int) (keyHash >>> Integer.SIZE);
   }
 }

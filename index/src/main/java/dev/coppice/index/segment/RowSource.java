@@ -1,7 +1,7 @@
 package dev.coppice.index.segment;
 
-import org.jspecify.annotations.Nullable;
 import dev.coppice.index.part.VectorSource;
+import org.jspecify.annotations.Nullable;
 
 /** Rows that never change once they exist. Deletions are recorded outside, in bitmaps. */
 public sealed interface RowSource extends VectorSource permits Segment, WriteBuffer {

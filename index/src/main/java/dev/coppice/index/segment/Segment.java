@@ -1,12 +1,12 @@
 package dev.coppice.index.segment;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import org.jspecify.annotations.Nullable;
 import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.part.PartBounds;
 import dev.coppice.index.part.PartModel;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A mapped segment file (see {@link SegmentHeader}). Immutable; every read is bounds-checked. */
 public final class Segment implements RowSource {
@@ -45,7 +45,8 @@ public final class Segment implements RowSource {
         header.formatVersion() == 2
             ? LegacyFormat.readVersion2Keys(table, vectors, rowCount)
             : new KeySection(table, vectors, rowCount);
-    payloads = table.hasSection(SectionType.PAYLOADS) ? new PayloadSection(table, keys, rowCount) : null;
+    payloads =
+        table.hasSection(SectionType.PAYLOADS) ? new PayloadSection(table, keys, rowCount) : null;
     idIndex = new IdIndex(table, header.ids(), rowCount);
     parts = (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
     int[] supports =

@@ -134,7 +134,8 @@ public final class SegmentWriter {
   private byte[] readPayload(int input) {
     byte[] payload = getSource(input).readPayload(sourceRows[input]);
     if (payload == null) {
-      throw new IllegalStateException("the payload of row=%d fails its checksum".formatted(sourceRows[input]));
+      throw new IllegalStateException(
+          "the payload of row=%d fails its checksum".formatted(sourceRows[input]));
     }
     return payload;
   }

@@ -1,8 +1,8 @@
 package dev.coppice.index.segment;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;

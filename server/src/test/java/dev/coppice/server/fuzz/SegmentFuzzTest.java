@@ -86,7 +86,8 @@ class SegmentFuzzTest {
   private static void openStore(byte[] file, int checksum) {
     var storage = new InMemorySegmentStorage();
     var entry = new SegmentEntry(storage.write(MemorySegment.ofArray(file)), checksum, new long[0]);
-    var manifest = new StoreManifest(List.of(entry), new long[0], new long[0], new float[0], List.of());
+    var manifest =
+        new StoreManifest(List.of(entry), new long[0], new long[0], new float[0], List.of());
     PointStore.open(DIMENSION, true, new SegmentCatalog(storage), StoreOptions.DEFAULT, manifest)
         .close();
   }

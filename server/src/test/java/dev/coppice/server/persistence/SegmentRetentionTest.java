@@ -134,7 +134,8 @@ final class SegmentRetentionTest {
             List.of(new StoreManifest.SegmentEntry(fileId, 0, new long[0])),
             new long[0],
             new long[0],
-            new float[0], List.of());
+            new float[0],
+            List.of());
     store.checkpointReplica(
         new ReplicaCheckpoint(
             groupId,
