@@ -6,8 +6,10 @@ import dev.coppice.planner.Decision;
 import dev.coppice.planner.Planner;
 import dev.coppice.planner.PlannerOptions;
 import dev.coppice.planner.PlannerRunner;
+import dev.coppice.planner.message.Operation.SetCaches;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -35,6 +37,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -44,10 +47,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +81,9 @@ public final class DirectoryLeader implements LeaderRole {
 
   /** The newest record of each node that this leader has proposed, applied or not. */
   private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The cache sets that this leader has issued, and the directory has not yet applied. */
+  private final Long2ObjectMap<CacheSet> proposedCacheSets = new Long2ObjectOpenHashMap<>();
 
   private final LongSet drainingNodeIds;
   private boolean isProposing;
@@ -339,13 +347,35 @@ public final class DirectoryLeader implements LeaderRole {
       return;
     }
     for (Decision decision : decisions) {
-      context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
+      if (decision.operation() instanceof SetCaches(long label, long[] nodeIds)) {
+        setCaches(label, nodeIds);
+      } else {
+        context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
+      }
       if (decision.kind() != null) {
         recordEvent(decision.kind(), decision.operation().groupId(), decision.reason());
       }
     }
     status.evaluateIfDue(directory.events, directory.totals);
     proposePending();
+  }
+
+  /** Publishes {@code nodeIds} as the cache set of a cell, once all nodes know caches. */
+  public void setCaches(long label, long[] nodeIds) {
+    CacheSet previous =
+        Stream.of(
+                proposedCacheSets.get(label),
+                directory.map.getCacheSet(label),
+                context.map().getCacheSet(label))
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(CacheSet::version))
+            .orElse(new CacheSet(label, 0, new long[0]));
+    if (directory.map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
+        && !Arrays.equals(previous.nodeIds(), nodeIds)) {
+      var cacheSet = new CacheSet(label, previous.version() + 1, nodeIds);
+      proposedCacheSets.put(label, cacheSet);
+      addPendingFact(cacheSet);
+    }
   }
 
   private void proposePending() {
@@ -378,6 +408,7 @@ public final class DirectoryLeader implements LeaderRole {
         command,
         _ -> {
           isProposing = false;
+          proposedCacheSets.values().removeIf(cacheSet -> !directory.map.isNewer(cacheSet));
           context.map().merge(directory.map.createDelta(context.map().getVersion()));
           proposePending();
         });
