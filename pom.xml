@@ -11,6 +11,7 @@
 
   <modules>
     <module>geometry</module>
+    <module>payload</module>
     <module>index</module>
     <module>raft</module>
     <module>protocol</module>

@@ -7,6 +7,7 @@
 
   <dependencies>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-geometry</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-payload</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-transport-classes-epoll</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><classifier>linux-x86_64</classifier></dependency>

@@ -24,17 +24,18 @@ class ArchitectureTest {
   @ParameterizedTest
   @CsvSource({
     "geometry, geometry",
+    "payload, payload",
     "raft, raft",
-    "index, index geometry",
-    "protocol, protocol geometry",
-    "client, client protocol geometry",
-    "formats, formats client protocol geometry",
-    "gateway, gateway formats client protocol geometry",
-    "planner, planner protocol geometry",
-    "server, server planner protocol index raft geometry",
-    "repair, repair server planner protocol index raft geometry",
-    "node, node repair server gateway planner client protocol index raft geometry",
-    "bench, bench formats client protocol geometry"
+    "index, index payload geometry",
+    "protocol, protocol payload geometry",
+    "client, client protocol payload geometry",
+    "formats, formats client protocol payload geometry",
+    "gateway, gateway formats client protocol payload geometry",
+    "planner, planner protocol payload geometry",
+    "server, server planner protocol index raft payload geometry",
+    "repair, repair server planner protocol index raft payload geometry",
+    "node, node repair server gateway planner client protocol index raft payload geometry",
+    "bench, bench formats client protocol payload geometry"
   })
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {
     String[] allowedPackages =
