@@ -12,14 +12,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PayloadsTest {
   @Test
   void normalizationKeepsEveryDigitAndCharacter() {
-    String json = "{\"a\":[1800000000000000001,1.10,-0.0,1e400],\"b\":{\"é\":\"😀\\n\"},\"c\":null}";
+    String json =
+        "{\"a\":[1800000000000000001,1.10,-0.0,1e400],\"b\":{\"é\":\"😀\\n\"},\"c\":null}";
     assertThat(Payloads.toJson(Payloads.normalize(json.replace(",", " ,\n")))).isEqualTo(json);
     assertThat(List.of("", "null", "{ }")).allMatch(text -> Payloads.normalize(text).length == 0);
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"[]", "7", " ", "{", "{} {}", "{\"a\":1,\"a\":2}", "{\"a\":NaN}", "{\"a\":\"\\ud800\"}"})
+      strings = {
+        "[]",
+        "7",
+        " ",
+        "{",
+        "{} {}",
+        "{\"a\":1,\"a\":2}",
+        "{\"a\":NaN}",
+        "{\"a\":\"\\ud800\"}"
+      })
   void invalidPayloadIsRefused(String json) {
     assertThatIllegalArgumentException().isThrownBy(() -> Payloads.normalize(json));
   }
@@ -41,8 +51,10 @@ class PayloadsTest {
   @Test
   void mergeAndSelectWorkOnTopLevelKeys() {
     byte[] payload = Payloads.normalize("{\"a\":{\"x\":1},\"b\":2.50,\"c\":3}");
-    byte[] merged = Payloads.merge(payload, Payloads.normalize("{\"d\":[],\"a\":{\"y\":2},\"c\":null}"));
-    assertThat(Payloads.toJson(merged)).isEqualTo("{\"a\":{\"y\":2},\"b\":2.50,\"c\":null,\"d\":[]}");
+    byte[] merged =
+        Payloads.merge(payload, Payloads.normalize("{\"d\":[],\"a\":{\"y\":2},\"c\":null}"));
+    assertThat(Payloads.toJson(merged))
+        .isEqualTo("{\"a\":{\"y\":2},\"b\":2.50,\"c\":null,\"d\":[]}");
     assertThat(Payloads.toJson(Payloads.select(merged, List.of("c", "b", "y"))))
         .isEqualTo("{\"b\":2.50,\"c\":null}");
     assertThat(Payloads.select(merged, List.of("y"))).isEmpty();
