@@ -10,11 +10,10 @@ import java.util.Set;
  * condition on a field holds if one of the field's values satisfies it.
  */
 public sealed interface Condition {
-  Condition TRUE = new All(List.of());
-  Condition FALSE = new Any(List.of());
-
+  /** Without {@code conditions}, it holds for every point. */
   record All(List<Condition> conditions) implements Condition {}
 
+  /** Without {@code conditions}, it holds for no point. */
   record Any(List<Condition> conditions) implements Condition {}
 
   record Not(Condition condition) implements Condition {}

@@ -159,7 +159,7 @@ final class FilterBinder {
       }
     }
     return min.compareTo(max) > 0
-        ? Condition.FALSE
+        ? new Condition.Any(List.of())
         : new Condition.InRange(field, min.longValueExact(), max.longValueExact());
   }
 
