@@ -1,5 +1,7 @@
 package dev.coppice.node;
 
+import dev.coppice.server.message.CacheMessage;
+import dev.coppice.server.cache.CacheManager;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
@@ -122,7 +124,8 @@ final class NodeServices implements GroupFactory {
   private final ProbeResponder probeResponder;
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
-  private final MapServer mapServer;
+  private final CacheManager caches;
+private final MapServer mapServer;
   private final Purger purger;
   final EvictionService eviction;
   private final RepairService repair;
@@ -156,10 +159,8 @@ final class NodeServices implements GroupFactory {
             context.caches().recentWrites());
     cellWriter = new CellWriter(context, replicas.getContacts());
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
-    var scanScheduler =
-        new ScanScheduler(
-            context,
-            new ScanConfirmer(context, new OwnerReadBarriers(replicas)),
+    var confirmer = new ScanConfirmer(context, new OwnerReadBarriers(replicas));
+var scanScheduler = new ScanScheduler(context, confirmer,
             replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
@@ -171,7 +172,8 @@ final class NodeServices implements GroupFactory {
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
-    eviction = new EvictionService(context, store, replicas, this::dispatchRequest, onEvicted);
+    caches = new CacheManager(replicas, snapshotServer, confirmer, this::createCell, reporter::scheduleReport);
+eviction = new EvictionService(context, store, replicas, this::dispatchRequest, onEvicted);
     repair = new RepairService(context, store, self, replicas, eviction);
     health.setSiblingAddressSupplier(eviction::getSiblingAddresses);
     replicas.setStructureListener(reporter::scheduleReport);
@@ -188,7 +190,8 @@ final class NodeServices implements GroupFactory {
                   replicas.onPlacementChanged(placement);
                 }
               }
-              // An operator can then start a node on the data that is set aside, to export it.
+              caches.onMapChanged(facts);
+// An operator can then start a node on the data that is set aside, to export it.
               if (!eviction.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
                 store.saveMapChange(facts);
               }
@@ -241,15 +244,18 @@ final class NodeServices implements GroupFactory {
   public StateMachine createMachine(long groupId, byte[] metadata, List<PointStore> stores) {
     CollectionSpec collection = context.getSettings().getDefaultCollection();
     if (Ids.isCell(groupId)) {
-      return new Cell(
-          context, collection, groupId, metadata, stores, replicas.getScrubber()::removeUsers);
+      return createCell(context, groupId, metadata, stores);
     }
     return Ids.isShard(groupId)
         ? new IdShard(context, collection, Ids.getShardIndex(groupId), metadata, stores)
         : new Directory(context, metadata);
   }
 
-  @Override
+  private Cell createCell(NodeContext cellContext, long label, byte[] metadata, List<PointStore> stores) {
+ return new Cell(cellContext, context.getSettings().getDefaultCollection(), label, metadata, stores, replicas.getScrubber()::removeUsers);
+}
+
+@Override
   public LeaderRole createLeaderRole(Replica replica) {
     if (Ids.isCell(replica.getGroupId())) {
       return new CellLeader(
@@ -312,11 +318,12 @@ final class NodeServices implements GroupFactory {
       case DrainRequest drain -> callDirectory(drain, DIRECTORY_TIMEOUT_NANOS, request::reply);
       case HandoffReadiness readiness ->
           request.reply(
-              HandoffWarmUp.answerProbe(readiness, replicas.getServing(readiness.label())));
+              HandoffWarmUp.answerProbe(readiness, replicas.getServingCopy(readiness.label())));
       case PrepareGroup prepare -> replicas.getFounder().prepareGroup(prepare, request);
       case GroupInquiry inquiry -> replicas.getFounder().answerInquiry(inquiry, request);
       case CreateGroup create -> replicas.bootstrapGroup(create.placement());
-      case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
+      case CacheMessage cache -> caches.handleRequest(cache, request);
+case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
       case SnapshotRelease release -> snapshotServer.closeSession(release);
@@ -361,6 +368,7 @@ final class NodeServices implements GroupFactory {
     replicas.getSoleVoterCheck().tick();
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());
     replicas.tick();
+caches.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());

@@ -1,5 +1,6 @@
 package dev.coppice.server.confirmation;
 
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.server.replica.ProbeStates;
 import dev.coppice.server.replica.Replica;
@@ -24,12 +25,8 @@ public record OwnerReadBarriers(ReplicaSet replicas) implements ReadBarriers {
 
   @Override
   public void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone) {
-    Replica replica = replicas.find(label);
-    if (replica == null) {
-      onDone.accept(replicas.createRedirect(label));
-    } else {
-      replica.read(
-          isReady -> onDone.accept(isReady ? null : (ClientMessage) replica.createReadFailure()));
+    GroupCopy copy = replicas.findCopy(label); if (copy == null) { onDone.accept(replicas.createRedirect(label)); } else {
+ copy.read(isReady -> onDone.accept(isReady ? null : (ClientMessage) copy.createReadFailure()));
     }
   }
 }

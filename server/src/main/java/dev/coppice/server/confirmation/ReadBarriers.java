@@ -12,6 +12,6 @@ public interface ReadBarriers {
   /** See {@link dev.coppice.server.replica.Replica#awaitAppliedIndex}. */
   void awaitAppliedIndex(long label, long term, long index, Runnable onApplied);
 
-  /** Runs a ReadIndex round. {@code onDone} receives its failure, or null. */
+  /** Runs a ReadIndex round, or a cache's pull. {@code onDone} receives its failure, or null. */
   void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone);
 }

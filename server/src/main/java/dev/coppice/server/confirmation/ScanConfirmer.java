@@ -1,5 +1,6 @@
 package dev.coppice.server.confirmation;
 
+import dev.coppice.server.replica.ProbeStates;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -80,7 +81,8 @@ public final class ScanConfirmer {
    */
   public boolean isStalled(long label) {
     CellRounds cell = cellsByLabel.get(label);
-    return (cell != null && cell.isStalled) || barriers.getProbeStates().findState(label) == null;
+    ProbeStates states = barriers.getProbeStates();
+return (cell != null && cell.isStalled) || (states.findState(label) == null && !states.isCached(label));
   }
 
   /** Returns the longest time that a voter has lately asked to leave between two rounds. */

@@ -1,5 +1,7 @@
 package dev.coppice.server.directory;
 
+import dev.coppice.server.message.CacheMessage.CacheNotice;
+import java.util.stream.LongStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.planner.Decision;
@@ -378,7 +380,19 @@ public final class DirectoryLeader implements LeaderRole {
     }
   }
 
-  private void proposePending() {
+  /** The nodes that start or serve caches hear of a new set at once, before their next reports. */
+private void announceCacheSets() {
+  for (CacheSet cacheSet : List.copyOf(proposedCacheSets.values())) {
+    if (directory.map.isNewer(cacheSet)) { continue; }
+    proposedCacheSets.remove(cacheSet.label());
+    Placement placement = directory.map.getPlacement(cacheSet.label());
+    var notice = new CacheNotice(placement == null ? List.of(cacheSet) : List.of(placement, cacheSet));
+    LongStream.concat(Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()), Arrays.stream(cacheSet.nodeIds()))
+        .forEach(nodeId -> context.sendToNode(nodeId, notice));
+  }
+}
+
+private void proposePending() {
     long nextLabel = plannerRunner.getNextLabel();
     boolean needsLabels = directory.labelLimit - nextLabel < LABEL_BLOCK_SIZE / 2;
     // A new or rebuilt directory takes over the level that this node knows to be enabled.
@@ -408,7 +422,7 @@ public final class DirectoryLeader implements LeaderRole {
         command,
         _ -> {
           isProposing = false;
-          proposedCacheSets.values().removeIf(cacheSet -> !directory.map.isNewer(cacheSet));
+          announceCacheSets();
           context.map().merge(directory.map.createDelta(context.map().getVersion()));
           proposePending();
         });

@@ -1,5 +1,6 @@
 package dev.coppice.server.handoff;
 
+import dev.coppice.server.replica.GroupCopy;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.planner.message.Operation.Reconfigure;
@@ -58,7 +59,7 @@ public final class HandoffWarmUp {
   }
 
   /** Answers {@code probe}. {@code replica} is null if none is serving on this node. */
-  public static HandoffReply answerProbe(HandoffReadiness probe, @Nullable Replica replica) {
+  public static HandoffReply answerProbe(HandoffReadiness probe, @Nullable GroupCopy replica) {
     boolean isReady =
         replica != null
             && replica.getMachine() instanceof Cell cell

@@ -1,5 +1,9 @@
 package dev.coppice.server.membership;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.LongStream;
+import dev.coppice.server.replica.GroupCopy;
 import static dev.coppice.server.membership.LeaderCapacity.REPLICATION_NANOS;
 import static dev.coppice.server.membership.LeaderCapacity.WRITE_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -119,7 +123,16 @@ final class LoadSampler {
 
   /** Returns the current state of each replica, with the rates of the last interval. */
   List<ReplicaReport> describeReplicas() {
-    return replicas.getAll().stream().map(this::describeReplica).toList();
+    return Stream.concat(replicas.getCopies().stream().map(this::describeReplica),
+  streamPendingCacheLabels().mapToObj(label -> new ReplicaReport(label, 0, 0, 0, 0, 0, 0, false, null, null, true))).toList();
+}
+
+/** Returns the cells of which this node should have a cache, and has no copy yet. */
+private LongStream streamPendingCacheLabels() {
+  return context.map().getCacheSets().stream()
+    .filter(cacheSet -> LongArrayList.wrap(cacheSet.nodeIds()).contains(context.nodeId()))
+    .mapToLong(CacheSet::label)
+    .filter(label -> replicas.findCopy(label) == null);
   }
 
   void onReportSent() {
@@ -146,8 +159,7 @@ final class LoadSampler {
     rates.startInterval(intervalNanos / 1e9);
     lastSampleNanos = context.nanoTime();
     ratesByGroupId.clear();
-    replicas
-        .getAll()
+    replicas.getCopies()
         .forEach(replica -> ratesByGroupId.put(replica.getGroupId(), measureReplica(replica)));
     scanRate = ratesByGroupId.values().stream().mapToDouble(Rates::scanRate).sum();
     measureMessageCost();
@@ -186,8 +198,8 @@ final class LoadSampler {
   }
 
   private Stream<Cell> streamCells() {
-    return replicas.getAll().stream()
-        .map(Replica::getMachine)
+    return replicas.getCopies().stream()
+        .map(GroupCopy::getMachine)
         .filter(Cell.class::isInstance)
         .map(Cell.class::cast);
   }
@@ -200,23 +212,23 @@ final class LoadSampler {
     return rates.update(counter, context.counters().get(counter));
   }
 
-  private Rates measureReplica(Replica replica) {
+  private Rates measureReplica(GroupCopy copy) {
     double offeredRate = 0;
     double meanScanNanos = 0;
     double writeRate = 0;
-    if (replica.getMachine() instanceof Cell cell) {
+    if (copy.getMachine() instanceof Cell cell) {
       offeredRate = rates.update(cell.getLoad(), cell.getLoad().getOfferedScanCount());
       meanScanNanos = cell.getLoad().takeIntervalMeanScanNanos();
       writeRate = rates.update(cell, cell.getLoad().getWriteCount());
-      if (replica.getLeaderRole() == null && cell.getLoad().tryReportSample(replica.getTerm())) {
+      if (copy instanceof Replica replica && replica.getLeaderRole() == null && cell.getLoad().tryReportSample(replica.getTerm())) {
         sendQuerySample(cell);
       }
-    } else if (replica.getMachine() instanceof IdShard shard) {
+    } else if (copy.getMachine() instanceof IdShard shard) {
       writeRate = rates.update(shard, ShardRecovery.getWriteCount(shard));
     }
-    Placement placement = context.map().getPlacement(replica.getGroupId());
+    Placement placement = context.map().getPlacement(copy.getGroupId());
     int recipientCount =
-        placement == null || replica.getLeaderRole() == null
+        placement == null || !(copy instanceof Replica replica) || replica.getLeaderRole() == null
             ? 0
             : placement.voterNodeIds().length + placement.learnerNodeIds().length - 1;
     // Large batches are cheaper per point, so the estimate can exceed what the node has.
@@ -242,7 +254,7 @@ final class LoadSampler {
     // The cost of a copy must not count as demand, which would cause more copies.
     boolean isCopying =
         measureRate(Counter.COPIED_BYTES) + measureRate(Counter.SNAPSHOTS_INSTALLED) > 0
-            || !replicas.getAll().stream().allMatch(Replica::isServing);
+            || streamPendingCacheLabels().findAny().isPresent() || !replicas.getCopies().stream().allMatch(GroupCopy::isServing);
     messageNanos = isCopying ? Math.min(messageNanos, measuredNanos) : measuredNanos;
     queryLoopMessageNanos =
         isCopying
@@ -270,20 +282,20 @@ final class LoadSampler {
             cell.getLabel(), () -> update, context.nanoTime() + SECONDS.toNanos(2), _ -> {});
   }
 
-  private ReplicaReport describeReplica(Replica replica) {
-    List<PointStore> stores = replica.getMachine().getStores();
-    Rates measured = getRates(replica.getGroupId());
+  private ReplicaReport describeReplica(GroupCopy copy) {
+    List<PointStore> stores = copy.getMachine().getStores();
+    Rates measured = getRates(copy.getGroupId());
+Replica replica = copy instanceof Replica member ? member : null;
     return new ReplicaReport(
-        replica.getGroupId(),
+        copy.getGroupId(),
         stores.isEmpty() ? 0 : stores.getFirst().getRowCount(),
-        stores.stream().mapToLong(PointStore::getByteCount).sum() + replica.getFetchedBytes(),
+        stores.stream().mapToLong(PointStore::getByteCount).sum() + (replica == null ? 0 : replica.getFetchedBytes()),
         measured.scanRate(),
         computeScanCores(measured) * Math.clamp(scanCores / capacityCores, 1, BACKLOG_FACTOR),
         measured.writeRate(),
         measured.writeCores(),
-        replica.isServing(),
-        describeLeader(replica),
-        coVisitSampler.getUnreported(replica.getGroupId()));
+        copy.isServing(),
+        replica == null ? null : describeLeader(replica), coVisitSampler.getUnreported(copy.getGroupId()), replica == null);
   }
 
   private @Nullable LeaderReport describeLeader(Replica replica) {

@@ -8,6 +8,7 @@ public sealed interface NodeMessage extends Message
         MembershipMessage,
         ReplicationMessage,
         SnapshotMessage,
+CacheMessage,
         ScanMessage,
         CellWriteMessage,
         TokenMessage,

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.cell.Cell;
-import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.ReplicaSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -79,7 +79,7 @@ public final class CellPublisher {
     return servingGroupIds.contains(label);
   }
 
-  private void updateCell(Replica replica) {
+  private void updateCell(GroupCopy replica) {
     PublishedCell published = cellsByLabel.get(replica.getGroupId());
     if (published != null
         && (published.getAppliedIndex() != replica.getAppliedIndex() || !replica.isServing())) {
@@ -88,7 +88,7 @@ public final class CellPublisher {
   }
 
   private void publishCell(long groupId) {
-    Replica replica = replicas.getServing(groupId);
+    GroupCopy replica = replicas.getServingCopy(groupId);
     PublishedCell published = cellsByLabel.get(groupId);
     // A cell without leaves may be awaiting its activation, for which only the owner holds scans.
     if (replica == null
@@ -126,9 +126,9 @@ public final class CellPublisher {
       scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweepCells);
       servingGroupIds =
           LongOpenHashSet.toSet(
-              replicas.getAll().stream()
-                  .mapToLong(Replica::getGroupId)
-                  .filter(groupId -> replicas.getServing(groupId) != null));
+              replicas.getCopies().stream()
+                  .mapToLong(GroupCopy::getGroupId)
+                  .filter(groupId -> replicas.getServingCopy(groupId) != null));
     }
   }
 
@@ -138,7 +138,7 @@ public final class CellPublisher {
     cellsByLabel.forEach(
         (label, published) -> {
           int passCount = published.takePassCount();
-          Replica replica = replicas.getServing(label);
+          GroupCopy replica = replicas.getServingCopy(label);
           if (passCount > 0 && replica != null) {
             published.getCell().getPoints().recordScans(passCount);
             published.lastScanNanos = nowNanos;

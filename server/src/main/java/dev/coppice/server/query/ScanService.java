@@ -8,7 +8,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.LocalScanner.Readiness;
-import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
@@ -25,7 +25,7 @@ public final class ScanService implements LocalScanner {
 
   private LongConsumer scanListener = _ -> {};
 
-  private record OwnedReplica(Replica replica) implements ScanTarget {
+  private record OwnedReplica(GroupCopy replica) implements ScanTarget {
     @Override
     public @Nullable CellView acquireView() {
       Cell cell = getCell(replica);
@@ -78,7 +78,7 @@ public final class ScanService implements LocalScanner {
 
   @Override
   public Readiness getReadiness(long label) {
-    return replicas.getServing(label) == null
+    return replicas.getServingCopy(label) == null
             || isUnreconciled(label)
             || scheduler.getConfirmer().isStalled(label)
         ? Readiness.NOT_READY
@@ -87,7 +87,7 @@ public final class ScanService implements LocalScanner {
 
   @Override
   public void recordDemand(long label, int demandCount) {
-    Replica replica = replicas.find(label);
+    GroupCopy replica = replicas.findCopy(label);
     if (replica != null && replica.getMachine() instanceof Cell cell) {
       cell.getLoad().recordOfferedScans(demandCount);
     }
@@ -105,7 +105,7 @@ public final class ScanService implements LocalScanner {
 
     for (int cellIndex = 0; cellIndex < message.labels().length; cellIndex++) {
       long label = message.labels()[cellIndex];
-      Replica replica = replicas.getServing(label);
+      GroupCopy replica = replicas.getServingCopy(label);
       if (replica == null) {
         scan.refuseCell(cellIndex, replicas.createRedirect(label));
         continue;
@@ -137,7 +137,7 @@ public final class ScanService implements LocalScanner {
         ErrorCode.OVERLOADED, "the scan queue of a node that holds cell " + label + " is full");
   }
 
-  private static Cell getCell(Replica replica) {
+  private static Cell getCell(GroupCopy replica) {
     return (Cell) replica.getMachine();
   }
 }

@@ -24,29 +24,29 @@ public final class MemoryUsage {
   }
 
   private final long limitBytes;
-  private final Map<Replica, Usage> usageByReplica = new LinkedHashMap<>();
+  private final Map<GroupCopy, Usage> usageByCopy = new LinkedHashMap<>();
   private long totalBufferedBytes;
   private long totalIntentBytes;
   private boolean refusesUpserts;
 
-  MemoryUsage(long limitBytes) {
+  public MemoryUsage(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
-  /** Measures {@code replica} again. Call it whenever its state machine has changed or closed. */
-  public void updateReplica(Replica replica) {
-    Usage usage = usageByReplica.computeIfAbsent(replica, _ -> new Usage());
+  /** Measures {@code copy} again. Call it whenever its state machine has changed or closed. */
+  public void updateCopy(GroupCopy copy) {
+    Usage usage = usageByCopy.computeIfAbsent(copy, _ -> new Usage());
     totalBufferedBytes -= usage.bufferedBytes;
     totalIntentBytes -= usage.intentBytes;
-    if (replica.isClosed()) {
-      usageByReplica.remove(replica);
+    if (copy.isClosed()) {
+      usageByCopy.remove(copy);
       return;
     }
     usage.bufferedBytes = 0;
-    for (PointStore store : replica.getMachine().getStores()) {
+    for (PointStore store : copy.getMachine().getStores()) {
       usage.bufferedBytes += store.getBufferedBytes();
     }
-    usage.intentBytes = replica.getMachine().getIntentBytes();
+    usage.intentBytes = copy.getMachine().getIntentBytes();
     totalBufferedBytes += usage.bufferedBytes;
     totalIntentBytes += usage.intentBytes;
   }
@@ -60,7 +60,7 @@ public final class MemoryUsage {
     // While the total is above half of the limit, some replica has at least the mean.
     return 2 * bufferedBytes > limitBytes / REPLICA_LIMIT_DIVISOR
         || (isAboveFlushThreshold()
-            && 2 * bufferedBytes * usageByReplica.size() >= totalBufferedBytes);
+            && 2 * bufferedBytes * usageByCopy.size() >= totalBufferedBytes);
   }
 
   /**
@@ -68,10 +68,9 @@ public final class MemoryUsage {
    * trimmed to one length, so their lagging members will need snapshots.
    */
   void trimLogs() {
-    getReplicas().stream().filter(Replica::isClosed).forEach(this::updateReplica);
+    getReplicas().stream().filter(Replica::isClosed).forEach(this::updateCopy);
     long[] logBytes =
-        usageByReplica.keySet().stream()
-            .mapToLong(replica -> replica.getRaft().getLogBytes())
+        getReplicas().stream().mapToLong(replica -> replica.getRaft().getLogBytes())
             .sorted()
             .toArray();
     long remainingBytes = limitBytes;
@@ -90,17 +89,21 @@ public final class MemoryUsage {
   }
 
   public List<Replica> getReplicas() {
-    return List.copyOf(usageByReplica.keySet());
+ return usageByCopy.keySet().stream().filter(Replica.class::isInstance).map(Replica.class::cast).toList();
+}
+
+public List<GroupCopy> getCopies() {
+    return List.copyOf(usageByCopy.keySet());
   }
 
-  /** Returns whether {@code replica} has grown although the node is far beyond its limit. */
-  public boolean isExhaustedBy(Replica replica) {
-    return totalBufferedBytes > limitBytes && hasOversizedBuffer(replica);
+  /** Returns whether {@code copy} has grown although the node is far beyond its limit. */
+  public boolean isExhaustedBy(GroupCopy copy) {
+    return totalBufferedBytes > limitBytes && hasOversizedBuffer(copy);
   }
 
-  /** Returns whether {@code replica} must take no more entries until a flush has ended. */
-  boolean isBufferFull(Replica replica) {
-    return areAllBuffersFull() || hasOversizedBuffer(replica);
+  /** Returns whether {@code copy} must take no more entries until a flush has ended. */
+  boolean isBufferFull(GroupCopy copy) {
+    return areAllBuffersFull() || hasOversizedBuffer(copy);
   }
 
   public boolean areAllBuffersFull() {
@@ -117,7 +120,7 @@ public final class MemoryUsage {
   }
 
   public boolean isAnyBufferFull() {
-    return usageByReplica.keySet().stream().anyMatch(this::isBufferFull);
+    return usageByCopy.keySet().stream().anyMatch(this::isBufferFull);
   }
 
   public long getTotalBufferedBytes() {
@@ -128,9 +131,9 @@ public final class MemoryUsage {
     return totalIntentBytes;
   }
 
-  /** Returns whether {@code replica} alone has too many buffered rows for a checkpoint. */
-  public boolean hasOversizedBuffer(Replica replica) {
-    Usage usage = usageByReplica.get(replica);
+  /** Returns whether {@code copy} alone has too many buffered rows for a checkpoint. */
+  public boolean hasOversizedBuffer(GroupCopy copy) {
+    Usage usage = usageByCopy.get(copy);
     return usage != null && usage.bufferedBytes > limitBytes / REPLICA_LIMIT_DIVISOR;
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.server.replica;
 
+import java.util.Set;
 import dev.coppice.raft.ProbeState;
 import dev.coppice.server.replica.restart.InstanceCheck;
 import java.util.Map;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProbeStates {
   private final Map<Long, ProbeState> statesByLabel = new ConcurrentHashMap<>();
-  private final InstanceCheck instanceCheck;
+  private final Set<Long> cachedLabels = ConcurrentHashMap.newKeySet();
+private final InstanceCheck instanceCheck;
 
   ProbeStates(InstanceCheck instanceCheck) {
     this.instanceCheck = instanceCheck;
@@ -29,7 +31,14 @@ public final class ProbeStates {
     return instanceCheck.hasOtherInstance() ? null : statesByLabel.get(label);
   }
 
-  void storeState(long label, @Nullable ProbeState state) {
+  /** Returns whether the node has a cache of the cell, whose reads a pull confirms. */
+public boolean isCached(long label) { return cachedLabels.contains(label); }
+
+void setCached(long label, boolean isCached) {
+ if (isCached) { cachedLabels.add(label); } else { cachedLabels.remove(label); }
+}
+
+void storeState(long label, @Nullable ProbeState state) {
     if (state == null) {
       statesByLabel.remove(label);
     } else {

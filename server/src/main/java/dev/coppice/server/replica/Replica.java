@@ -1,5 +1,7 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.index.SegmentStorage;
+import dev.coppice.server.replica.snapshot.ReplicaFetch;
 import static dev.coppice.protocol.runtime.Invariants.checkState;
 
 import dev.coppice.index.CorruptSegmentException;
@@ -42,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * One member of one group: joins a Raft node to the WAL, the network, the clock and a state
  * machine.
  */
-public final class Replica {
+public final class Replica implements GroupCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private final ReplicaSet owner;
@@ -86,11 +88,13 @@ public final class Replica {
     publishPlacement(state.snapshot().configuration());
   }
 
-  public long getGroupId() {
+  @Override
+public long getGroupId() {
     return groupId;
   }
 
-  public StateMachine getMachine() {
+  @Override
+public StateMachine getMachine() {
     return machine;
   }
 
@@ -98,11 +102,18 @@ public final class Replica {
     return raft.getTerm();
   }
 
-  public long getAppliedIndex() {
+  @Override
+public long getAppliedIndex() {
     return raft.getAppliedIndex();
   }
 
-  public long getCommitIndex() {
+  @Override
+public SnapshotMetadata getSnapshotMetadata() { return raft.getPersistentState().snapshot(); }
+
+@Override
+public SegmentStorage getSegmentStorage() { return owner.store.getSegments(); }
+
+public long getCommitIndex() {
     return raft.getCommitIndex();
   }
 
@@ -110,7 +121,8 @@ public final class Replica {
     return leadership.getRole();
   }
 
-  public boolean isClosed() {
+  @Override
+public boolean isClosed() {
     return isClosed;
   }
 
@@ -118,7 +130,8 @@ public final class Replica {
    * Returns whether the replica has the group's state, so that a read would not wait for a copy,
    * and its node is not stopping.
    */
-  public boolean isServing() {
+  @Override
+public boolean isServing() {
     return !isClosed
         && !owner.isStopping()
         && !isHalted()
@@ -209,10 +222,7 @@ public final class Replica {
     scheduleFlush();
   }
 
-  /**
-   * Passes true to {@code onDone} once the state machine reflects every write that was acknowledged
-   * before this call; or false if the group seems to lack a majority.
-   */
+  @Override
   public void read(Consumer<Boolean> onDone) {
     readBarrier.awaitReadIndex(onDone);
   }
@@ -240,7 +250,7 @@ public final class Replica {
         });
   }
 
-  /** Returns the reply to a request whose {@link #read} has failed. */
+  @Override
   public Message createReadFailure() {
     return isClosed ? owner.createRedirect(groupId) : createUnavailableError();
   }
@@ -335,7 +345,8 @@ public final class Replica {
       stores.forEach(PointStore::close);
       return;
     }
-    StateMachine previous = machine;
+    owner.getCacheRegistry().dropBuffer(groupId);
+StateMachine previous = machine;
     machine = owner.factory.createMachine(groupId, machineMetadata, stores);
     long sequence = writeCheckpoint();
     raft.onSnapshotPersisted(sequence);
@@ -361,14 +372,16 @@ public final class Replica {
     snapshotFetch = null;
   }
 
-  public void close() {
+  @Override
+public void close() {
     isClosed = true;
     owner.getProbeStates().storeState(groupId, null);
     timer.cancel();
     leadership.close();
     readBarrier.failAll();
+owner.getCacheRegistry().dropBuffer(groupId);
     machine.close();
-    owner.onReplicaChanged(this);
+    owner.onCopyChanged(this);
   }
 
   private void scheduleFlush() {
@@ -400,7 +413,7 @@ public final class Replica {
     if (Ids.isCell(groupId) && !isClosed) {
       owner.getProbeStates().storeState(groupId, raft.getProbeState());
     }
-    owner.onReplicaChanged(this);
+    owner.onCopyChanged(this);
     readBarrier.completeAppliedIndexes();
     reportHalt();
     leadership.updateRole();
@@ -499,6 +512,7 @@ public final class Replica {
 
     @Override
     public void apply(Entry entry) {
+owner.getCacheRegistry().recordEntry(groupId, entry);
       if (entry.configuration() != null) {
         publishPlacement(entry.configuration());
         owner.onStructureChanged();
@@ -516,7 +530,7 @@ public final class Replica {
     @Override
     public void onSnapshotRequired(long leaderId, long minIndex) {
       if (snapshotFetch == null) {
-        snapshotFetch = new SnapshotFetch(owner, Replica.this, Ids.getNodeId(leaderId), minIndex);
+        snapshotFetch = new ReplicaFetch(owner, Replica.this, Ids.getNodeId(leaderId), minIndex);
         snapshotFetch.start();
       }
     }

@@ -1,5 +1,7 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.index.SegmentCatalog;
+import java.util.stream.Stream;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.StoreManifest;
@@ -83,6 +85,7 @@ public final class ReplicaSet {
   private final GroupFounder founder;
   private final RetainedReplicas retained = new RetainedReplicas(this);
   private final ProbeStates probeStates;
+private final CacheRegistry cacheRegistry;
   private final SoleVoterCheck soleVoterCheck;
   private final ErasureRule erasureRule;
   private final MembershipLease membershipLease;
@@ -92,7 +95,7 @@ public final class ReplicaSet {
   private final LongSet uncreatedGroupIds = new LongLinkedOpenHashSet();
 
   private Runnable structureListener = () -> {};
-  private Consumer<Replica> changeListener = _ -> {};
+  private Consumer<GroupCopy> changeListener = _ -> {};
   private long nextTransferNanos;
   private boolean isReserveCheckScheduled;
   private boolean isStopping;
@@ -120,7 +123,8 @@ public final class ReplicaSet {
             store.getWal(), context.tuning().getMaxPendingWalBytes(), store::isDiskFull);
     contacts = new PeerContacts(context);
     probeStates = new ProbeStates(contacts.instanceCheck);
-    stalledNodes = new StalledNodes(context.scheduler());
+    cacheRegistry = new CacheRegistry(this);
+stalledNodes = new StalledNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
     membershipLease = new MembershipLease(context.scheduler(), store);
@@ -153,10 +157,10 @@ public final class ReplicaSet {
   }
 
   /**
-   * Sets the listener that receives a replica before the end of each turn in which it may have
+   * Sets the listener that receives a copy before the end of each turn in which it may have
    * applied an entry, installed a snapshot, or closed.
    */
-  public void setChangeListener(Consumer<Replica> changeListener) {
+  public void setChangeListener(Consumer<GroupCopy> changeListener) {
     this.changeListener = changeListener;
   }
 
@@ -212,7 +216,26 @@ public final class ReplicaSet {
     return isFallingBehind && replica.getLeaderRole() == null ? null : replica;
   }
 
-  /** See {@link DiskMonitor}. */
+  /** Returns the replicas and the caches. */
+public List<GroupCopy> getCopies() {
+  return Stream.concat(replicas.values().stream(), cacheRegistry.getCaches().stream()).toList();
+}
+
+/** Returns the local replica or cache, whatever its state. */
+public @Nullable GroupCopy findCopy(long groupId) {
+  Replica replica = replicas.get(groupId);
+  return replica != null ? replica : cacheRegistry.findCache(groupId);
+}
+
+/** Returns the local replica or cache if it can serve reads. */
+public @Nullable GroupCopy getServingCopy(long groupId) {
+  GroupCopy cache = cacheRegistry.findCache(groupId);
+  return cache != null && cache.isServing() && !isStopping ? cache : getServing(groupId);
+}
+
+public CacheRegistry getCacheRegistry() { return cacheRegistry; }
+
+/** See {@link DiskMonitor}. */
   public boolean isDiskStalled() {
     return diskMonitor.isStalled();
   }
@@ -518,7 +541,7 @@ public final class ReplicaSet {
     return isDone;
   }
 
-  boolean isStopping() {
+  public boolean isStopping() {
     return isStopping;
   }
 
@@ -533,8 +556,7 @@ public final class ReplicaSet {
     scheduleReserveCheck();
   }
 
-  void onReplicaChanged(Replica replica) {
-    changeListener.accept(replica);
+  void onCopyChanged(GroupCopy copy) { changeListener.accept(copy);
   }
 
   void onStructureChanged() {
@@ -550,7 +572,7 @@ public final class ReplicaSet {
       replicas.remove(replica.getGroupId());
       store.removeReplica(replica.getGroupId(), replica.getRaft().getMemberId());
       replica.close();
-      memory.updateReplica(replica);
+      memory.updateCopy(replica);
       context.counters().increment(Counter.REPLICAS_REMOVED);
       onStructureChanged();
     }
@@ -559,6 +581,11 @@ public final class ReplicaSet {
   /** Verifies and opens the stores of {@code image} off the owner thread. */
   public void openStores(
       long groupId, MachineImage image, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
+openStores(groupId, image, context.catalog(), onOpened, onCorrupt);
+}
+
+/** The same for files of {@code catalog}. */
+public void openStores(long groupId, MachineImage image, SegmentCatalog catalog, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
     int dimension = context.getSettings().dimension();
     var stores = new ArrayList<PointStore>();
     context
@@ -572,8 +599,7 @@ public final class ReplicaSet {
                       PointStore.open(
                           dimension,
                           Ids.isCell(groupId),
-                          context.catalog(),
-                          context.tuning().store(),
+                          catalog, context.tuning().store(),
                           manifest));
                 }
                 return true;
@@ -651,7 +677,8 @@ public final class ReplicaSet {
       PersistentState state,
       byte[] metadata,
       List<PointStore> stores) {
-    var replica =
+    cacheRegistry.dropCopyState(groupId);
+var replica =
         new Replica(
             this, groupId, memberId, state, factory.createMachine(groupId, metadata, stores));
     replicas.put(groupId, replica);

@@ -68,7 +68,12 @@ public record NodeContext(
     return map.getSettings();
   }
 
-  public long nanoTime() {
+  /** Returns a context whose stores keep their segments in {@code otherCatalog}. */
+public NodeContext withCatalog(SegmentCatalog otherCatalog) {
+ return new NodeContext(nodeId, scheduler, workers, rpc, map, synchronizer, caller, otherCatalog, tuning, counters, caches);
+}
+
+public long nanoTime() {
     return scheduler.nanoTime();
   }
 

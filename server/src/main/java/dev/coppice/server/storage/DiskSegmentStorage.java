@@ -198,7 +198,7 @@ public final class DiskSegmentStorage implements SegmentStorage {
    * aborts the file. A failed sync throws {@link IllegalStateException} instead, which stops the
    * node: the device loses data, and a retry does not help.
    */
-  public final class Incoming {
+  public final class Incoming implements IncomingSegment {
     private final long fileId;
     private final String temporaryName;
     private final List<MemorySegment> bufferedParts = new ArrayList<>();
@@ -211,7 +211,7 @@ public final class DiskSegmentStorage implements SegmentStorage {
       temporaryName = "segment-" + fileId + ".tmp";
     }
 
-    /** Appends {@code chunk}, which must not be modified afterwards. */
+    @Override
     public synchronized void append(byte[] chunk) {
       // Writes end on huge-page boundaries, so that the file can be mapped with huge pages.
       MemorySegment part = MemorySegment.ofArray(chunk);
@@ -225,6 +225,7 @@ public final class DiskSegmentStorage implements SegmentStorage {
     }
 
     /** Makes the file durable and returns its id. */
+@Override
     public synchronized long finish() {
       checkOpen();
       runOrAbort(
@@ -240,7 +241,7 @@ public final class DiskSegmentStorage implements SegmentStorage {
       return fileId;
     }
 
-    /** Deletes the file, unless it is finished. */
+    @Override
     public synchronized void abort() {
       if (!isEnded && writer != null) {
         writer.close();

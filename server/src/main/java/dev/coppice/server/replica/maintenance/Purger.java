@@ -123,6 +123,7 @@ public final class Purger {
 
   private void beginPurge() {
     purgeCount++;
+replicas.getCacheRegistry().dropAll();
     purgeTimeMillis = context.scheduler().currentTimeMillis();
     purgedMachines.clear();
     replicaPurge = null;

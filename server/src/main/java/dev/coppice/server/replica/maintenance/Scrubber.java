@@ -1,5 +1,6 @@
 package dev.coppice.server.replica.maintenance;
 
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Ids;
@@ -77,6 +78,7 @@ public final class Scrubber {
    */
   public void removeUsers(long fileId) {
     removeUsers(fileId, _ -> true);
+replicas.getCacheRegistry().getCaches().stream().filter(cache -> getFileIds(cache).anyMatch(id -> id == fileId)).forEach(GroupCopy::close);
   }
 
   private void removeUsers(long fileId, Predicate<Replica> isRemovable) {
@@ -132,7 +134,6 @@ public final class Scrubber {
     }
   }
 
-  private static LongStream getFileIds(Replica replica) {
-    return replica.getMachine().getStores().stream().flatMapToLong(PointStore::getFileIds);
+  private static LongStream getFileIds(GroupCopy copy) { return copy.getMachine().getStores().stream().flatMapToLong(PointStore::getFileIds);
   }
 }

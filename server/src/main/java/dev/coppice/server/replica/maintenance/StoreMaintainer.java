@@ -1,5 +1,6 @@
 package dev.coppice.server.replica.maintenance;
 
+import dev.coppice.server.replica.GroupCopy;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -23,7 +24,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the flushes and merges of the replicas' stores, and checkpoints the replicas afterwards. */
+/** Runs the flushes and merges of the stores of replicas or caches, and checkpoints replicas afterwards. */
 public final class StoreMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreMaintainer.class);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -36,13 +37,13 @@ public final class StoreMaintainer {
   private final MemoryUsage memory;
 
   /**
-   * The replicas that may need work, in the order of their turns, with the time of their last
+   * The copies that may need work, in the order of their turns, with the time of their last
    * write.
    */
-  private final Map<Replica, Long> lastWriteNanos = new LinkedHashMap<>();
+  private final Map<GroupCopy, Long> lastWriteNanos = new LinkedHashMap<>();
 
-  /** The replicas that have changed, or finished a task, since they were last examined. */
-  private final Set<Replica> changedReplicas = new HashSet<>();
+  /** The copies that have changed, or finished a task, since they were last examined. */
+  private final Set<GroupCopy> changedCopies = new HashSet<>();
 
   private final Set<Replica> checkpointsDue = new HashSet<>();
   private int runningCount;
@@ -56,14 +57,14 @@ public final class StoreMaintainer {
     this.context = context;
   }
 
-  public void recordWrite(Replica replica) {
-    changedReplicas.add(replica);
-    lastWriteNanos.put(replica, context.nanoTime());
-    memory.updateReplica(replica);
-    if (memory.isExhaustedBy(replica)) {
-      flushOnOwnerThread(replica);
+  public void recordWrite(GroupCopy copy) {
+    changedCopies.add(copy);
+    lastWriteNanos.put(copy, context.nanoTime());
+    memory.updateCopy(copy);
+    if (memory.isExhaustedBy(copy)) {
+      flushOnOwnerThread(copy);
     }
-    startUrgentFlushes(replica);
+    startUrgentFlushes(copy);
     schedulePoll();
   }
 
@@ -71,18 +72,18 @@ public final class StoreMaintainer {
    * Backpressure cannot stop entries that are already in the log, as when a restart replays a
    * gigabyte of them in one turn.
    */
-  private void flushOnOwnerThread(Replica replica) {
-    for (PointStore store : replica.getMachine().getStores()) {
+  private void flushOnOwnerThread(GroupCopy copy) {
+    for (PointStore store : copy.getMachine().getStores()) {
       MaintenanceTask task = context.nanoTime() < pausedUntilNanos ? null : store.startFlush();
       if (task != null) {
-        finishTask(replica, store, task, tryRun(task));
+        finishTask(copy, store, task, tryRun(task));
       }
     }
   }
 
   /** Flushes without codes, at normal priority and beside any merge, to bound the heap. */
-  private void startUrgentFlushes(Replica replica) {
-    for (PointStore store : replica.getMachine().getStores()) {
+  private void startUrgentFlushes(GroupCopy copy) {
+    for (PointStore store : copy.getMachine().getStores()) {
       MaintenanceTask task =
           memory.isFlushUrgent(store) && context.nanoTime() >= pausedUntilNanos
               ? store.startFlush()
@@ -94,7 +95,7 @@ public final class StoreMaintainer {
                 Workers.Lane.COPY,
                 () -> tryRun(task),
                 failure -> {
-                  finishTask(replica, store, task, failure);
+                  finishTask(copy, store, task, failure);
                   startTasks();
                 });
       }
@@ -119,45 +120,45 @@ public final class StoreMaintainer {
     long nowNanos = context.nanoTime();
     int parallelism = context.workers().getParallelism(Workers.Lane.BACKGROUND);
     if (memory.isAboveFlushThreshold()) {
-      memory.getReplicas().forEach(this::startUrgentFlushes);
+      memory.getCopies().forEach(this::startUrgentFlushes);
     }
-    for (Replica replica : List.copyOf(lastWriteNanos.keySet())) {
-      startUrgentFlushes(replica);
+    for (GroupCopy copy : List.copyOf(lastWriteNanos.keySet())) {
+      startUrgentFlushes(copy);
       if (runningCount >= parallelism || nowNanos < pausedUntilNanos) {
         continue;
       }
-      long writeNanos = requireNonNull(lastWriteNanos.get(replica));
+      long writeNanos = requireNonNull(lastWriteNanos.get(copy));
       boolean isIdle = nowNanos - writeNanos > IDLE_NANOS;
-      if (!changedReplicas.remove(replica) && !isIdle) {
+      if (!changedCopies.remove(copy) && !isIdle) {
         continue;
       }
-      lastWriteNanos.remove(replica);
-      if (replica.isClosed()) {
+      lastWriteNanos.remove(copy);
+      if (copy.isClosed()) {
         continue;
       }
       // One thread stays free for flushes, since unflushed rows slow every scan of their cell.
       boolean isDeferring =
-          replica.getMachine().defersLargeRewrites()
+          copy.getMachine().defersLargeRewrites()
               || largeRewriteCount >= Math.max(1, parallelism - 1);
-      for (PointStore store : replica.getMachine().getStores()) {
+      for (PointStore store : copy.getMachine().getStores()) {
         store.setDefersLargeRewrites(isDeferring);
         boolean wasLargeRewriteRunning = store.isLargeRewriteRunning();
         MaintenanceTask task = store.startMaintenance(isIdle);
         if (task != null) {
           boolean isLarge = !wasLargeRewriteRunning && store.isLargeRewriteRunning();
-          runTask(replica, store, task, isLarge, writeNanos);
+          runTask(copy, store, task, isLarge, writeNanos);
         }
       }
-      memory.updateReplica(replica);
+      memory.updateCopy(copy);
       if (!isIdle || isDeferring) {
-        lastWriteNanos.put(replica, writeNanos);
+        lastWriteNanos.put(copy, writeNanos);
       }
     }
     schedulePoll();
   }
 
   private void runTask(
-      Replica replica, PointStore store, MaintenanceTask task, boolean isLarge, long writeNanos) {
+      GroupCopy copy, PointStore store, MaintenanceTask task, boolean isLarge, long writeNanos) {
     runningCount++;
     largeRewriteCount += isLarge ? 1 : 0;
     context
@@ -168,8 +169,8 @@ public final class StoreMaintainer {
             failure -> {
               runningCount--;
               largeRewriteCount -= isLarge ? 1 : 0;
-              lastWriteNanos.putIfAbsent(replica, writeNanos);
-              finishTask(replica, store, task, failure);
+              lastWriteNanos.putIfAbsent(copy, writeNanos);
+              finishTask(copy, store, task, failure);
               startTasks();
             });
   }
@@ -184,24 +185,24 @@ public final class StoreMaintainer {
   }
 
   private void finishTask(
-      Replica replica, PointStore store, MaintenanceTask task, Optional<RuntimeException> failure) {
+      GroupCopy copy, PointStore store, MaintenanceTask task, Optional<RuntimeException> failure) {
     store.finishMaintenance(task);
     failure.ifPresentOrElse(
-        cause -> handleFailure(replica, cause),
+        cause -> handleFailure(copy, cause),
         () -> {
           context.counters().increment(Counter.MAINTENANCE_TASKS);
-          scheduleCheckpoint(replica);
+          if (copy instanceof Replica replica) { scheduleCheckpoint(replica); }
         });
-    memory.updateReplica(replica);
-    changedReplicas.add(replica);
-    lastWriteNanos.putIfAbsent(replica, context.nanoTime());
+    memory.updateCopy(copy);
+    changedCopies.add(copy);
+    lastWriteNanos.putIfAbsent(copy, context.nanoTime());
   }
 
-  private void handleFailure(Replica replica, RuntimeException cause) {
+  private void handleFailure(GroupCopy copy, RuntimeException cause) {
     context.counters().increment(Counter.MAINTENANCE_FAILURES);
     LOGGER.warn(
         "Cannot write a segment of {}: {}",
-        Ids.formatGroup(replica.getGroupId()),
+        Ids.formatGroup(copy.getGroupId()),
         cause.getMessage());
     if (cause instanceof CorruptSegmentException corruption) {
       scrubber.removeUsers(corruption.getFileId());

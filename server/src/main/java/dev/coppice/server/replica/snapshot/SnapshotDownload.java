@@ -1,5 +1,7 @@
 package dev.coppice.server.replica.snapshot;
 
+import dev.coppice.server.storage.IncomingSegment;
+import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -25,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies the files of one snapshot offer to the local disk. Several chunks are requested ahead, so
+ * Copies the files of one snapshot offer to a local storage. Several chunks are requested ahead, so
  * that neither the round trips to a busy source nor the local syncs leave the link idle.
  */
 final class SnapshotDownload {
@@ -62,12 +64,12 @@ final class SnapshotDownload {
 
   /** One range of a file. {@code bytes} is null until it has arrived. */
   private static final class Chunk {
-    final DiskSegmentStorage.Incoming file;
+    final IncomingSegment file;
     final long sourceFileId;
     final boolean isLast;
     byte @Nullable [] bytes;
 
-    Chunk(DiskSegmentStorage.Incoming file, long sourceFileId, boolean isLast) {
+    Chunk(IncomingSegment file, long sourceFileId, boolean isLast) {
       this.file = file;
       this.sourceFileId = sourceFileId;
       this.isLast = isLast;
@@ -75,7 +77,7 @@ final class SnapshotDownload {
   }
 
   private final NodeContext context;
-  private final DiskSegmentStorage segments;
+  private final LongFunction<IncomingSegment> createSegment;
   private final SnapshotBudget budget;
   private final String source;
   private final SnapshotOffer offer;
@@ -83,7 +85,7 @@ final class SnapshotDownload {
   private final BooleanSupplier isCancelled;
   private final Listener listener;
   private final long[] sourceFileIds;
-  private final List<DiskSegmentStorage.Incoming> files = new ArrayList<>();
+  private final List<IncomingSegment> files = new ArrayList<>();
   private final Deque<Chunk> pendingChunks = new ArrayDeque<>();
 
   /** Only the running write task touches it, or the owner thread while there is none. */
@@ -102,7 +104,7 @@ final class SnapshotDownload {
 
   SnapshotDownload(
       NodeContext context,
-      DiskSegmentStorage segments,
+      LongFunction<IncomingSegment> createSegment,
       SnapshotBudget budget,
       String source,
       SnapshotOffer offer,
@@ -110,7 +112,7 @@ final class SnapshotDownload {
       BooleanSupplier isCancelled,
       Listener listener) {
     this.context = context;
-    this.segments = segments;
+    this.createSegment = createSegment;
     this.budget = budget;
     this.source = source;
     this.offer = offer;
@@ -167,7 +169,7 @@ final class SnapshotDownload {
       return;
     }
     if (isCancelled.getAsBoolean()) {
-      failure = "the replica was removed";
+      failure = "the copy is no longer needed";
     }
     if (failure == null) {
       writeReceivedChunks();
@@ -185,7 +187,7 @@ final class SnapshotDownload {
       if (stallTimer != null) {
         stallTimer.cancel();
       }
-      files.forEach(DiskSegmentStorage.Incoming::abort); // A finished file is not affected.
+      files.forEach(IncomingSegment::abort); // A finished file is not affected.
       budget.releaseChunks(
           pendingChunks.size(),
           (int) pendingChunks.stream().filter(chunk -> chunk.bytes == null).count());
@@ -199,7 +201,7 @@ final class SnapshotDownload {
 
   private void requestNextChunk() {
     if (nextOffset == 0) {
-      files.add(segments.createIncoming());
+      files.add(createSegment.apply(offer.fileSizes()[nextFileIndex]));
     }
     long remainingBytes = offer.fileSizes()[nextFileIndex] - nextOffset;
     int byteCount = (int) Math.min(context.tuning().chunkBytes(), remainingBytes);

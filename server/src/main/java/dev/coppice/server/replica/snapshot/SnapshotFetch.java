@@ -1,5 +1,11 @@
 package dev.coppice.server.replica.snapshot;
 
+import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentCatalog;
+import dev.coppice.server.storage.IncomingSegment;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import java.util.Iterator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -31,78 +37,72 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pulls one snapshot from the source that the leader names, or else from any member. The files are
- * served as they arrive; no index is rebuilt. On any failure the fetch ends, and Raft asks for
- * another. A fetch waits for a slot of the {@link SnapshotBudget} before it joins the leader's
- * tree, so no running fetch waits for a queued one.
+ * Copies one snapshot from the first of its sources that offers one. The files are served as they
+ * arrive; no index is rebuilt. On any failure the fetch ends. A fetch waits for a slot of the {@link
+ * SnapshotBudget} before it joins a {@link SnapshotTree}, so no running fetch waits for a queued one.
  */
-public final class SnapshotFetch {
+public abstract class SnapshotFetch {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFetch.class);
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(4);
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+  
+/** A node, and the request that it answers with a {@link SnapshotOffer}. */
+public record Source(long nodeId, Message request) {}
 
-  /** Gives cells that go to the same nodes different trees, and so different busiest nodes. */
-  private static final long MAX_JITTER_NANOS = MILLISECONDS.toNanos(30);
-
-  private final ReplicaSet replicas;
+private final ReplicaSet replicas;
   private final NodeContext context;
-  private final Replica replica;
-  private long leaderNodeId;
-  private final long minIndex;
+  private final long groupId;
   private final long startNanos;
 
-  /** The replicas that wait for this one to get an offer; null while it asks for none. */
+  /** The fetches that wait for this one to get an offer; null while it asks for none. */
   private @Nullable List<Consumer<@Nullable SnapshotRelay>> relayWaiters;
 
   /** The relay, while this fetch holds a reference to it. */
   private @Nullable SnapshotRelay relay;
 
   private long receivedBytes;
-  private boolean isPaced;
+  
+protected SnapshotFetch(ReplicaSet replicas, long groupId) {
+ this.replicas = replicas;
+ this.context = replicas.context;
+ this.groupId = groupId;
+ startNanos = context.nanoTime();
+}
 
-  public SnapshotFetch(ReplicaSet replicas, Replica replica, long leaderNodeId, long minIndex) {
-    this.replicas = replicas;
-    this.context = replicas.context;
-    this.replica = replica;
-    this.leaderNodeId = leaderNodeId;
-    this.minIndex = minIndex;
-    startNanos = context.nanoTime();
-  }
+public void start() {
+ replicas.snapshotBudget.acquireSlot(groupId == Ids.DIRECTORY, this::startInSlot);
+}
 
-  public void start() {
-    replicas.snapshotBudget.acquireSlot(replica.getGroupId() == Ids.DIRECTORY, this::startInSlot);
-  }
+protected abstract boolean isCancelled();
 
-  private void startInSlot() {
-    // The group may have changed while this fetch was queued.
-    if (replica.isClosed() || replica.getRaft().getCommitIndex() >= minIndex) {
-      abandonFetch();
-      return;
-    }
-    if (replica.getLeaderNodeId() != 0) {
-      leaderNodeId = replica.getLeaderNodeId();
-    }
-    relayWaiters = new ArrayList<>();
-    context
-        .scheduler()
-        .schedule(context.scheduler().getRandom().nextLong(MAX_JITTER_NANOS), this::requestSource);
-  }
+/** Returns whether the download yields to queries. */
+protected boolean isPaced() { return false; }
 
-  private void requestSource() {
-    callNode(
-        leaderNodeId,
-        new SnapshotSourceRequest(replica.getGroupId(), context.nodeId()),
-        reply -> {
-          if (reply instanceof SnapshotSourceReply source) {
-            isPaced = source.isPaced();
-            requestOffer(listSources(source.nodeId()), /* allowsRelay= */ true);
-          } else {
-            requestOffer(listSources(0), /* allowsRelay= */ false);
-          }
-        });
-  }
+/** Passes the sources to {@code onSources}, best first. */
+protected abstract void findSources(Consumer<List<Source>> onSources);
 
-  public long getReceivedBytes() {
+protected abstract boolean tryReserveSpace(SnapshotOffer offer);
+
+protected abstract IncomingSegment createSegment(long byteCount);
+
+/** Deletes a finished segment of a failed fetch. */
+protected abstract void releaseSegment(long fileId);
+
+/** Returns the catalog of the storage that {@link #createSegment} writes to. */
+protected abstract SegmentCatalog getCatalog();
+
+/** Takes over {@code stores}. */
+protected abstract void installSnapshot(SnapshotMetadata metadata, byte[] machineMetadata, List<PointStore> stores);
+
+protected abstract void onFailure();
+
+private void startInSlot() {
+ relayWaiters = new ArrayList<>();
+ findSources(sources -> requestOffer(sources.iterator()));
+}
+
+long getGroupId() { return groupId; }
+
+public long getReceivedBytes() {
     return receivedBytes;
   }
 
@@ -123,43 +123,25 @@ public final class SnapshotFetch {
     }
   }
 
-  /** Returns the named source, the other members in random order, and the leader. */
-  private LongIterator listSources(long namedNodeId) {
-    var others = new LongArrayList();
-    Placement placement = context.map().getPlacement(replica.getGroupId());
-    if (placement != null) {
-      others.addAll(LongList.of(placement.voterNodeIds()));
-      others.addAll(LongList.of(placement.learnerNodeIds()));
-      Collections.shuffle(others, context.scheduler().getRandom());
-    }
-    var nodeIds = new LongLinkedOpenHashSet(others);
-    nodeIds.addAndMoveToLast(leaderNodeId);
-    nodeIds.addAndMoveToFirst(namedNodeId == 0 ? nodeIds.firstLong() : namedNodeId);
-    nodeIds.remove(context.nodeId());
-    return nodeIds.iterator();
-  }
+  private void requestOffer(Iterator<Source> sources) {
+ if (isCancelled() || !sources.hasNext()) {
+  abandonFetch();
+  return;
+ }
+ Source source = sources.next();
+ callNode(source.nodeId(), source.request(), reply -> {
+   String address = context.map().getAddress(source.nodeId());
+   if (!(reply instanceof SnapshotOffer offer) || address == null) {
+     requestOffer(sources);
+   } else if (tryReserveSpace(offer)) {
+     downloadSnapshot(address, offer);
+   } else {
+     handleFailure(address, offer, Long2LongMaps.EMPTY_MAP, false);
+   }
+ });
+}
 
-  /** Only the named source may still be copying, so no two fetches wait for each other. */
-  private void requestOffer(LongIterator sources, boolean allowsRelay) {
-    if (replica.isClosed() || !sources.hasNext()) {
-      abandonFetch();
-      return;
-    }
-    long sourceNodeId = sources.nextLong();
-    callNode(
-        sourceNodeId,
-        new SnapshotRequest(replica.getGroupId(), minIndex, allowsRelay, context.nodeId()),
-        reply -> {
-          String source = context.map().getAddress(sourceNodeId);
-          if (reply instanceof SnapshotOffer offer && source != null) {
-            downloadSnapshot(source, offer);
-          } else {
-            requestOffer(sources, false);
-          }
-        });
-  }
-
-  private void callNode(long nodeId, Message message, Consumer<Message> onReply) {
+protected void callNode(long nodeId, Message message, Consumer<Message> onReply) {
     String address = context.map().getAddress(nodeId);
     if (address == null) {
       context.synchronizer().refresh(null);
@@ -205,7 +187,7 @@ public final class SnapshotFetch {
               newRelay.endRelay();
             }
             if (isComplete) {
-              installSnapshot(source, offer, localFileIds);
+              openSnapshot(source, offer, localFileIds);
             } else {
               handleFailure(source, offer, localFileIds, false);
             }
@@ -213,33 +195,31 @@ public final class SnapshotFetch {
         };
     new SnapshotDownload(
             context,
-            replicas.store.getSegments(),
+            this::createSegment,
             replicas.snapshotBudget,
             source,
             offer,
-            isPaced,
-            replica::isClosed,
+            isPaced(), this::isCancelled,
             listener)
         .start();
     releaseRelayWaiters();
   }
 
-  private void installSnapshot(String source, SnapshotOffer offer, Long2LongMap localFileIds) {
+  private void openSnapshot(String source, SnapshotOffer offer, Long2LongMap localFileIds) {
     MachineImage image = offer.image().mapFileIds(localFileIds::get);
     replicas.openStores(
-        replica.getGroupId(),
-        image,
+        groupId, image, getCatalog(),
         stores -> {
           context.rpc().send(source, new SnapshotRelease(offer.sessionId(), false));
           LOGGER.info(
               "Copied {} bytes of {} from {} in {} ms",
               receivedBytes,
-              Ids.formatGroup(replica.getGroupId()),
+              Ids.formatGroup(groupId),
               source,
               (context.nanoTime() - startNanos) / 1_000_000);
           releaseRelay();
           replicas.snapshotBudget.releaseSlot();
-          replica.installSnapshot(offer.metadata(), image.metadata(), stores);
+          installSnapshot(offer.metadata(), image.metadata(), stores);
         },
         () -> handleFailure(source, offer, localFileIds, true));
   }
@@ -247,7 +227,7 @@ public final class SnapshotFetch {
   private void handleFailure(
       String source, SnapshotOffer offer, Long2LongMap localFileIds, boolean isCorrupt) {
     context.rpc().send(source, new SnapshotRelease(offer.sessionId(), isCorrupt));
-    localFileIds.values().forEach((long fileId) -> replicas.store.releaseFile(fileId));
+    localFileIds.values().forEach((long fileId) -> releaseSegment(fileId));
     abandonFetch();
   }
 
@@ -262,6 +242,6 @@ public final class SnapshotFetch {
     releaseRelay();
     replicas.snapshotBudget.releaseSlot();
     releaseRelayWaiters();
-    context.scheduler().schedule(RETRY_DELAY_NANOS, replica::abandonSnapshotFetch);
+    onFailure();
   }
 }

@@ -1,5 +1,8 @@
 package dev.coppice.server.replica.snapshot;
 
+import dev.coppice.server.replica.GroupCopy;
+import dev.coppice.index.SegmentStorage;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
@@ -34,7 +37,7 @@ import java.util.Arrays;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves snapshots to new and lagging replicas: from this node's files, or as it receives them. */
+/** Serves snapshots to caches, and to new and lagging replicas: from this node's files, or as it receives them. */
 public final class SnapshotServer {
   /** Bounds the files that copies keep from being deleted. */
   private static final int MAX_SESSION_COUNT = 8;
@@ -61,6 +64,10 @@ public final class SnapshotServer {
     final @Nullable PinnedImage pinned;
     final @Nullable SnapshotRelay relay;
     final long[] fileIds;
+
+/** Holds the files of a pinned snapshot. */
+final @Nullable SegmentStorage storage;
+
     long receiverNodeId;
     long lastUseNanos;
 
@@ -69,11 +76,14 @@ public final class SnapshotServer {
 
     long nextSendNanos;
 
-    Session(@Nullable PinnedImage pinned, @Nullable SnapshotRelay relay, long[] fileIds) {
+    Session(@Nullable PinnedImage pinned, @Nullable SnapshotRelay relay, long[] fileIds, @Nullable SegmentStorage storage) {
+this.storage = storage;
       this.pinned = pinned;
       this.relay = relay;
       this.fileIds = fileIds;
     }
+
+MemorySegment mapFile(long fileId) { return requireNonNull(storage).map(fileId); }
   }
 
   private final ReplicaSet replicas;
@@ -102,14 +112,10 @@ public final class SnapshotServer {
     if (tree == null || tree.includes(message.nodeId())) {
       tree = startTree(replica);
     }
-    NodeRecord node = context.map().getNode(message.nodeId());
-    String machineId =
-        node == null || node.machineId().isEmpty() ? "node " + message.nodeId() : node.machineId();
     long sourceNodeId =
         tree.addReceiver(
             message.nodeId(),
-            machineId,
-            chooseVoter(replica.getRaft(), message.nodeId()),
+            SnapshotTree.getMachineId(context.map(), message.nodeId()), chooseVoter(replica.getRaft(), message.nodeId()),
             context.nanoTime());
     request.reply(new SnapshotSourceReply(sourceNodeId, replica.isPacedCopy(message.nodeId())));
   }
@@ -141,16 +147,27 @@ public final class SnapshotServer {
     Replica replica = replicas.getServing(message.groupId());
     SnapshotFetch fetch = replicas.findSnapshotFetch(message.groupId());
     if (replica != null && replica.getRaft().getAppliedIndex() >= message.minIndex()) {
-      offerFiles(replica, message.nodeId(), request);
+      offerCopy(replica, message.nodeId(), request);
     } else if (fetch != null && message.allowsRelay()) {
-      fetch.awaitRelay(relay -> offerRelay(relay, message, request));
+      offerFetch(fetch, message.minIndex(), request);
     } else {
       request.reply(replicas.createRedirect(message.groupId()));
     }
   }
 
-  private void offerFiles(Replica replica, long receiverNodeId, Request request) {
-    var pinned = new PinnedImage(replica.getMachine());
+  /** Offers the snapshot that {@code fetch} receives, if its index is at least {@code minIndex}. */
+public void offerFetch(SnapshotFetch fetch, long minIndex, Request request) {
+  fetch.awaitRelay(relay -> {
+    if (relay == null || relay.offer.metadata().index() < minIndex) {
+      request.reply(replicas.createRedirect(fetch.getGroupId()));
+    } else {
+      offerRelay(relay, request);
+    }
+  });
+}
+
+/** Pins the state of {@code copy}, and offers it. */
+public void offerCopy(GroupCopy copy, long receiverNodeId, Request request) { var pinned = new PinnedImage(copy.getMachine());
     long[] fileIds = pinned.getImage().getFileIds();
     long[] holderNodeIds =
         sessions.values().stream()
@@ -164,14 +181,15 @@ public final class SnapshotServer {
           "the node already serves %d snapshots".formatted(holderNodeIds.length));
       return;
     }
-    long[] fileSizes = Arrays.stream(fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray();
-    var session = new Session(pinned, null, fileIds);
+    SegmentStorage storage = copy.getSegmentStorage();
+long[] fileSizes = Arrays.stream(fileIds).map(fileId -> storage.map(fileId).byteSize()).toArray();
+var session = new Session(pinned, null, fileIds, storage);
     session.receiverNodeId = receiverNodeId;
     double stagingNanosPerByte = (double) STAGING_COPY_NANOS / Arrays.stream(fileSizes).sum();
-    session.nanosPerByte = () -> replica.getMachine().isStaging() ? stagingNanosPerByte : 0;
+    session.nanosPerByte = () -> copy.getMachine().isStaging() ? stagingNanosPerByte : 0;
     sendOffer(
         session,
-        replica.getRaft().getPersistentState().snapshot(),
+        copy.getSnapshotMetadata(),
         pinned.getImage(),
         fileSizes,
         request);
@@ -185,16 +203,12 @@ public final class SnapshotServer {
             && Arrays.stream(holderNodeIds).distinct().count() < holderNodeIds.length);
   }
 
-  private void offerRelay(@Nullable SnapshotRelay relay, SnapshotRequest message, Request request) {
-    if (relay == null || relay.offer.metadata().index() < message.minIndex()) {
-      request.reply(replicas.createRedirect(message.groupId()));
-      return;
-    }
-    relay.retain();
+  private void offerRelay(SnapshotRelay relay, Request request) {
+relay.retain();
     SnapshotOffer offer = relay.offer;
     context.counters().increment(Counter.SNAPSHOTS_RELAYED);
     sendOffer(
-        new Session(null, relay, offer.image().getFileIds()),
+        new Session(null, relay, offer.image().getFileIds(), null),
         offer.metadata(),
         offer.image(),
         offer.fileSizes(),
@@ -231,7 +245,7 @@ public final class SnapshotServer {
     long fileBytes =
         session.relay != null
             ? session.relay.getFileSize(message.fileId())
-            : mapFile(message.fileId()).byteSize();
+            : session.mapFile(message.fileId()).byteSize();
     if (message.offset() == fileBytes) {
       sendChunk(session, new byte[0], request); // The request only renews the session.
       return;
@@ -242,7 +256,7 @@ public final class SnapshotServer {
       return;
     }
     long nowNanos = context.nanoTime();
-    long byteCount = sliceChunk(message).byteSize();
+    long byteCount = sliceChunk(session, message).byteSize();
     double bytesPerNano = BYTES_PER_SECOND_PER_CORE * context.workers().getCoreCount() / 1e9;
     long slotNanos = Math.max(nowNanos, nextSendNanos);
     nextSendNanos = slotNanos + (long) (byteCount / bytesPerNano);
@@ -254,7 +268,7 @@ public final class SnapshotServer {
             sendNanos - nowNanos,
             () -> {
               if (findSession(message, request) != null) {
-                sendChunk(session, sliceChunk(message).toArray(ValueLayout.JAVA_BYTE), request);
+                sendChunk(session, sliceChunk(session, message).toArray(ValueLayout.JAVA_BYTE), request);
               }
             });
   }
@@ -302,12 +316,9 @@ public final class SnapshotServer {
     return session;
   }
 
-  private MemorySegment sliceChunk(ChunkRequest message) {
-    MemorySegment rest = mapFile(message.fileId()).asSlice(message.offset());
+  private MemorySegment sliceChunk(Session session, ChunkRequest message) { MemorySegment rest = session.mapFile(message.fileId()).asSlice(message.offset());
     return rest.asSlice(0, Math.min(context.tuning().chunkBytes(), rest.byteSize()));
   }
 
-  private MemorySegment mapFile(long fileId) {
-    return replicas.store.getSegments().map(fileId);
-  }
+  
 }

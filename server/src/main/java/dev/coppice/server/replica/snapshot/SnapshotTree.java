@@ -1,5 +1,7 @@
 package dev.coppice.server.replica.snapshot;
 
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.rpc.ClusterMap;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -9,14 +11,13 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Comparator;
 
 /**
- * Chooses the source of each new replica of one group, on its leader. The replicas form a tree in
- * the order in which they ask, and forward each chunk as it arrives. One copy leaves the voter at
+ * Chooses the source of each new replica or cache of one group. They form a tree in the order in which they are added, and forward each chunk as it arrives. One copy leaves the voter at
  * the root, which is usually saturated, and one enters each machine, however many nodes it has.
  *
  * <p>A chain is fastest while its hops take less time than a second copy over one link. The tree
  * branches only beyond that length (journal/scale-out.md).
  */
-final class SnapshotTree {
+public final class SnapshotTree {
   /** A hop delays the stream for about as long as a link needs for this many chunks. */
   private static final double CHUNKS_PER_HOP = 4;
 
@@ -46,11 +47,17 @@ final class SnapshotTree {
   private final Object2IntMap<String> sentCopyCountsByMachineId = new Object2IntOpenHashMap<>();
 
   /** The snapshot is sent in {@code chunkCount} chunks. */
-  SnapshotTree(long chunkCount) {
+  public SnapshotTree(long chunkCount) {
     hopsPerCopy = Math.max(1, chunkCount / CHUNKS_PER_HOP);
   }
 
-  boolean includes(long nodeId) {
+  /** Returns the id of the node's machine. A node whose machine is unknown has its own. */
+public static String getMachineId(ClusterMap map, long nodeId) {
+ NodeRecord node = map.getNode(nodeId);
+ return node == null || node.machineId().isEmpty() ? "node " + nodeId : node.machineId();
+}
+
+boolean includes(long nodeId) {
     return receivers.containsKey(nodeId);
   }
 
@@ -58,7 +65,7 @@ final class SnapshotTree {
    * Returns the node from which {@code nodeId}, which the tree does not include, should copy. It is
    * {@code memberNodeId}, which has the snapshot, if a new branch starts.
    */
-  long addReceiver(long nodeId, String machineId, long memberNodeId, long nowNanos) {
+  public long addReceiver(long nodeId, String machineId, long memberNodeId, long nowNanos) {
     Receiver parent =
         receivers.values().stream()
             .filter(other -> other.machineId.equals(machineId) || nowNanos < other.branchEndNanos)

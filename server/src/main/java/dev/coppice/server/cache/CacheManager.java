@@ -1,0 +1,256 @@
+package dev.coppice.server.cache;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.server.confirmation.ScanConfirmer;
+import dev.coppice.server.message.CacheMessage;
+import dev.coppice.server.message.CacheMessage.CacheCopyRequest;
+import dev.coppice.server.message.CacheMessage.CacheNotice;
+import dev.coppice.server.message.CacheMessage.CachePull;
+import dev.coppice.server.message.CacheMessage.CachePullReply;
+import dev.coppice.server.replica.CacheRegistry;
+import dev.coppice.server.replica.GroupCopy;
+import dev.coppice.server.replica.MemoryUsage;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.replica.StateMachine;
+import dev.coppice.server.replica.maintenance.StoreMaintainer;
+import dev.coppice.server.replica.snapshot.SnapshotServer;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the caches that the map assigns to this node, and serves the caches of other nodes. */
+public final class CacheManager {
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long OVERSIZED_RETRY_DELAY_NANOS = SECONDS.toNanos(5);
+
+  /** New caches may take this share of the limit. The rest lets them grow by writes. */
+  private static final double ADMISSION_SHARE = 0.75;
+
+  /** Creates the state machine of a cell, whose new stores use the catalog of {@code context}. */
+  public interface CellFactory {
+    StateMachine createCell(
+        NodeContext context, long label, byte[] metadata, List<PointStore> stores);
+  }
+
+  final ReplicaSet replicas;
+  final MemorySegmentStorage storage = new MemorySegmentStorage();
+
+  /** The node's context, with the catalog of {@link #storage}. */
+  final NodeContext context;
+
+  /** Separate from that of the replicas, whose full buffers would make writes wait. */
+  final StoreMaintainer maintainer;
+
+  private final MemoryUsage bufferUsage;
+  private final ClusterMap map;
+  private final CacheRegistry registry;
+  private final SnapshotServer snapshotServer;
+  private final PullServer pullServer;
+  private final CellFactory factory;
+  private final Runnable reportChange;
+
+  /** The running fetches, and the failed ones until their retry is due. */
+  private final Long2ObjectMap<CacheFetch> fetchesByLabel = new Long2ObjectLinkedOpenHashMap<>();
+
+  private boolean isStarted;
+
+  /**
+   * @param confirmer that of the owner thread
+   * @param reportChange runs when the planner should hear of a cache
+   */
+  public CacheManager(
+      ReplicaSet replicas,
+      SnapshotServer snapshotServer,
+      ScanConfirmer confirmer,
+      CellFactory factory,
+      Runnable reportChange) {
+    this.replicas = replicas;
+    this.snapshotServer = snapshotServer;
+    this.factory = factory;
+    this.reportChange = reportChange;
+    context = replicas.context.withCatalog(new SegmentCatalog(storage));
+    map = context.map();
+    registry = replicas.getCacheRegistry();
+    pullServer = new PullServer(replicas, confirmer);
+    bufferUsage = new MemoryUsage(context.tuning().writeMemoryBytes());
+    maintainer = new StoreMaintainer(context, replicas.getScrubber(), bufferUsage);
+  }
+
+  public void handleRequest(CacheMessage message, Request request) {
+    switch (message) {
+      case CachePull pull -> pullServer.handlePull(pull, request);
+      case CacheCopyRequest copy -> offerCopy(copy, request);
+      case CacheNotice notice -> learnFacts(notice.facts());
+      case CachePullReply _ -> {}
+    }
+  }
+
+  /** Call it with the facts that have changed the map. */
+  public void onMapChanged(List<Fact> facts) {
+    for (Fact fact : facts) {
+      long label =
+          switch (fact) {
+            case CacheSet cacheSet -> cacheSet.label();
+            case Placement placement -> placement.groupId();
+            default -> 0;
+          };
+      if (map.getCacheSet(label) != null || registry.findCache(label) != null) {
+        // A state machine may be applying the entry that has changed the map.
+        context.scheduler().defer(() -> updateCell(label));
+      }
+    }
+  }
+
+  /** Call it about twice a second, once the node's replicas have started. */
+  public void tick() {
+    isStarted = true;
+    var labels = new LongLinkedOpenHashSet(registry.getBufferedLabels());
+    labels.addAll(fetchesByLabel.keySet());
+    map.getCacheSets().forEach(cacheSet -> labels.add(cacheSet.label()));
+    labels.forEach(this::updateCell);
+    if (getUsedBytes() > context.tuning().getMaxCacheBytes()) {
+      registry.getCaches().stream()
+          .max(Comparator.comparingLong(CacheManager::getByteCount))
+          .ifPresent(GroupCopy::close);
+    }
+  }
+
+  
+
+  private void learnFacts(List<Fact> facts) {
+    if (facts.stream().anyMatch(map::isNewer)) {
+      map.learnFacts(facts);
+    }
+  }
+
+  /** Starts, updates or drops what this node keeps for the cache set of one cell. */
+  private void updateCell(long label) {
+    if (!isStarted) {
+      return;
+    }
+    CacheSet cacheSet = map.getCacheSet(label);
+    GroupCopy copy = replicas.findCopy(label);
+    if (copy instanceof Replica && map.getCacheNodeIds(label).length == 0) {
+      registry.dropBuffer(label);
+    } else if (copy != null) {
+      registry.openBuffer(copy);
+    }
+    CacheTopology topology = findTopology(label);
+    if (cacheSet == null || topology == null) {
+      CacheFetch fetch = fetchesByLabel.remove(label);
+      if (fetch != null) {
+        fetch.cancel();
+      }
+      if (copy instanceof CellCache) {
+        copy.close();
+      }
+    } else if (copy instanceof CellCache cache) {
+      cache.getPuller().setTopology(topology);
+    } else if (!fetchesByLabel.containsKey(label)) {
+      var fetch = new CacheFetch(this, cacheSet, topology);
+      fetchesByLabel.put(label, fetch);
+      fetch.start();
+    }
+  }
+
+  /** Returns null if this node must have no cache of the cell. */
+  private @Nullable CacheTopology findTopology(long label) {
+    Placement placement = map.getPlacement(label);
+    boolean isAssigned =
+        LongArrayList.wrap(map.getCacheNodeIds(label)).contains(context.nodeId())
+            && !replicas.contains(label)
+            && !replicas.isStopping()
+            && !map.getRecovery().isRebuilding(label);
+    return placement != null && isAssigned && !placement.hasNode(context.nodeId())
+        ? CacheTopology.create(map, placement, context.nodeId(), context.tuning().cacheFanOut())
+        : null;
+  }
+
+  private void offerCopy(CacheCopyRequest message, Request request) {
+    long label = message.cacheSet().label();
+    learnFacts(List.of(message.cacheSet()));
+    updateCell(label);
+    GroupCopy cache = registry.findCache(label);
+    GroupCopy copy = cache != null ? cache : replicas.getServing(label);
+    CacheFetch fetch = fetchesByLabel.get(label);
+    if (copy != null
+        && (message.allowsLeader()
+            || !(copy instanceof Replica replica && replica.getRaft().isLeader()))) {
+      registry.openBuffer(copy);
+      snapshotServer.offerCopy(copy, message.nodeId(), request);
+    } else if (fetch != null) {
+      snapshotServer.offerFetch(fetch, 0, request);
+    } else {
+      request.reply(replicas.createRedirect(label));
+    }
+  }
+
+  boolean hasMemoryFor(long byteCount) {
+    return getUsedBytes() + byteCount <= ADMISSION_SHARE * context.tuning().getMaxCacheBytes();
+  }
+
+  private long getUsedBytes() {
+    return registry.getCaches().stream().mapToLong(CacheManager::getByteCount).sum()
+        + fetchesByLabel.values().stream().mapToLong(CacheFetch::getReservedBytes).sum();
+  }
+
+  private static long getByteCount(GroupCopy cache) {
+    return cache.getMachine().getStores().stream().mapToLong(PointStore::getByteCount).sum();
+  }
+
+  void installCache(
+      CacheFetch fetch, SnapshotMetadata metadata, byte[] machineMetadata, List<PointStore> stores) {
+    long label = fetch.getLabel();
+    CacheTopology topology = findTopology(label);
+    if (!fetchesByLabel.remove(label, fetch) || fetch.isCancelled() || topology == null) {
+      stores.forEach(PointStore::close);
+      return;
+    }
+    StateMachine machine = factory.createCell(context, label, machineMetadata, stores);
+    var cache = new CellCache(this, label, machine, metadata, topology);
+    registry.addCache(cache);
+    registry.openBuffer(cache);
+    maintainer.recordWrite(cache);
+    context.counters().increment(Counter.CACHE_COPIES);
+    cache.getPuller().scheduleAdvance();
+  }
+
+  void onFetchFailed(CacheFetch fetch) {
+    context
+        .scheduler()
+        .schedule(
+            fetch.isOversized() ? OVERSIZED_RETRY_DELAY_NANOS : RETRY_DELAY_NANOS,
+            () -> {
+              fetchesByLabel.remove(fetch.getLabel(), fetch);
+              updateCell(fetch.getLabel());
+            });
+  }
+
+  void onReadinessChanged(CellCache cache) {
+    registry.onCacheChanged(cache);
+    reportChange.run();
+  }
+
+  /** The next tick copies the cell again, if the node should still have a cache of it. */
+  void onCacheClosed(CellCache cache) {
+    bufferUsage.updateCopy(cache);
+    reportChange.run();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.coppice.server.cache;
+
+import java.util.Collection;
+import java.lang.ref.Cleaner;
+import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.index.SegmentStorage;
+import dev.coppice.server.runtime.Linux;
+import dev.coppice.server.storage.IncomingSegment;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments of a node's caches, in native memory. They never reach the disk, so a cache delays
+ * no sync of the log, and leaves nothing to purge. Thread-safe.
+ */
+final class MemorySegmentStorage implements SegmentStorage {
+  /** Above the id of any file, because a report of corruption names a segment only by its id. */
+  private static final long FIRST_FILE_ID = 1L << 60;
+
+  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final long CACHE_LINE_BYTES = 64;
+
+  private static final Cleaner CLEANER = Cleaner.create();
+
+private record Allocation(Arena arena, MemorySegment contents) {
+    static Allocation create(long byteCount) {
+      Arena arena = Arena.ofShared();
+      MemorySegment contents =
+          arena.allocate(byteCount, byteCount < HUGE_PAGE_BYTES ? CACHE_LINE_BYTES : HUGE_PAGE_BYTES);
+      if (byteCount >= HUGE_PAGE_BYTES) {
+        Linux.adviseHugePages(contents);
+      }
+      return new Allocation(arena, contents);
+    }
+  }
+
+  private final Map<Long, Allocation> allocationsByFileId = new ConcurrentHashMap<>();
+  private final AtomicLong nextFileId = new AtomicLong(FIRST_FILE_ID);
+
+MemorySegmentStorage() {
+ // An evicted node is replaced within its process, and closes none of its stores.
+ Collection<Allocation> allocations = allocationsByFileId.values();
+ CLEANER.register(this, () -> allocations.forEach(allocation -> allocation.arena().close()));
+}
+
+  @Override
+  public long write(MemorySegment contents) {
+    Allocation allocation = Allocation.create(contents.byteSize());
+    allocation.contents().copyFrom(contents);
+    return addAllocation(allocation);
+  }
+
+  /** Starts a segment of {@code byteCount} bytes. Its first chunk allocates the memory. */
+  IncomingSegment createIncoming(long byteCount) {
+    return new IncomingSegment() {
+      private @Nullable Allocation allocation;
+      private long offset;
+
+      @Override
+      public synchronized void append(byte[] chunk) {
+        MemorySegment.copy(
+            MemorySegment.ofArray(chunk), 0, getAllocation().contents(), offset, chunk.length);
+        offset += chunk.length;
+      }
+
+      @Override
+      public synchronized long finish() {
+        long fileId = addAllocation(getAllocation());
+        allocation = null;
+        return fileId;
+      }
+
+      @Override
+      public synchronized void abort() {
+        if (allocation != null) {
+          allocation.arena().close();
+          allocation = null;
+        }
+      }
+
+      private Allocation getAllocation() {
+        if (allocation == null) {
+          allocation = Allocation.create(byteCount);
+        }
+        return allocation;
+      }
+    };
+  }
+
+  @Override
+  public MemorySegment map(long fileId) {
+    Allocation allocation = allocationsByFileId.get(fileId);
+    if (allocation == null) {
+      throw new CorruptSegmentException(fileId, "the cached segment is missing");
+    }
+    return allocation.contents().asReadOnly();
+  }
+
+  /** Does nothing if the segment is already deleted. */
+  @Override
+  public void delete(long fileId) {
+    Allocation allocation = allocationsByFileId.remove(fileId);
+    if (allocation != null) {
+      allocation.arena().close();
+    }
+  }
+
+  private long addAllocation(Allocation allocation) {
+    long fileId = nextFileId.getAndIncrement();
+    allocationsByFileId.put(fileId, allocation);
+    return fileId;
+  }
+}
