@@ -93,6 +93,25 @@ public final class Searcher {
     }
   }
 
+  /**
+   * Returns false only if no row of {@code snapshot} is within the closed ball. It reads no file
+   * and does a bounded amount of work, so an event loop may call it to save a {@link #search}.
+   */
+  public boolean mayHaveRowWithin(Snapshot snapshot, float[] query, double squaredRadius) {
+    if (dimension != snapshot.getDimension()) {
+      allocateBuffers(snapshot.getDimension());
+    }
+    List<RowView> views = snapshot.getViews();
+    for (int index = 0; index < views.size(); index++) {
+      if (views.get(index).source().getPartCount() == 0) {
+        return true;
+      }
+    }
+    PartQueue parts = scansByQuery[0].getParts();
+    parts.addParts(views, query, scratch);
+    return parts.findNearestPart(squaredRadius) != PartQueue.NO_PART;
+  }
+
   private long runScans(List<RowView> views, int queryCount) {
     long scannedCount = 0;
     for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
