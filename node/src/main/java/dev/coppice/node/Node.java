@@ -1,5 +1,6 @@
 package dev.coppice.node;
 
+import dev.coppice.server.replica.GroupCopy;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -200,6 +201,11 @@ public final class Node {
   public List<Replica> getReplicas() {
     return requireNonNull(services, "the node is not ready").replicas.getAll();
   }
+
+/** Returns the node's caches of hot cells. */
+public List<GroupCopy> getCaches() {
+ return requireNonNull(services, "the node is not ready").replicas.getCacheRegistry().getCaches();
+}
 
   /** Returns whether the node is ready and holds its membership lease. Needs the owner thread. */
   public boolean hasMembershipLease() {

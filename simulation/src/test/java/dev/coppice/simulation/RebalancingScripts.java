@@ -127,7 +127,7 @@ final class RebalancingScripts {
     }
   }
 
-  private static void movePoints(
+  static void movePoints(
       Simulation simulation, List<Order> orders, long roundNanos, long delayNanos) {
     EventQueue events = simulation.events;
     Workload workload = simulation.workload;

@@ -27,12 +27,16 @@ final class Simulation {
   /** In one of this many seeds the nodes have several cores, and therefore query loops. */
   private static final int MULTI_CORE_SEED_PERIOD = 3;
 
-  final Environment environment;
+  /** In one of this many seeds all cells have caches, whatever the scenario. */
+private static final int CACHE_SEED_PERIOD = 5;
+
+final Environment environment;
   final EventQueue events;
   final SimulatedCluster cluster;
   final Workload workload;
   final Operator operator;
-  final FaultInjector faults;
+  final CacheChurn cacheChurn;
+final FaultInjector faults;
   final ConvergenceCheck convergence;
 
   /** Forms the cluster and connects the clients. */
@@ -60,7 +64,8 @@ final class Simulation {
         STARTUP_TIMEOUT_NANOS);
     workload = new Workload(environment, cluster);
     operator = new Operator(environment, cluster);
-    faults = new FaultInjector(environment, cluster, workload);
+    cacheChurn = new CacheChurn(events, cluster);
+faults = new FaultInjector(environment, cluster, workload);
     convergence = new ConvergenceCheck(environment, cluster, workload);
   }
 
@@ -74,7 +79,8 @@ final class Simulation {
     if (seed % UNCACHED_SEED_PERIOD == UNCACHED_SEED_PERIOD - 1) {
       simulation.reportPageFaults();
     }
-    try {
+    if (seed % CACHE_SEED_PERIOD == CACHE_SEED_PERIOD - 1) { simulation.cacheChurn.start(); }
+try {
       simulation.runScript(scenario);
       simulation.checkRecovery();
     } catch (RuntimeException | AssertionError e) {
@@ -106,6 +112,7 @@ final class Simulation {
     operator.stop();
     faults.waitUntilEnded();
     workload.stop();
+cacheChurn.stop();
     environment.writeTrace("all faults have ended");
     if (scenario.hasRequirement(Scenario.Requirement.AVAILABILITY)) {
       workload.requireSuccess("although every group had a majority");

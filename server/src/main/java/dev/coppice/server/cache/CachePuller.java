@@ -239,7 +239,8 @@ final class CachePuller {
       lastConfirmedNanos = nowNanos;
       setCaughtUp(true);
       while (!waiters.isEmpty() && waiters.element().minPullNumber() <= pullNumber) {
-        waiters.remove().onDone().accept(true);
+        context.counters().increment(Counter.CACHE_READS);
+waiters.remove().onDone().accept(true);
       }
     }
   }

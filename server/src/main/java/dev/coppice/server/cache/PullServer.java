@@ -55,6 +55,7 @@ final class PullServer {
     replicas.getCacheRegistry().openBuffer(copy);
     var pending = new PendingPull(copy, pull, request);
     if (copy instanceof CellCache) {
+context.counters().increment(Counter.CACHE_RELAYED_PULLS);
       confirmer.addRead(pull.label(), pending);
       return;
     }
