@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -249,11 +250,11 @@ final class AdminSender {
   }
 
   List<TreeNode> getTreeNodes() {
-    return map.getTree().getNodes();
+    return map.getTree(CollectionSpec.DEFAULT_ID).getNodes();
   }
 
   private TreeNode getRoot() {
-    return requireNonNull(map.getTree().getNode(TreeNode.ROOT_ID));
+    return requireNonNull(map.getTree(CollectionSpec.DEFAULT_ID).getNode(TreeNode.ROOT_ID));
   }
 
   /** Avoids a node that is down. If it answers, it is cut off, and finds all others unavailable. */

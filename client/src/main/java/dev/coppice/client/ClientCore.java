@@ -99,7 +99,7 @@ public final class ClientCore {
   public ClientStats getStats() {
     return new ClientStats(
         map.getVersion(),
-        map.getTree().getNodeCount(),
+        map.getCollections().countTreeNodes(),
         synchronizer.getSyncCount(),
         synchronizer.getSyncedFactCount(),
         caller.getHedgeCount());

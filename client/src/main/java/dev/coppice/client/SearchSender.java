@@ -3,6 +3,7 @@ package dev.coppice.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.rpc.Replies;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -72,7 +73,7 @@ final class SearchSender {
     }
 
     void send() {
-      homeLabel = map.getTree().findLikelyLeaf(query.vector()).owner();
+      homeLabel = map.getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(query.vector()).owner();
       homeTreeChangeCount = -1;
       caller.callReplica(
           homeLabel, costClass, chooseTarget(), this, deadlineNanos, this::handleOutcome);
@@ -89,9 +90,9 @@ final class SearchSender {
 
     @Override
     public long findCurrentGroupId(long groupId) {
-      if (homeTreeChangeCount != map.getTreeChangeCount()) {
-        homeTreeChangeCount = map.getTreeChangeCount();
-        homeLabel = map.getTree().findLeaf(query.vector()).owner();
+      if (homeTreeChangeCount != map.getTreeChangeCount(CollectionSpec.DEFAULT_ID)) {
+        homeTreeChangeCount = map.getTreeChangeCount(CollectionSpec.DEFAULT_ID);
+        homeLabel = map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(query.vector()).owner();
       }
       return homeLabel;
     }

@@ -18,7 +18,7 @@ final class ShardBatcherTest {
     List<Integer> shardIndexes = new ArrayList<>();
     var batcher =
         new ShardBatcher(
-            new CollectionSpec(1, 5),
+            CollectionSpec.createDefault(1, 5),
             3,
             () -> 1000,
             (_, shardIndex) -> shardIndexes.add(shardIndex));
@@ -33,7 +33,7 @@ final class ShardBatcherTest {
     Map<Long, List<Float>> actual = new HashMap<>();
     var batcher =
         new ShardBatcher(
-            new CollectionSpec(2, 5),
+            CollectionSpec.createDefault(2, 5),
             0,
             () -> 50,
             (batch, shardIndex) -> {

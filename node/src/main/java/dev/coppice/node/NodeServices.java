@@ -239,7 +239,7 @@ final class NodeServices implements GroupFactory {
 
   @Override
   public StateMachine createMachine(long groupId, byte[] metadata, List<PointStore> stores) {
-    CollectionSpec collection = context.getSettings().getDefaultCollection();
+    CollectionSpec collection = context.map().getCollectionOf(groupId);
     if (Ids.isCell(groupId)) {
       return new Cell(
           context, collection, groupId, metadata, stores, replicas.getScrubber()::removeUsers);

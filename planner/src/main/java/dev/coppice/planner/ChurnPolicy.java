@@ -3,6 +3,7 @@ package dev.coppice.planner;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.planner.message.Operation.RebuildSubtree;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.List;
 
@@ -62,8 +63,8 @@ final class ChurnPolicy {
       case 3 ->
           model.getRelativeSize(group) >= MIN_SPLIT_SIZE
               && splitPolicy.trySplit(group, Priority.OPTIONAL, view, REASON);
-      case 4 -> tryMerge(group, view.getTree());
-      case 5 -> tryRebuild(group, view.getTree());
+      case 4 -> tryMerge(group, view.getTree(Ids.getCollectionId(group.id)));
+      case 5 -> tryRebuild(group, view.getTree(Ids.getCollectionId(group.id)));
       default -> {
         treePolicy.startCheck(group, REASON);
         yield true;

@@ -16,8 +16,8 @@ public interface ClusterView {
   /** Returns the placement of every group that is not retired, the directory's included. */
   Collection<Placement> getPlacements();
 
-  RoutingTree getTree();
+  RoutingTree getTree(int collectionId);
 
-  /** Returns a cell label that has never been used, or 0 if none is available right now. */
+  /** Returns a cell number that has never been used, or 0 if none is available right now. */
   long allocateLabel();
 }

@@ -1,7 +1,9 @@
 package dev.coppice.planner;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.Ids;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
@@ -9,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 final class LeafOwners {
   private final ClusterModel model;
   private final LongSet labels = new LongOpenHashSet();
+  private final IntSet readCollectionIds = new IntOpenHashSet();
   private long readRound = -1;
 
   LeafOwners(ClusterModel model) {
@@ -16,11 +19,17 @@ final class LeafOwners {
   }
 
   /** Returns whether {@code cell} owns a leaf. The tree is read at most once per round. */
-  boolean ownsLeaf(GroupModel cell, RoutingTree tree) {
+  boolean ownsLeaf(GroupModel cell, ClusterView view) {
     if (readRound != model.round) {
       readRound = model.round;
       labels.clear();
-      tree.getNodes().stream().filter(TreeNode::isLeaf).forEach(leaf -> labels.add(leaf.owner()));
+      readCollectionIds.clear();
+    }
+    int collectionId = Ids.getCollectionId(cell.id);
+    if (readCollectionIds.add(collectionId)) {
+      view.getTree(collectionId).getNodes().stream()
+          .filter(TreeNode::isLeaf)
+          .forEach(leaf -> labels.add(leaf.owner()));
     }
     return labels.contains(cell.id);
   }

@@ -3,6 +3,7 @@ package dev.coppice.planner;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.MergePartners;
 import dev.coppice.planner.message.Operation.Merge;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +30,7 @@ final class MergePolicy {
     this.budget = budget;
   }
 
-  void planMerges(RoutingTree tree) {
+  void planMerges(ClusterView view) {
     List<GroupModel> donors = new ArrayList<>();
     for (GroupModel cell : model.cells) {
       boolean isSmallAndCold =
@@ -42,11 +43,14 @@ final class MergePolicy {
       }
     }
     donors.sort(Comparator.comparingLong(cell -> cell.pointCount));
-    int remainingSearches =
-        Math.max(1, MAX_TREE_NODES_READ_PER_ROUND / Math.max(1, tree.getNodeCount()));
+    int readNodeCount = 0;
     for (GroupModel donor : donors) {
-      if (remainingSearches > 0 && donor.isReadyAndHealthy() && budget.canStartOptionalCopy()) {
-        remainingSearches--;
+      RoutingTree tree = view.getTree(Ids.getCollectionId(donor.id));
+      if ((readNodeCount == 0
+              || readNodeCount + tree.getNodeCount() <= MAX_TREE_NODES_READ_PER_ROUND)
+          && donor.isReadyAndHealthy()
+          && budget.canStartOptionalCopy()) {
+        readNodeCount += tree.getNodeCount();
         planMerge(donor, tree);
       }
     }

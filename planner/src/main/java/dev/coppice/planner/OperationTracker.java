@@ -1,6 +1,5 @@
 package dev.coppice.planner;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.planner.message.Operation;
 import dev.coppice.planner.message.Operation.Reconfigure;
 import dev.coppice.planner.message.Operation.Split;
@@ -37,12 +36,12 @@ final class OperationTracker {
   }
 
   /** Ends, repeats or cancels the operations in flight, and charges the rest to the budget. */
-  void startRound(RoutingTree tree) {
+  void startRound(ClusterView view) {
     waitingCount = 0;
     for (PendingOperation operation : List.copyOf(operations)) {
       switch (operation) {
         case PendingReconfiguration reconfiguration -> updateReconfiguration(reconfiguration);
-        case PendingHandoff handoff -> updateHandoff(handoff, tree);
+        case PendingHandoff handoff -> updateHandoff(handoff, view);
       }
     }
     budget.clear();
@@ -238,7 +237,7 @@ final class OperationTracker {
     }
   }
 
-  private void updateHandoff(PendingHandoff handoff, RoutingTree tree) {
+  private void updateHandoff(PendingHandoff handoff, ClusterView view) {
     GroupModel donor = handoff.group;
     GroupModel recipient = handoff.recipient;
     boolean isDonorRetired = donor.lastPlacedRound < model.round;
@@ -250,7 +249,7 @@ final class OperationTracker {
                 > options.operationTimeoutNanos() * (1 + model.getRelativeSize(donor));
     boolean isSuccess =
         (handoff.message instanceof Split && recipient != null)
-            ? (isOver || handoff.areReportsCurrent()) && leafOwners.ownsLeaf(recipient, tree)
+            ? (isOver || handoff.areReportsCurrent()) && leafOwners.ownsLeaf(recipient, view)
             : isDonorRetired;
     if (isOver || isSuccess) {
       endOperation(handoff);

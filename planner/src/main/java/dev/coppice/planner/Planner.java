@@ -130,7 +130,7 @@ public final class Planner {
    * Runs the policies, in the order of {@link Priority}: the first one to choose a group locks it.
    */
   private void runPolicies(ClusterView view) {
-    tracker.startRound(view.getTree());
+    tracker.startRound(view);
     model.removeReleasedCells();
     membershipPolicy.planRepairs();
     if (model.settings.isBalancerEnabled()) {
@@ -141,8 +141,8 @@ public final class Planner {
       return;
     }
     readReplicaPolicy.planRemovals();
-    mergePolicy.planMerges(view.getTree());
-    treePolicy.planTreeChanges(view.getTree());
+    mergePolicy.planMerges(view);
+    treePolicy.planTreeChanges(view);
     movePolicy.planMoves();
     movePolicy.planLeaderTransfers();
     churnPolicy.planChurn(view);

@@ -131,8 +131,8 @@ public final class PlannerRunner {
     }
 
     @Override
-    public RoutingTree getTree() {
-      return map.getTree();
+    public RoutingTree getTree(int collectionId) {
+      return map.getTree(collectionId);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.coppice.planner;
 
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.Operation.SplitCause;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -87,7 +88,8 @@ final class SplitPolicy {
             .map(voter -> voter.node)
             .sorted(Comparator.comparingInt(node -> node.cellLeaderCount))
             .toList();
-    long label = nodes.isEmpty() ? 0 : view.allocateLabel();
+    long cellNumber = nodes.isEmpty() ? 0 : view.allocateLabel();
+    long label = cellNumber == 0 ? 0 : Ids.createLabel(Ids.getCollectionId(cell.id), cellNumber);
     if (label == 0) {
       cell.setTarget(cell.target, cell.leader, oldWeight);
       return false;

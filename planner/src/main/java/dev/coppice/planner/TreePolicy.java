@@ -7,12 +7,16 @@ import dev.coppice.planner.message.Operation;
 import dev.coppice.planner.message.Operation.DropUnusedBalls;
 import dev.coppice.planner.message.Operation.RebuildSubtree;
 import dev.coppice.planner.message.Operation.RepairFanOut;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -55,7 +59,7 @@ final class TreePolicy {
   private final ClusterModel model;
   private final OperationTracker tracker;
   private final CopyBudget budget;
-  private final RebuildCandidates candidates = new RebuildCandidates();
+  private final Map<Integer, RebuildCandidates> candidatesByCollectionId = new TreeMap<>();
   private long lastSearchNanos;
   private long lastCheckNanos;
 
@@ -65,7 +69,7 @@ final class TreePolicy {
     this.budget = budget;
   }
 
-  void planTreeChanges(RoutingTree tree) {
+  void planTreeChanges(ClusterView view) {
     GroupModel cellToRepair = null;
     GroupModel cellToCheck = null;
     for (GroupModel cell : model.cells) {
@@ -89,7 +93,7 @@ final class TreePolicy {
               + cellToCheck.leafCount
               + " leaves may be unused.");
     }
-    planRebuilds(tree);
+    planRebuilds(view);
     if (cellToRepair != null && tryReserve(cellToRepair)) {
       startRepair(cellToRepair);
     }
@@ -219,22 +223,31 @@ final class TreePolicy {
         && cell.isReadyAndHealthy();
   }
 
-  private void planRebuilds(RoutingTree tree) {
-    long intervalNanos =
-        Math.max(
-            model.options.retryIntervalNanos(),
-            SEARCH_INTERVAL_NANOS_PER_TREE_NODE * tree.getNodeCount());
-    if (model.nowNanos - lastSearchNanos < intervalNanos || !budget.canOptimize()) {
+  private void planRebuilds(ClusterView view) {
+    long elapsedNanos = model.nowNanos - lastSearchNanos;
+    if (elapsedNanos < model.options.retryIntervalNanos() || !budget.canOptimize()) {
+      return;
+    }
+    var collectionIds = new TreeSet<Integer>();
+    model.cells.forEach(cell -> collectionIds.add(Ids.getCollectionId(cell.id)));
+    long nodeCount = collectionIds.stream().mapToLong(id -> view.getTree(id).getNodeCount()).sum();
+    if (elapsedNanos < SEARCH_INTERVAL_NANOS_PER_TREE_NODE * nodeCount) {
       return;
     }
     lastSearchNanos = model.nowNanos;
-    List<Candidate> due =
-        candidates.updateCandidates(
-            tree,
-            label -> getRelativeCount(label, cell -> cell.pointCount),
-            label -> getRelativeCount(label, cell -> cell.treeHistory.unsearchedWriteCount));
+    candidatesByCollectionId.keySet().retainAll(collectionIds);
+    for (int collectionId : collectionIds) {
+      RoutingTree tree = view.getTree(collectionId);
+      RebuildCandidates candidates =
+          candidatesByCollectionId.computeIfAbsent(collectionId, _ -> new RebuildCandidates());
+      candidates
+          .updateCandidates(
+              tree,
+              label -> getRelativeCount(label, cell -> cell.pointCount),
+              label -> getRelativeCount(label, cell -> cell.treeHistory.unsearchedWriteCount))
+          .forEach(candidate -> tryRebuild(candidates, candidate, tree));
+    }
     model.cells.forEach(cell -> cell.treeHistory.unsearchedWriteCount = 0);
-    due.forEach(candidate -> tryRebuild(candidate, tree));
   }
 
   private double getRelativeCount(long label, ToDoubleFunction<GroupModel> getCount) {
@@ -246,7 +259,7 @@ final class TreePolicy {
     return Arrays.stream(labels).mapToObj(model::findGroup).filter(Objects::nonNull).toList();
   }
 
-  private void tryRebuild(Candidate candidate, RoutingTree tree) {
+  private void tryRebuild(RebuildCandidates candidates, Candidate candidate, RoutingTree tree) {
     long[] labels = candidate.ownerLabels();
     List<GroupModel> owners = findCells(labels);
     GroupModel collector = model.findGroup(candidate.collectorLabel());

@@ -230,7 +230,7 @@ final class SimulatedCluster implements ClusterView {
   }
 
   @Override
-  public RoutingTree getTree() {
+  public RoutingTree getTree(int collectionId) {
     return tree;
   }
 

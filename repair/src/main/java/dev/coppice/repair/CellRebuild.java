@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.RecoveryReport.Action;
@@ -51,6 +52,7 @@ final class CellRebuild {
 
   private final RepairCaller caller;
   private final Survey survey;
+  private final CollectionSpec collection;
   private final Ownership ownership;
   private final OrphanAssignment assignment;
   private final RoutingTree tree;
@@ -61,12 +63,17 @@ final class CellRebuild {
   private long rowCount;
 
   CellRebuild(
-      RepairCaller caller, Survey survey, Ownership ownership, OrphanAssignment assignment) {
+      RepairCaller caller,
+      Survey survey,
+      CollectionSpec collection,
+      Ownership ownership,
+      OrphanAssignment assignment) {
+    this.collection = collection;
     this.ownership = ownership;
     this.caller = caller;
     this.survey = survey;
     this.assignment = assignment;
-    tree = RoutingTree.create(caller.context.getSettings().dimension(), assignment.pathNodes());
+    tree = RoutingTree.create(collection.dimension(), assignment.pathNodes());
     attempt = new HandoffAttempt(RepairFence.DONOR_LABEL, caller.recoveryVersion, 0);
     assignment
         .leafIdsByLabel()
@@ -82,7 +89,8 @@ final class CellRebuild {
             labels, label -> sendRequest(new HandoffStage(label, attempt), HandoffStatus.ACCEPTED))
         .thenCompose(_ -> copyRows())
         // Such a point is not in the new cell, so it must be in the other one before queries run.
-        .thenCompose(_ -> caller.forEach(openMoves, row -> CellUpdater.insertRow(caller, row)))
+        .thenCompose(
+            _ -> caller.forEach(openMoves, row -> CellUpdater.insertRow(caller, collection, row)))
         .thenCompose(_ -> caller.forEach(labels, this::activateCell))
         .thenApply(_ -> rowCount);
   }
@@ -91,7 +99,7 @@ final class CellRebuild {
     var lostIds = LongArrayList.wrap(survey.getGroupIds(Action.REBUILD));
     var availableIndexes = new IntArrayList();
     var lostIndexes = new IntArrayList();
-    for (int index = 0; index < caller.context.getSettings().shardCount(); index++) {
+    for (int index : collection.streamShardIndexes().toArray()) {
       (lostIds.contains(Ids.getShardGroupId(index)) ? lostIndexes : availableIndexes).add(index);
     }
     return Futures.forEach(caller.scheduler, availableIndexes, MAX_SOURCE_COUNT, this::copyShard)
@@ -121,7 +129,8 @@ final class CellRebuild {
   private CompletableFuture<Void> mergeSurvivors(
       int[] shardIndexes, List<RowSource.Halted> survivors) {
     long firstRowCount = rowCount;
-    return new SurvivorMerge(caller, ownership, assignment, shardIndexes, this::stageMergedRows)
+    return new SurvivorMerge(
+            caller, collection, ownership, assignment, shardIndexes, this::stageMergedRows)
         .run(survivors, survey.getCompleteGroupIds())
         .thenAccept(watermarks::addAll)
         .exceptionallyCompose(

@@ -3,6 +3,7 @@ package dev.coppice.repair;
 import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.repair.RowHolder.Kind;
 import dev.coppice.repair.RowHolder.Region;
 import dev.coppice.server.message.LeafTransfer;
@@ -20,14 +21,14 @@ import java.util.stream.LongStream;
 /** The halted replicas of cells, indexed by the regions that each owned when it stopped. */
 final class CellSurvivors {
   private final RoutingTree tree;
-  private final int shardCount;
+  private final CollectionSpec collection;
   private final List<RowHolder> holders = new ArrayList<>();
   private final Map<Long, Set<RowHolder>> holdersByLeafId = new HashMap<>();
 
   /** {@code tree} is the current, complete one. */
-  CellSurvivors(RoutingTree tree, int shardCount) {
+  CellSurvivors(RoutingTree tree, CollectionSpec collection) {
     this.tree = tree;
-    this.shardCount = shardCount;
+    this.collection = collection;
   }
 
   void addSurvivor(RowSource source, CellSurvivor survivor, boolean hasAllCommits) {
@@ -40,7 +41,7 @@ final class CellSurvivors {
       regions.add(new Region(area, region.watermarks()));
     }
     Kind kind = survivor.hasHandoff() ? Kind.OTHER : Kind.STABLE;
-    var holder = new RowHolder(source, kind, shardCount, regions, survivor.unappliedChanges());
+    var holder = new RowHolder(source, kind, collection, regions, survivor.unappliedChanges());
     holders.add(holder);
     for (LeafTransfer region : survivor.regions()) {
       for (long leafId : region.getPaths().getLeafIds()) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
@@ -22,9 +23,11 @@ final class CellUpdater {
   private CellUpdater() {}
 
   /** The cell ignores the row if a removal has superseded it. */
-  static CompletableFuture<Void> insertRow(RepairCaller caller, Row row) {
+  static CompletableFuture<Void> insertRow(
+      RepairCaller caller, CollectionSpec collection, Row row) {
     return applyChanges(
         caller,
+        collection,
         row.vector(),
         leafId ->
             new PointChanges(
@@ -32,20 +35,27 @@ final class CellUpdater {
   }
 
   /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */
-  static CompletableFuture<Void> removeRow(RepairCaller caller, Row row, Row newRow) {
+  static CompletableFuture<Void> removeRow(
+      RepairCaller caller, CollectionSpec collection, Row row, Row newRow) {
     var departure = new Departure(row.id(), newRow.version(), row.vector(), newRow.vector(), 0);
-    return applyRemoval(caller, row, departure);
+    return applyRemoval(caller, collection, row, departure);
   }
 
   /** The cell keeps the row if it knows {@code intentVersion} as completed. */
-  static CompletableFuture<Void> deleteRow(RepairCaller caller, Row row, long intentVersion) {
-    return applyRemoval(caller, row, null, intentVersion);
+  static CompletableFuture<Void> deleteRow(
+      RepairCaller caller, CollectionSpec collection, Row row, long intentVersion) {
+    return applyRemoval(caller, collection, row, null, intentVersion);
   }
 
   private static CompletableFuture<Void> applyRemoval(
-      RepairCaller caller, Row row, @Nullable Departure departure, long... removalIntentVersions) {
+      RepairCaller caller,
+      CollectionSpec collection,
+      Row row,
+      @Nullable Departure departure,
+      long... removalIntentVersions) {
     return applyChanges(
         caller,
+        collection,
         row.vector(),
         leafId ->
             new PointChanges(
@@ -56,6 +66,7 @@ final class CellUpdater {
   /** A cell may refine or collapse its leaves at any time, so the route can be stale. */
   private static CompletableFuture<Void> applyChanges(
       RepairCaller caller,
+      CollectionSpec collection,
       float[] vector,
       LongFunction<PointChanges> createChanges,
       long... removalIntentVersions) {
@@ -63,7 +74,7 @@ final class CellUpdater {
     return Futures.repeat(
         caller.scheduler,
         () -> {
-          TreeNode leaf = caller.context.map().getTree().findLeaf(vector);
+          TreeNode leaf = caller.context.map().getTree(collection.id()).findLeaf(vector);
           var write =
               new CellWrite(
                   leaf.owner(),

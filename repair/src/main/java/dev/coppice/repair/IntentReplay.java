@@ -3,6 +3,7 @@ package dev.coppice.repair;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.server.idshard.ShardRecovery;
 import dev.coppice.server.message.RecoveryResult.OpenWrite;
@@ -25,9 +26,11 @@ final class IntentReplay {
   private static final int MAX_SOURCE_COUNT = 16;
 
   private final RepairCaller caller;
+  private final CollectionSpec collection;
   private final Predicate<Row> hasLiveOwner;
 
-  IntentReplay(RepairCaller caller, Predicate<Row> hasLiveOwner) {
+  IntentReplay(RepairCaller caller, CollectionSpec collection, Predicate<Row> hasLiveOwner) {
+    this.collection = collection;
     this.caller = caller;
     this.hasLiveOwner = hasLiveOwner;
   }
@@ -92,7 +95,7 @@ final class IntentReplay {
       return Futures.createCompleted();
     }
     return newRow == null
-        ? CellUpdater.deleteRow(caller, row, write.version())
-        : CellUpdater.insertRow(caller, row);
+        ? CellUpdater.deleteRow(caller, collection, row, write.version())
+        : CellUpdater.insertRow(caller, collection, row);
   }
 }

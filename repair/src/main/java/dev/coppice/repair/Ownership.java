@@ -1,17 +1,21 @@
 package dev.coppice.repair;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.message.RecoveryCall.InspectCell;
 import dev.coppice.server.message.RecoveryResult.CellInspection;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,7 +33,7 @@ final class Ownership {
   private final RepairCaller caller;
   private final ClusterMap map;
   private final long deadlineNanos;
-  private final Map<Long, long[]> leafIdsByLabel = new TreeMap<>();
+  private final NavigableMap<Long, long[]> leafIdsByLabel = new TreeMap<>();
   private final NavigableSet<Long> busyLabels = new TreeSet<>();
 
   /** The cells of the previous round, if all were idle in it. */
@@ -41,13 +45,12 @@ final class Ownership {
   private Map<Long, long[]> contradictingLeafIdsByLabel = Map.of();
 
   private Set<Long> restoredLabels = Set.of();
-  private RoutingTree tree;
+  private final Map<Integer, RoutingTree> treesByCollectionId = new TreeMap<>();
 
   private Ownership(RepairCaller caller) {
     this.caller = caller;
     map = caller.context.map();
     deadlineNanos = caller.context.nanoTime() + TIMEOUT_NANOS;
-    tree = new RoutingTree(map.getSettings().dimension());
   }
 
   /**
@@ -69,12 +72,20 @@ final class Ownership {
   }
 
   /** Returns a copy of the tree that agrees with the leaves of every live cell. */
-  RoutingTree getTree() {
-    return tree;
+  RoutingTree getTree(CollectionSpec collection) {
+    return requireNonNull(treesByCollectionId.get(collection.id()));
   }
 
-  Map<Long, long[]> getLeafIdsByLabel() {
-    return leafIdsByLabel;
+  /** Returns the collections that had groups when the cells were inspected. */
+  List<CollectionSpec> getCollections() {
+    return treesByCollectionId.keySet().stream()
+        .map(id -> map.getCollections().getRecord(id).spec())
+        .toList();
+  }
+
+  Map<Long, long[]> getLeafIdsByLabel(CollectionSpec collection) {
+    return leafIdsByLabel.subMap(
+        Ids.createLabel(collection.id(), 0), Ids.createLabel(collection.id() + 1, 0));
   }
 
   private Set<Long> findLiveLabels() {
@@ -136,7 +147,11 @@ final class Ownership {
 
     boolean isStable = wasIdle && busyLabels.isEmpty();
     if (isStable) {
-      tree = RoutingTree.create(tree.getDimension(), map.getTree().getNodes());
+      for (CollectionSpec collection : map.getCollections().getSpecs()) {
+        treesByCollectionId.put(
+            collection.id(),
+            RoutingTree.create(collection.dimension(), map.getTree(collection.id()).getNodes()));
+      }
     }
     return isStable || !restoredLabels.isEmpty();
   }
@@ -152,7 +167,7 @@ final class Ownership {
   }
 
   private boolean isLeafOf(long leafId, long label) {
-    TreeNode node = map.getTree().getNode(leafId);
+    TreeNode node = map.getTreeOf(label).getNode(leafId);
     return node != null && node.isLeaf() && node.owner() == label;
   }
 }

@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
-import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -26,12 +27,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -59,6 +63,8 @@ final class Rebuild {
 
   /** Exceeds the map versions that a lost directory has published to clients alone. */
   private static final long MAP_VERSION_GAP = 1L << 32;
+
+  private static final int MAX_PARALLEL_COLLECTION_COUNT = 4;
 
   private final RepairCaller caller;
   private final ClusterMap map;
@@ -210,38 +216,57 @@ final class Rebuild {
 
   /** The merge that has filled an unreconciled cell has already decided on the intents for it. */
   private CompletableFuture<Void> replayIntents(Ownership ownership) {
-    if (lostShardIds.length == 0) {
-      return Futures.createCompleted();
-    }
-    var leafIds = new LongOpenHashSet();
-    ownership.getLeafIdsByLabel().entrySet().stream()
-        .filter(entry -> !unreconciledLabels.contains(entry.getKey()))
-        .forEach(entry -> leafIds.addAll(LongArrayList.wrap(entry.getValue())));
-    return new IntentReplay(
-            caller, row -> leafIds.contains(ownership.getTree().findLeaf(row.vector()).id()))
-        .run(lostShardIds, survey.getPresentNodes());
+    return forEachCollectionWithLostShards(
+        (collection, shardIds) -> {
+          var leafIds = new LongOpenHashSet();
+          ownership.getLeafIdsByLabel(collection).entrySet().stream()
+              .filter(entry -> !unreconciledLabels.contains(entry.getKey()))
+              .forEach(entry -> leafIds.addAll(LongArrayList.wrap(entry.getValue())));
+          RoutingTree tree = ownership.getTree(collection);
+          return new IntentReplay(
+                  caller, collection, row -> leafIds.contains(tree.findLeaf(row.vector()).id()))
+              .run(shardIds, survey.getPresentNodes());
+        });
+  }
+
+  private CompletableFuture<Void> forEachCollectionWithLostShards(
+      BiFunction<CollectionSpec, long[], CompletableFuture<?>> task) {
+    return Futures.forEach(
+        caller.scheduler,
+        Arrays.stream(lostShardIds).mapToObj(map::getCollectionOf).distinct().toList(),
+        MAX_PARALLEL_COLLECTION_COUNT,
+        collection ->
+            task.apply(
+                collection, Arrays.stream(lostShardIds).filter(collection::hasGroup).toArray()));
   }
 
   private CompletableFuture<Void> rebuildCells(Ownership ownership) {
-    var ownedLeafIds = new LongOpenHashSet();
     var facts = new ArrayList<Fact>();
-    ownership
-        .getLeafIdsByLabel()
-        .forEach(
-            (label, leafIds) -> {
-              ownedLeafIds.addAll(LongArrayList.wrap(leafIds));
-              if (leafIds.length > 0) {
-                labels.add(label);
-              } else if (label > RepairFence.DONOR_LABEL) {
-                facts.add(Placement.createRetired(label));
-              }
-            });
-    OrphanAssignment assignment =
-        OrphanAssignment.create(
-            ownership.getTree(),
-            ownedLeafIds,
-            Math.max(RepairFence.DONOR_LABEL, findMaxLabel(Long.MAX_VALUE)) + 1);
-    Set<Long> newLabels = assignment.leafIdsByLabel().keySet();
+    var assignments = new LinkedHashMap<CollectionSpec, OrphanAssignment>();
+    var newLabels = new TreeSet<Long>();
+    long firstCellNumber = Math.max(RepairFence.DONOR_LABEL, findMaxCellNumber(Long.MAX_VALUE)) + 1;
+    for (CollectionSpec collection : ownership.getCollections()) {
+      var ownedLeafIds = new LongOpenHashSet();
+      ownership
+          .getLeafIdsByLabel(collection)
+          .forEach(
+              (label, leafIds) -> {
+                ownedLeafIds.addAll(LongArrayList.wrap(leafIds));
+                if (leafIds.length > 0) {
+                  labels.add(label);
+                } else if (Ids.getCellNumber(label) > RepairFence.DONOR_LABEL) {
+                  facts.add(Placement.createRetired(label));
+                }
+              });
+      OrphanAssignment assignment =
+          OrphanAssignment.create(
+              ownership.getTree(collection),
+              ownedLeafIds,
+              Ids.createLabel(collection.id(), firstCellNumber));
+      if (newLabels.addAll(assignment.leafIdsByLabel().keySet())) {
+        assignments.put(collection, assignment);
+      }
+    }
     labels.addAll(newLabels);
     unreconciledLabels.addAll(newLabels);
     List<Placement> placements =
@@ -252,19 +277,35 @@ final class Rebuild {
         .thenCompose(_ -> rebuildRemainingGroups(lostIds, facts))
         .thenCompose(
             _ ->
-                newLabels.isEmpty() ? Futures.createCompleted() : fillCells(ownership, assignment));
+                newLabels.isEmpty()
+                    ? Futures.createCompleted()
+                    : fillCells(ownership, assignments, newLabels));
   }
 
-  private CompletableFuture<Void> fillCells(Ownership ownership, OrphanAssignment assignment) {
-    Set<Long> newLabels = assignment.leafIdsByLabel().keySet();
-    return new CellRebuild(caller, survey, ownership, assignment)
-        .run()
+  private CompletableFuture<Void> fillCells(
+      Ownership ownership, Map<CollectionSpec, OrphanAssignment> assignments, Set<Long> newLabels) {
+    var rowCount = new AtomicLong();
+    var regions = new ArrayList<Fact>();
+    assignments.forEach(
+        (collection, assignment) ->
+            assignment
+                .pathNodes()
+                .forEach(node -> regions.add(Fact.TreeFact.create(collection.id(), node))));
+    return Futures.forEach(
+            caller.scheduler,
+            assignments.entrySet(),
+            MAX_PARALLEL_COLLECTION_COUNT,
+            entry ->
+                new CellRebuild(caller, survey, entry.getKey(), ownership, entry.getValue())
+                    .run()
+                    .thenAccept(rowCount::addAndGet))
         .thenCompose(
-            rowCount -> {
-              onStep.accept("Copied %d rows to the new cells %s".formatted(rowCount, newLabels));
+            _ -> {
+              onStep.accept(
+                  "Copied %d rows to the new cells %s".formatted(rowCount.get(), newLabels));
               return rebuildRemainingGroups(
                   Arrays.stream(lostIds).filter(groupId -> !Ids.isCell(groupId)).toArray(),
-                  assignment.pathNodes().stream().<Fact>map(Region::new).toList());
+                  regions);
             });
   }
 
@@ -272,14 +313,22 @@ final class Rebuild {
     if (lostShardIds.length == 0) {
       return Futures.createCompleted();
     }
+    var rowCount = new AtomicLong();
     return caller
         .forEach(LongArrayList.wrap(lostShardIds), groupId -> replaceGroup(groupId, new byte[0]))
-        .thenCompose(_ -> new ShardRebuild(caller, lostShardIds).run(labels))
-        .thenAccept(
-            rowCount ->
+        .thenCompose(
+            _ ->
+                forEachCollectionWithLostShards(
+                    (collection, shardIds) ->
+                        new ShardRebuild(caller, collection, shardIds)
+                            .run(labels.stream().filter(collection::hasGroup).toList())
+                            .thenAccept(rowCount::addAndGet)))
+        .thenRun(
+            () ->
                 onStep.accept(
                     "Copied %d rows to the new ID shards, which refuse writes for %d s"
-                        .formatted(rowCount, NANOSECONDS.toSeconds(RepairFence.READ_ONLY_NANOS))));
+                        .formatted(
+                            rowCount.get(), NANOSECONDS.toSeconds(RepairFence.READ_ONLY_NANOS))));
   }
 
   private CompletableFuture<Void> rebuildDirectory() {
@@ -290,7 +339,7 @@ final class Rebuild {
         Directory.createFirstCommand(
             map.createDelta(0).facts(),
             map.getVersion() + MAP_VERSION_GAP,
-            findMaxLabel(RepairFence.DONOR_LABEL) + LABEL_GAP);
+            findMaxCellNumber(RepairFence.DONOR_LABEL) + LABEL_GAP);
     return replaceGroup(Ids.DIRECTORY, firstCommand)
         .thenCompose(_ -> caller.waitForQuorum(Ids.DIRECTORY))
         .thenRun(() -> onStep.accept("Rebuilt the directory from the maps of the nodes"));
@@ -323,8 +372,8 @@ final class Rebuild {
     return future;
   }
 
-  /** Returns the highest known label below {@code limit}, those of retired cells included. */
-  private long findMaxLabel(long limit) {
+  /** Returns the highest known cell number below {@code limit}, those of retired cells included. */
+  private long findMaxCellNumber(long limit) {
     return map.createDelta(0).facts().stream()
         .flatMapToLong(
             fact ->
@@ -334,7 +383,9 @@ final class Rebuild {
                   case Fact.CacheSet cacheSet -> LongStream.of(cacheSet.label());
                   default -> LongStream.empty();
                 })
-        .filter(groupId -> groupId < limit)
+        .filter(Ids::isCell)
+        .map(Ids::getCellNumber)
+        .filter(cellNumber -> cellNumber < limit)
         .reduce(Ids.FIRST_LABEL, Math::max);
   }
 

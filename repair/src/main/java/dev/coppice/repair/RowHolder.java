@@ -1,7 +1,7 @@
 package dev.coppice.repair;
 
 import dev.coppice.index.Row;
-import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.Watermark;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ final class RowHolder {
   final RowSource source;
   final Kind kind;
 
-  private final int shardCount;
+  private final CollectionSpec collection;
   private final List<Region> regions;
   private final Map<Long, List<Row>> unappliedRowsById = new HashMap<>();
   private final Set<Key> removedKeys = new HashSet<>();
@@ -59,12 +59,12 @@ final class RowHolder {
   RowHolder(
       RowSource source,
       Kind kind,
-      int shardCount,
+      CollectionSpec collection,
       List<Region> regions,
       PointChanges unappliedChanges) {
     this.source = source;
     this.kind = kind;
-    this.shardCount = shardCount;
+    this.collection = collection;
     this.regions = regions;
     unappliedChanges
         .insertions()
@@ -97,7 +97,7 @@ final class RowHolder {
 
   /** Returns whether a region of {@code row} reflects {@code version} of the row's ID shard. */
   boolean isCompleted(Row row, long version) {
-    int shardIndex = Ids.findShardIndex(row.id(), shardCount);
+    int shardIndex = collection.findShardIndex(row.id());
     return regions.stream()
         .anyMatch(
             region ->

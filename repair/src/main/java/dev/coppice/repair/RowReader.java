@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.CoppiceException;
@@ -115,9 +116,8 @@ final class RowReader {
   }
 
   /** Returns how many ids one call of {@link #findRows} may have. */
-  static int getMaxIdCount(RepairCaller caller) {
-    return PointChanges.getMaxCount(
-        caller.context.tuning().chunkBytes(), caller.context.getSettings().dimension());
+  static int getMaxIdCount(RepairCaller caller, CollectionSpec collection) {
+    return PointChanges.getMaxCount(caller.context.tuning().chunkBytes(), collection.dimension());
   }
 
   static CompletableFuture<FoundRows> findRows(RepairCaller caller, RowSource source, long[] ids) {

@@ -9,7 +9,7 @@ import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
 import dev.coppice.index.RowCursor;
 import dev.coppice.index.Snapshot;
-import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -53,17 +53,22 @@ final class RowServer {
 
   /** Belongs to the worker while it reads a page, because a routing tree is not thread-safe. */
   private final class Cursor {
+    final CollectionSpec collection;
     final List<Snapshot> snapshots;
     final Deque<RowCursor> remainingCursors = new ArrayDeque<>();
     final int[] shardIndexes;
     final @Nullable RoutingTree tree;
     long lastUseNanos;
 
-    Cursor(List<PointStore> stores, OpenRows open) {
+    Cursor(CollectionSpec collection, List<PointStore> stores, OpenRows open) {
+      this.collection = collection;
       snapshots = stores.stream().map(PointStore::acquireSnapshot).toList();
       snapshots.forEach(snapshot -> remainingCursors.add(snapshot.openCursor()));
       shardIndexes = open.shardIndexes();
-      tree = open.pathNodes().isEmpty() ? null : RoutingTree.create(dimension, open.pathNodes());
+      tree =
+          open.pathNodes().isEmpty()
+              ? null
+              : RoutingTree.create(collection.dimension(), open.pathNodes());
     }
 
     boolean isInRegion(float[] vector) {
@@ -72,6 +77,8 @@ final class RowServer {
 
     /** Adds the next selected rows to {@code page}. Returns false at the end of the snapshot. */
     boolean readRows(List<Insertion> page) {
+      int dimension = collection.dimension();
+      int maxRowCount = PointChanges.getMaxCount(context.tuning().chunkBytes(), dimension);
       float[] vector = new float[dimension];
       for (int count = 0;
           count < MAX_SCANNED_COMPONENT_COUNT / dimension && page.size() < maxRowCount;
@@ -85,7 +92,7 @@ final class RowServer {
         RowCursor rows = remainingCursors.element();
         // This verifies the row, whose id could otherwise be damaged and seem to be unselected.
         rows.copyVector(vector, 0);
-        if (Arrays.binarySearch(shardIndexes, Ids.findShardIndex(rows.getId(), shardCount)) >= 0
+        if (Arrays.binarySearch(shardIndexes, collection.findShardIndex(rows.getId())) >= 0
             && isInRegion(vector)) {
           page.add(new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone()));
         }
@@ -99,18 +106,12 @@ final class RowServer {
   }
 
   private final NodeContext context;
-  private final int dimension;
-  private final int shardCount;
-  private final int maxRowCount;
 
   /** Each page gets a new cursor id, so a request whose reply was lost cannot skip a page. */
   private final Long2ObjectMap<Cursor> cursorsById = new Long2ObjectLinkedOpenHashMap<>();
 
   RowServer(NodeContext context) {
     this.context = context;
-    dimension = context.getSettings().dimension();
-    shardCount = context.getSettings().shardCount();
-    maxRowCount = PointChanges.getMaxCount(context.tuning().chunkBytes(), dimension);
   }
 
   /** Returns the result of {@code read}, or a {@link DamagedRow}. */
@@ -163,7 +164,9 @@ final class RowServer {
   }
 
   void open(StateMachine machine, OpenRows open, Request request) {
-    var cursor = new Cursor(getStores(machine, open.isHalted()), open);
+    CollectionSpec collection =
+        machine instanceof IdShard shard ? shard.getCollection() : ((Cell) machine).getCollection();
+    var cursor = new Cursor(collection, getStores(machine, open.isHalted()), open);
     if (open.isHalted()) {
       sendPage(cursor, List.of(), List.of(), request);
     } else if (machine instanceof IdShard shard) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -98,7 +99,7 @@ final class ShardComparison {
         () -> {
           var rowsByLabel = new TreeMap<Long, List<Insertion>>();
           for (Insertion row : remainingRows) {
-            TreeNode leaf = map.getTree().findLeaf(row.vector());
+            TreeNode leaf = map.getTreeOf(history.source().groupId()).findLeaf(row.vector());
             rowsByLabel
                 .computeIfAbsent(leaf.owner(), _ -> new ArrayList<>())
                 .add(new Insertion(row.id(), row.version(), leaf.id(), row.vector()));
@@ -149,7 +150,11 @@ final class ShardComparison {
     List<Long> labels =
         map.getActivePlacements().stream()
             .map(Placement::groupId)
-            .filter(groupId -> Ids.isCell(groupId) && shardIndexes.length > 0)
+            .filter(
+                groupId ->
+                    Ids.isCell(groupId)
+                        && Arrays.stream(shardIndexes)
+                            .anyMatch(map.getCollectionOf(groupId)::hasShard))
             .toList();
     return Futures.forEach(
         caller.scheduler,
@@ -161,7 +166,7 @@ final class ShardComparison {
                     RowSource.createAvailable(label),
                     shardIndexes,
                     List.of(),
-                    page -> findInSurvivors(page.rows()))
+                    page -> findInSurvivors(map.getCollectionOf(label), page.rows()))
                 .exceptionallyCompose(
                     failure ->
                         isActive(label)
@@ -169,13 +174,14 @@ final class ShardComparison {
                             : Futures.createCompleted()));
   }
 
-  private CompletableFuture<?> findInSurvivors(List<Insertion> pageRows) {
-    int shardCount = map.getSettings().shardCount();
+  private CompletableFuture<?> findInSurvivors(
+      CollectionSpec collection, List<Insertion> pageRows) {
+
     Map<Long, List<Insertion>> rowsByGroupId =
         pageRows.stream()
             .collect(
                 Collectors.groupingBy(
-                    row -> Ids.getShardGroupId(Ids.findShardIndex(row.id(), shardCount))));
+                    row -> Ids.getShardGroupId(collection.findShardIndex(row.id()))));
     return caller.forEach(
         rowsByGroupId.entrySet(),
         entry ->

@@ -3,6 +3,7 @@ package dev.coppice.repair;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.idshard.ShardRecovery;
@@ -38,6 +39,7 @@ final class ShardRebuild {
       Comparator.comparingLong(Row::version).thenComparing(Row::vector, Arrays::compare);
 
   private final RepairCaller caller;
+  private final CollectionSpec collection;
   private final int[] shardIndexes;
 
   /** The versions of each id that has several. */
@@ -45,7 +47,8 @@ final class ShardRebuild {
 
   private long rowCount;
 
-  ShardRebuild(RepairCaller caller, long[] groupIds) {
+  ShardRebuild(RepairCaller caller, CollectionSpec collection, long[] groupIds) {
+    this.collection = collection;
     this.caller = caller;
     shardIndexes = Arrays.stream(groupIds).mapToInt(Ids::getShardIndex).sorted().toArray();
   }
@@ -72,7 +75,7 @@ final class ShardRebuild {
     rowCount += page.rows().size();
     var rowsByShard = new TreeMap<Integer, List<Insertion>>();
     for (Insertion row : page.rows()) {
-      int shardIndex = findShardIndex(row.id());
+      int shardIndex = collection.findShardIndex(row.id());
       rowsByShard.computeIfAbsent(shardIndex, _ -> new ArrayList<>()).add(row);
     }
     return caller.forEach(
@@ -101,9 +104,11 @@ final class ShardRebuild {
         new PointChanges(
             List.of(new Insertion(newest.id(), newest.version(), 0, newest.vector())),
             olderRows.stream().map(row -> new Removal(row.id(), row.version(), 0, null)).toList());
-    return refillShard(findShardIndex(newest.id()), changes, 0)
+    return refillShard(collection.findShardIndex(newest.id()), changes, 0)
         .thenCompose(
-            _ -> caller.forEach(olderRows, row -> CellUpdater.removeRow(caller, row, newest)));
+            _ ->
+                caller.forEach(
+                    olderRows, row -> CellUpdater.removeRow(caller, collection, row, newest)));
   }
 
   /** Until this entry a shard has no version, so no later repair takes it for complete. */
@@ -124,9 +129,5 @@ final class ShardRebuild {
                 RepairCaller.getResult(
                         outcome.reply(), RefillConflicts.class, Ids.formatGroup(groupId))
                     .storedRows());
-  }
-
-  private int findShardIndex(long id) {
-    return Ids.findShardIndex(id, caller.context.getSettings().shardCount());
   }
 }

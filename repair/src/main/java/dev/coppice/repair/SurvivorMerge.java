@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.repair.RowHolder.Kind;
 import dev.coppice.repair.RowHolder.Observation;
@@ -43,7 +44,7 @@ final class SurvivorMerge {
   private final Ownership ownership;
   private final OrphanAssignment assignment;
   private final RoutingTree orphanTree;
-  private final int shardCount;
+  private final CollectionSpec collection;
   private final int[] shardIndexes;
   private final Function<List<Row>, CompletableFuture<?>> onRows;
   private final CellSurvivors cells;
@@ -58,6 +59,7 @@ final class SurvivorMerge {
   /** {@code shardIndexes} are those of the lost ID shards, sorted. */
   SurvivorMerge(
       RepairCaller caller,
+      CollectionSpec collection,
       Ownership ownership,
       OrphanAssignment assignment,
       int[] shardIndexes,
@@ -67,9 +69,10 @@ final class SurvivorMerge {
     this.assignment = assignment;
     this.shardIndexes = shardIndexes;
     this.onRows = onRows;
-    orphanTree = RoutingTree.create(ownership.getTree().getDimension(), assignment.pathNodes());
-    shardCount = caller.context.getSettings().shardCount();
-    cells = new CellSurvivors(ownership.getTree(), shardCount);
+    orphanTree =
+        RoutingTree.create(ownership.getTree(collection).getDimension(), assignment.pathNodes());
+    this.collection = collection;
+    cells = new CellSurvivors(ownership.getTree(collection), collection);
   }
 
   /**
@@ -81,6 +84,7 @@ final class SurvivorMerge {
       List<RowSource.Halted> survivors, Set<Long> completeGroupIds) {
     Map<Long, List<RowSource.Halted>> survivorsByGroupId =
         survivors.stream()
+            .filter(each -> collection.hasGroup(each.getGroupId()))
             .filter(each -> Ids.isCell(each.getGroupId()) || isLost(getShardIndex(each)))
             .sorted(RowSource.Halted.LOG_ORDER.reversed())
             .collect(
@@ -139,7 +143,7 @@ final class SurvivorMerge {
   }
 
   private void addShard(RowSource source, List<Region> regions) {
-    var holder = new RowHolder(source, Kind.OTHER, shardCount, regions, NO_CHANGES);
+    var holder = new RowHolder(source, Kind.OTHER, collection, regions, NO_CHANGES);
     ranksByHolder.put(holder, ranksByHolder.size());
     holdersByShardIndex
         .computeIfAbsent(Ids.getShardIndex(source.groupId()), _ -> new ArrayList<>())
@@ -212,7 +216,7 @@ final class SurvivorMerge {
             .filter(holder -> !requireNonNull(holder.source.halted()).survivor().hasAllRows())
             .toList();
     List<Long> availableLabels =
-        ownership.getLeafIdsByLabel().entrySet().stream()
+        ownership.getLeafIdsByLabel(collection).entrySet().stream()
             .filter(entry -> entry.getValue().length > 0)
             .map(Map.Entry::getKey)
             .toList();
@@ -250,10 +254,10 @@ final class SurvivorMerge {
             found -> {
               var region =
                   new Region(
-                      vector -> ownership.getTree().findLeaf(vector).owner() == label,
+                      vector -> ownership.getTree(collection).findLeaf(vector).owner() == label,
                       found.watermarks());
               var holder =
-                  new RowHolder(source, Kind.AVAILABLE, shardCount, List.of(region), NO_CHANGES);
+                  new RowHolder(source, Kind.AVAILABLE, collection, List.of(region), NO_CHANGES);
               addObservations(holder, ids, found, observationsById);
             });
   }
@@ -287,7 +291,9 @@ final class SurvivorMerge {
   private <T> CompletableFuture<Void> forEachPage(
       List<T> items, Function<List<T>, CompletableFuture<?>> task) {
     List<List<T>> pages =
-        items.stream().gather(Gatherers.<T>windowFixed(RowReader.getMaxIdCount(caller))).toList();
+        items.stream()
+            .gather(Gatherers.<T>windowFixed(RowReader.getMaxIdCount(caller, collection)))
+            .toList();
     return Futures.forEach(caller.scheduler, pages, 1, task);
   }
 
@@ -300,7 +306,7 @@ final class SurvivorMerge {
   }
 
   private int findShardIndex(long id) {
-    return Ids.findShardIndex(id, shardCount);
+    return collection.findShardIndex(id);
   }
 
   private static int getShardIndex(RowSource.Halted survivor) {

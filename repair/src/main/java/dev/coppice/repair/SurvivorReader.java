@@ -1,6 +1,7 @@
 package dev.coppice.repair;
 
 import dev.coppice.geometry.LeafPaths;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
@@ -135,7 +136,7 @@ final class SurvivorReader {
       switch (command) {
         case CellCommand.Write write -> {
           write.changes().insertions().stream()
-              .filter(insertion -> !isCompleted(regions, insertion))
+              .filter(insertion -> !isCompleted(cell.getCollection(), regions, insertion))
               .forEach(changes.insertions()::add);
           changes.removals().addAll(write.changes().removals());
         }
@@ -167,8 +168,9 @@ final class SurvivorReader {
     return new LeafTransfer(paths, cell.getWatermarks(), List.of());
   }
 
-  private boolean isCompleted(List<LeafTransfer> regions, Insertion insertion) {
-    int shardIndex = Ids.findShardIndex(insertion.id(), context.getSettings().shardCount());
+  private boolean isCompleted(
+      CollectionSpec collection, List<LeafTransfer> regions, Insertion insertion) {
+    int shardIndex = collection.findShardIndex(insertion.id());
     return regions.stream()
         .flatMap(region -> region.watermarks().stream())
         .anyMatch(mark -> mark.shardIndex() == shardIndex && mark.isCompleted(insertion.version()));

@@ -8,6 +8,7 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.CollapsePlanner;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.message.LeafTransfer;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.RecoveryResult.CellSurvivor;
@@ -62,7 +63,7 @@ final class CellSurvivorsTest {
 
     var watermarks = List.of(new Watermark(0, WATERMARK_VERSION, new long[0]));
     var regions = List.of(new LeafTransfer(storedPaths, watermarks, List.of()));
-    var survivors = new CellSurvivors(tree, 1);
+    var survivors = new CellSurvivors(tree, CollectionSpec.createDefault(1, 1));
     survivors.addSurvivor(
         RowSource.createAvailable(LOST_LABEL),
         new CellSurvivor(regions, PointChanges.createMutable(), false),

@@ -3,6 +3,7 @@ package dev.coppice.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.repair.RowHolder.Kind;
 import dev.coppice.repair.RowHolder.Observation;
 import dev.coppice.repair.RowHolder.Region;
@@ -35,7 +36,13 @@ final class RowSelectionTest {
     assertThat(RowSelection.isNewest(OLD, List.of(observeCell(Kind.STABLE, NEW, 0, NEW))))
         .isFalse();
     var removal = new PointChanges(List.of(), List.of(new Removal(ID, OLD.version(), 0, null)));
-    var holder = new RowHolder(RowSource.createAvailable(1), Kind.STABLE, 1, List.of(), removal);
+    var holder =
+        new RowHolder(
+            RowSource.createAvailable(1),
+            Kind.STABLE,
+            CollectionSpec.createDefault(1, 1),
+            List.of(),
+            removal);
     assertThat(RowSelection.isNewest(OLD, List.of(holder.createObservation(ID, List.of(OLD)))))
         .isFalse();
   }
@@ -93,7 +100,11 @@ final class RowSelectionTest {
             vector -> (vector[0] < 0) == (ownedRow.vector()[0] < 0),
             List.of(new Watermark(0, watermarkVersion, new long[0])));
     return new RowHolder(
-            RowSource.createAvailable(1), kind, 1, List.of(region), PointChanges.createMutable())
+            RowSource.createAvailable(1),
+            kind,
+            CollectionSpec.createDefault(1, 1),
+            List.of(region),
+            PointChanges.createMutable())
         .createObservation(ID, List.of(storedRows));
   }
 }

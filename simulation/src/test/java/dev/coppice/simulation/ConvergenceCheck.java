@@ -11,6 +11,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.cell.Cell;
@@ -118,7 +119,7 @@ final class ConvergenceCheck {
   private void checkPoints(SimulatedMachine machine, Replica replica) {
     // The node's map may already hold a refinement that this replica has not applied, so it only
     // shows which points the replica must hold. The cell's own paths also show which it must not.
-    RoutingTree nodeTree = machine.getNode().getContext().map().getTree();
+    RoutingTree nodeTree = machine.getNode().getContext().map().getTree(CollectionSpec.DEFAULT_ID);
     var tree = new RoutingTree(environment.parameters().settings().dimension());
     if (replica.getMachine() instanceof Cell cell) {
       tree.merge(cell.getRegions().pathNodes());
@@ -237,7 +238,7 @@ final class ConvergenceCheck {
 
   private @Nullable String findTreeDefect(Map<Long, Long> ownersByLeafId) {
     for (SimulatedMachine machine : cluster.getMachines()) {
-      RoutingTree tree = machine.getNode().getContext().map().getTree();
+      RoutingTree tree = machine.getNode().getContext().map().getTree(CollectionSpec.DEFAULT_ID);
       List<TreeNode> nodes = tree.getNodes();
       RoutingTree.validate(nodes, tree.getDimension());
       var treeOwners = new TreeMap<Long, Long>();

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.node.Node;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -239,7 +240,8 @@ final class HotspotContainment {
   }
 
   private Placement findPlacement(float[] vector) {
-    return getMap().getPlacement(getMap().getTree().findLikelyLeaf(vector).owner());
+    return getMap()
+        .getPlacement(getMap().getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(vector).owner());
   }
 
   private ClusterMap getMap() {

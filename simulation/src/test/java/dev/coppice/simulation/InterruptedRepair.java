@@ -8,6 +8,7 @@ import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
@@ -154,7 +155,7 @@ final class InterruptedRepair {
   private void writePoints(Server server) {
     ClientCore client = cluster.connect(addresses);
     upsertPoints(client, 0, POINT_COUNT, /* offset= */ 1).forEach(valuesById::put);
-    cluster.waitUntil(() -> getMap(server).getTree().getNodeCount() > 1);
+    cluster.waitUntil(() -> getMap(server).getTree(CollectionSpec.DEFAULT_ID).getNodeCount() > 1);
     upsertPoints(client, 0, 10, /* offset= */ 100).forEach(valuesById::put);
     long[] deletedIds = {15, 55};
     cluster.await(() -> client.delete(deletedIds, null));

@@ -8,6 +8,7 @@ import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.simulation.Operator.Order;
@@ -56,7 +57,14 @@ final class MajorityOutage {
     simulation.convergence.waitUntilConverged();
     tree = new RoutingTree(simulation.environment.parameters().settings().dimension());
     tree.merge(
-        simulation.cluster.chooseMachine().getNode().getContext().map().getTree().getNodes());
+        simulation
+            .cluster
+            .chooseMachine()
+            .getNode()
+            .getContext()
+            .map()
+            .getTree(CollectionSpec.DEFAULT_ID)
+            .getNodes());
   }
 
   static void stopCell(Simulation simulation) {

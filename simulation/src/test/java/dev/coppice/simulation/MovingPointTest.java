@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
@@ -111,7 +112,7 @@ final class MovingPointTest {
 
   private static boolean holdsCellOf(Server server, float value) {
     ClusterMap map = server.node.getContext().map();
-    long label = map.getTree().findLeaf(new float[] {value}).owner();
+    long label = map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(new float[] {value}).owner();
     return requireNonNull(map.getPlacement(label)).hasNode(server.getNodeId());
   }
 

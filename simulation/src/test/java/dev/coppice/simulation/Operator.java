@@ -4,6 +4,7 @@ import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.planner.message.Operation;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
@@ -174,7 +175,7 @@ final class Operator {
   /** Returns an inner node of the leader's routing tree, or the root if there is none. */
   private long chooseInnerNodeId(SimulatedMachine leader) {
     List<Long> ids =
-        leader.getNode().getContext().map().getTree().getNodes().stream()
+        leader.getNode().getContext().map().getTree(CollectionSpec.DEFAULT_ID).getNodes().stream()
             .filter(node -> !node.isLeaf())
             .map(TreeNode::id)
             .toList();

@@ -9,6 +9,7 @@ import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -154,7 +155,8 @@ final class PartitionedRequestTest {
   /** Uses the nodes' current trees, because the planner may merge the cell at any time. */
   private Placement findHomePlacement(Query query) {
     for (SimulatedMachine machine : simulation.cluster.getMachines()) {
-      tree.merge(machine.getNode().getContext().map().getTree().getNodes());
+      tree.merge(
+          machine.getNode().getContext().map().getTree(CollectionSpec.DEFAULT_ID).getNodes());
     }
     return simulation.cluster.getPlacements().get(tree.findLeaf(query.vector()).owner());
   }
@@ -301,7 +303,14 @@ final class PartitionedRequestTest {
     simulation.convergence.waitUntilConverged();
     tree = new RoutingTree(simulation.environment.parameters().settings().dimension());
     tree.merge(
-        simulation.cluster.chooseMachine().getNode().getContext().map().getTree().getNodes());
+        simulation
+            .cluster
+            .chooseMachine()
+            .getNode()
+            .getContext()
+            .map()
+            .getTree(CollectionSpec.DEFAULT_ID)
+            .getNodes());
     addresses = new ArrayList<>(simulation.cluster.getSeeds());
     Collections.shuffle(addresses, simulation.events.getRandom());
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
@@ -126,7 +127,7 @@ final class RecoverySearchTest {
   }
 
   private TreeNode findLeaf(float value) {
-    return getMap().getTree().findLeaf(new float[] {value});
+    return getMap().getTree(CollectionSpec.DEFAULT_ID).findLeaf(new float[] {value});
   }
 
   private long getShardVersion() {

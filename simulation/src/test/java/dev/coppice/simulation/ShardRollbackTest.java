@@ -11,6 +11,7 @@ import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.client.WriteException;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Rpc;
@@ -185,7 +186,13 @@ final class ShardRollbackTest {
   }
 
   private TreeNode findLeaf(float value) {
-    return servers.getFirst().node.getContext().map().getTree().findLeaf(new float[] {value});
+    return servers
+        .getFirst()
+        .node
+        .getContext()
+        .map()
+        .getTree(CollectionSpec.DEFAULT_ID)
+        .findLeaf(new float[] {value});
   }
 
   /** Returns the point's row in the cell of its old value, or null. */

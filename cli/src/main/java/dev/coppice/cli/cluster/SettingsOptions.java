@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.cli.common.Arguments;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Limits;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that are fixed when a cluster is created. */
 public final class SettingsOptions {
-  private static final int MAX_SHARD_COUNT = 65_536;
+
   private static final int MIN_CELL_SIZE = 16;
 
   @Option(
@@ -74,7 +75,7 @@ public final class SettingsOptions {
             "--id-shards",
             requireNonNullElse(shardCount, defaults.shardCount()),
             1,
-            MAX_SHARD_COUNT),
+            Ids.MAX_DEFAULT_SHARD_COUNT),
         Arguments.checkRange(
             "--max-cell-size",
             requireNonNullElse(maxCellSize, defaults.maxCellSize()),

@@ -35,6 +35,6 @@ public record ClusterSettings(
   }
 
   public CollectionSpec getDefaultCollection() {
-    return new CollectionSpec(dimension, shardCount);
+    return CollectionSpec.createDefault(dimension, shardCount);
   }
 }

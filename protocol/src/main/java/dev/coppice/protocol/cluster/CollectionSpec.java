@@ -1,12 +1,50 @@
 package dev.coppice.protocol.cluster;
 
+import java.util.stream.IntStream;
+
 /**
- * The immutable properties of a set of points with one routing tree and its own ID shards. Each
- * cell and ID shard is created with that of its points. A cluster has one collection.
+ * The immutable properties of a collection: a set of points with its own routing tree, cells and ID
+ * shards.
+ *
+ * @param id part of the id of each of its groups; a name that is created again gets a new one
  */
-public record CollectionSpec(int dimension, int shardCount) {
-  /** Returns the index of the ID shard that orders the writes of {@code pointId}. */
+public record CollectionSpec(int id, int dimension, Metric metric, int shardCount) {
+  /** The collection that a cluster is created with, and that holds the data of release 0.6.0. */
+  public static final int DEFAULT_ID = 0;
+
+  public static final String DEFAULT_NAME = "default";
+
+  /** How the distance of two vectors is measured. */
+  public enum Metric {
+    EUCLIDEAN,
+    /** Clients normalize the vectors, so the nodes measure Euclidean distances here too. */
+    COSINE
+  }
+
+  public static CollectionSpec createDefault(int dimension, int shardCount) {
+    return new CollectionSpec(DEFAULT_ID, dimension, Metric.EUCLIDEAN, shardCount);
+  }
+
+  /** Returns the cluster-wide index of the ID shard that orders the writes of {@code pointId}. */
   public int findShardIndex(long pointId) {
-    return Ids.findShardIndex(pointId, shardCount);
+    return getFirstShardIndex() + Ids.findShardIndex(pointId, shardCount);
+  }
+
+  /** Returns the cluster-wide index of the first ID shard. The others follow it. */
+  public int getFirstShardIndex() {
+    return Ids.getFirstShardIndex(id);
+  }
+
+  public IntStream streamShardIndexes() {
+    return IntStream.range(getFirstShardIndex(), getFirstShardIndex() + shardCount);
+  }
+
+  public boolean hasShard(int shardIndex) {
+    return shardIndex >= getFirstShardIndex() && shardIndex - getFirstShardIndex() < shardCount;
+  }
+
+  /** Returns whether the group is a cell or an ID shard of this collection. */
+  public boolean hasGroup(long groupId) {
+    return groupId != Ids.DIRECTORY && Ids.getCollectionId(groupId) == id;
   }
 }

@@ -11,7 +11,14 @@ import java.util.stream.LongStream;
  * One record of the cluster map. Each key has a single writer at a time, so copies merge by keeping
  * the record with the highest version.
  */
-public sealed interface Fact {
+public sealed interface Fact
+    permits Fact.NodeRecord,
+        Fact.Placement,
+        Fact.RetiredCells,
+        Fact.TreeFact,
+        Fact.Recovery,
+        Fact.CacheSet,
+        CollectionRecord {
   /**
    * A node. The directory writes its state, and the node itself the rest; see {@code
    * NodeAnnouncer}.
@@ -148,8 +155,30 @@ public sealed interface Fact {
   @Added
   record CacheSet(long label, long version, long[] nodeIds) implements Fact {}
 
-  /** A node of the routing tree. The log of the cell that owns its region writes it. */
-  record Region(TreeNode node) implements Fact {}
+  /** A node of a routing tree. The log of the cell that owns its region writes it. */
+  sealed interface TreeFact extends Fact {
+    static TreeFact create(int collectionId, TreeNode node) {
+      return collectionId == CollectionSpec.DEFAULT_ID
+          ? new Region(node)
+          : new CollectionRegion(collectionId, node);
+    }
+
+    int collectionId();
+
+    TreeNode node();
+  }
+
+  /** A node of the default collection's tree. */
+  record Region(TreeNode node) implements TreeFact {
+    @Override
+    public int collectionId() {
+      return CollectionSpec.DEFAULT_ID;
+    }
+  }
+
+  /** A node of another collection's tree, which a client of release 0.6.0 skips. */
+  @Added
+  record CollectionRegion(int collectionId, TreeNode node) implements TreeFact {}
 
   /**
    * The state of the latest recovery of lost groups. Its coordinator writes it.

@@ -6,13 +6,16 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
-import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Fact.RetiredCells;
+import dev.coppice.protocol.cluster.Fact.TreeFact;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -27,6 +30,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +58,7 @@ public final class ClusterMap {
   /** The type of a fact. */
   public enum Kind {
     NODE,
+    COLLECTION,
     PLACEMENT,
     REGION,
     RECOVERY,
@@ -61,11 +66,16 @@ public final class ClusterMap {
     CACHE_SET
   }
 
-  /** Identifies the subject of a fact. */
-  public record Key(Kind kind, long id) {}
+  /** Identifies the subject of a fact. Only a region has a {@code collectionId} other than 0. */
+  public record Key(Kind kind, long id, int collectionId) {
+    Key(Kind kind, long id) {
+      this(kind, id, 0);
+    }
+  }
 
   private final long clusterId;
   private final ClusterSettings settings;
+  private final CollectionTable collections;
 
   private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Placement> placements = new Long2ObjectLinkedOpenHashMap<>();
@@ -82,11 +92,11 @@ public final class ClusterMap {
   private Runnable mergeListener = () -> {};
   private @Nullable NodeRecord localNode;
   private @Nullable MapPageRequest nextPageRequest;
-  private RoutingTree tree;
+
   private ClusterHistory history = ClusterHistory.INITIAL;
   private Recovery recovery = Recovery.NONE;
   private long version;
-  private long treeChangeCount;
+
   private long mergeCount;
   private int committedFeatureLevel;
   private int enabledFeatureLevel;
@@ -94,13 +104,10 @@ public final class ClusterMap {
   public ClusterMap(long clusterId, ClusterSettings settings) {
     this.clusterId = clusterId;
     this.settings = settings;
-    tree = createEmptyTree(settings.dimension());
-  }
-
-  private RoutingTree createEmptyTree(int dimension) {
-    var emptyTree = new RoutingTree(dimension);
-    emptyTree.setRemovalListener(nodeId -> removeKey(new Key(Kind.REGION, nodeId)));
-    return emptyTree;
+    collections =
+        new CollectionTable(
+            settings,
+            (collectionId, nodeId) -> removeKey(new Key(Kind.REGION, nodeId, collectionId)));
   }
 
   /** Returns the map that a complete delta describes, or an incomplete one for a summary. */
@@ -143,7 +150,7 @@ public final class ClusterMap {
     retiredCellsByBlockIndex.clear();
     publishedVersions.clear();
     keysByPublishedVersion.clear();
-    tree = createEmptyTree(settings.dimension());
+    collections.clear();
     recovery = Recovery.NONE;
     version = 0;
     history = firstPage.delta().getHistory();
@@ -179,14 +186,29 @@ public final class ClusterMap {
     return version;
   }
 
-  /** Returns the tree, which the caller must not modify. */
-  public RoutingTree getTree() {
-    return tree;
+  /** Returns the collections, which the caller must not modify. */
+  public CollectionTable getCollections() {
+    return collections;
+  }
+
+  /** Returns the collection of a cell or an ID shard. The map must have had its record. */
+  public CollectionSpec getCollectionOf(long groupId) {
+    return collections.getRecord(Ids.getCollectionId(groupId)).spec();
+  }
+
+  /** See {@link CollectionTable#getTree}. */
+  public RoutingTree getTree(int collectionId) {
+    return collections.getTree(collectionId);
+  }
+
+  /** Returns the tree of the collection of a cell or an ID shard. */
+  public RoutingTree getTreeOf(long groupId) {
+    return collections.getTree(Ids.getCollectionId(groupId));
   }
 
   /** Returns a number that changes whenever the tree does. */
-  public long getTreeChangeCount() {
-    return treeChangeCount;
+  public long getTreeChangeCount(int collectionId) {
+    return collections.getTreeChangeCount(collectionId);
   }
 
   public @Nullable NodeRecord getNode(long nodeId) {
@@ -220,8 +242,14 @@ public final class ClusterMap {
 
   public @Nullable Placement getPlacement(long groupId) {
     Placement placement = placements.get(groupId);
-    if (placement != null || !Ids.isCell(groupId)) {
+    if (placement != null) {
       return placement;
+    }
+    if (collections.isDeleted(Ids.getCollectionId(groupId))) {
+      return Placement.createRetired(groupId);
+    }
+    if (!Ids.isCell(groupId)) {
+      return null;
     }
     RetiredCells block = retiredCellsByBlockIndex.get(groupId / RetiredCells.BLOCK_SIZE);
     return block != null && block.contains(groupId) ? Placement.createRetired(groupId) : null;
@@ -357,6 +385,9 @@ public final class ClusterMap {
 
   /** Returns whether {@code fact} is newer than the record that the map holds for its key. */
   public boolean isNewer(Fact fact) {
+    if (collections.isDeleted(getCollectionId(fact))) {
+      return false;
+    }
     if (fact instanceof CacheSet cacheSet && isRetired(cacheSet.label())) {
       return false;
     }
@@ -442,6 +473,37 @@ public final class ClusterMap {
         history.evictions());
   }
 
+  /** Returns the collection with whose deletion the fact ends, or else the default one. */
+  private static int getCollectionId(Fact fact) {
+    return switch (fact) {
+      case Placement placement -> Ids.getCollectionId(placement.groupId());
+      case RetiredCells block -> Ids.getCollectionId(block.blockIndex() * RetiredCells.BLOCK_SIZE);
+      case TreeFact region -> region.collectionId();
+      case CollectionRecord record -> record.getId();
+      case CacheSet caches -> Ids.getCollectionId(caches.label());
+      case NodeRecord _, Recovery _ -> CollectionSpec.DEFAULT_ID;
+    };
+  }
+
+  private void addCollection(CollectionRecord record) {
+    collections.putRecord(record);
+    if (record.isDeleted()) {
+      List<Fact> obsoleteFacts =
+          Stream.of(placements, retiredCellsByBlockIndex, cacheSets)
+              .<Fact>flatMap(facts -> facts.values().stream())
+              .filter(fact -> getCollectionId(fact) == record.getId())
+              .toList();
+      for (Fact fact : obsoleteFacts) {
+        Key key = getKey(fact);
+        (fact instanceof Placement
+                ? placements
+                : fact instanceof CacheSet ? cacheSets : retiredCellsByBlockIndex)
+            .remove(key.id());
+        removeKey(key);
+      }
+    }
+  }
+
   private Fact uniteWithCurrent(Fact fact) {
     return fact instanceof RetiredCells block
         ? block.unite(retiredCellsByBlockIndex.getOrDefault(block.blockIndex(), block))
@@ -468,10 +530,12 @@ public final class ClusterMap {
   private void mergeFacts(List<? extends Fact> facts, IntToLongFunction getPublishedVersion) {
     mergeCount++;
     var changedFacts = new ArrayList<Fact>();
-    var treeNodes = new ArrayList<TreeNode>();
+    var nodesByCollectionId = new LinkedHashMap<Integer, List<TreeNode>>();
     for (Fact fact : facts) {
-      if (fact instanceof Region region) {
-        treeNodes.add(region.node());
+      if (fact instanceof TreeFact region) {
+        nodesByCollectionId
+            .computeIfAbsent(region.collectionId(), _ -> new ArrayList<>())
+            .add(region.node());
       } else if (isNewer(fact)) {
         changedFacts.add(fact);
         if (fact instanceof Placement placement) {
@@ -483,6 +547,8 @@ public final class ClusterMap {
           cacheSets.put(cacheSet.label(), cacheSet);
         } else if (uniteWithCurrent(fact) instanceof RetiredCells block) {
           addRetiredCells(block);
+        } else if (fact instanceof CollectionRecord record) {
+          addCollection(record);
         } else if (fact instanceof Recovery newRecovery) {
           recovery = newRecovery;
         } else if (fact instanceof NodeRecord node && nodes.put(node.nodeId(), node) == null) {
@@ -490,12 +556,11 @@ public final class ClusterMap {
         }
       }
     }
-    if (!treeNodes.isEmpty()) {
-      for (TreeNode node : tree.merge(treeNodes)) {
-        changedFacts.add(new Region(node));
-        treeChangeCount++;
-      }
-    }
+    nodesByCollectionId.forEach(
+        (collectionId, treeNodes) ->
+            collections
+                .mergeNodes(collectionId, treeNodes)
+                .forEach(node -> changedFacts.add(TreeFact.create(collectionId, node))));
     changedFacts.forEach(fact -> removeKey(getKey(fact)));
     for (int index = 0; index < facts.size(); index++) {
       recordPublication(uniteWithCurrent(facts.get(index)), getPublishedVersion.applyAsLong(index));
@@ -541,9 +606,13 @@ public final class ClusterMap {
       case RETIRED_CELLS -> retiredCellsByBlockIndex.get(key.id());
       case RECOVERY -> recovery;
       case CACHE_SET -> cacheSets.get(key.id());
+      case COLLECTION -> collections.findRecord((int) key.id());
       case REGION -> {
-        TreeNode node = tree.getNode(key.id());
-        yield node == null ? null : new Region(node);
+        TreeNode node =
+            collections.findRecord(key.collectionId()) == null
+                ? null
+                : getTree(key.collectionId()).getNode(key.id());
+        yield node == null ? null : TreeFact.create(key.collectionId(), node);
       }
     };
   }
@@ -552,7 +621,8 @@ public final class ClusterMap {
     return switch (fact) {
       case NodeRecord node -> new Key(Kind.NODE, node.nodeId());
       case Placement placement -> new Key(Kind.PLACEMENT, placement.groupId());
-      case Region region -> new Key(Kind.REGION, region.node().id());
+      case TreeFact region -> new Key(Kind.REGION, region.node().id(), region.collectionId());
+      case CollectionRecord record -> new Key(Kind.COLLECTION, record.getId());
       case Recovery _ -> new Key(Kind.RECOVERY, 0);
       case CacheSet cacheSet -> new Key(Kind.CACHE_SET, cacheSet.label());
       case RetiredCells block -> new Key(Kind.RETIRED_CELLS, block.blockIndex());
@@ -563,7 +633,8 @@ public final class ClusterMap {
     return switch (fact) {
       case NodeRecord node -> node.version();
       case Placement placement -> placement.version();
-      case Region region -> region.node().version();
+      case TreeFact region -> region.node().version();
+      case CollectionRecord record -> record.version();
       case Recovery state -> state.version();
       case CacheSet cacheSet -> cacheSet.version();
       case RetiredCells block -> block.getCount();

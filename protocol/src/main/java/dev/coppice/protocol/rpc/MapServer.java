@@ -3,9 +3,10 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.Division;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.cluster.Fact.TreeFact;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.MapMessage.MapCursor;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
@@ -96,7 +97,7 @@ public final class MapServer {
   public static MapDelta createJoinDelta(ClusterMap map) {
     return isLarge(map.streamFacts(0, 0))
         ? map.createDelta(
-            map.streamFacts(0, 0).filter(fact -> !(fact instanceof Region)).toList(),
+            map.streamFacts(0, 0).filter(fact -> !(fact instanceof TreeFact)).toList(),
             MapDelta.SUMMARY_VERSION)
         : map.createDelta(0);
   }
@@ -152,8 +153,9 @@ public final class MapServer {
   }
 
   /**
-   * Returns the present facts in pages. The first has all that requests need: the nodes, the ID
-   * shards and the root. Each access builds its page, so that no call takes long in a large map.
+   * Returns the present facts in pages. The first has all that requests need: the nodes, the
+   * collections, the ID shards and the first root. Each access builds its page, so that no call
+   * takes long in a large map.
    */
   public static List<MapDelta> splitMap(ClusterMap map) {
     var facts = new ArrayList<Fact>(map.getNodes());
@@ -161,8 +163,13 @@ public final class MapServer {
     if (map.getRecovery().version() > 0) {
       facts.add(map.getRecovery());
     }
+    map.getCollections().streamRecords().filter(record -> record.version() > 1).forEach(facts::add);
     int rootIndex = facts.size();
-    map.getTree().getNodes().forEach(node -> facts.add(new Region(node)));
+    for (CollectionSpec collection : map.getCollections().getSpecs()) {
+      map.getTree(collection.id())
+          .getNodes()
+          .forEach(node -> facts.add(TreeFact.create(collection.id(), node)));
+    }
     map.getPlacements().stream().filter(group -> Ids.isCell(group.groupId())).forEach(facts::add);
     facts.addAll(map.getRetiredCells());
     facts.addAll(map.getCacheSets());
@@ -193,7 +200,7 @@ public final class MapServer {
   }
 
   private static long estimateBytes(Fact fact) {
-    Division division = fact instanceof Region region ? region.node().division() : null;
+    Division division = fact instanceof TreeFact region ? region.node().division() : null;
     return TYPICAL_FACT_BYTES
         + (division == null ? 0 : Float.BYTES * (long) division.centers().length);
   }

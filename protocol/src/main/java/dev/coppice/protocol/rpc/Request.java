@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -8,6 +9,11 @@ import dev.coppice.protocol.runtime.Role;
 /** A received request or one-way message, and the means to answer it. */
 public interface Request {
   Message getMessage();
+
+  /** Returns the collection that a search, or a read of an id, addresses. */
+  default int getCollectionId() {
+    return CollectionSpec.DEFAULT_ID;
+  }
 
   Role getRole();
 

@@ -74,7 +74,7 @@ public final class EvictionService {
     if (isEvicted || evictionCheck.tryHold(request)) {
       return true;
     }
-    Message refusal = fence.findRefusal(request.getMessage());
+    Message refusal = fence.findRefusal(request.getMessage(), request.getCollectionId());
     if (refusal != null) {
       request.reply(refusal);
       if (request.getMessage() instanceof NodeReport report) {

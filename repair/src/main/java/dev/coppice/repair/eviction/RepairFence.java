@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
@@ -69,8 +70,13 @@ public final class RepairFence {
     isEstablished = !map.getRecovery().isRunning() && isAdmitted();
   }
 
-  /** Returns the reply that refuses {@code message}, or null if it may proceed. */
+  /** The same for a request that names no collection. */
   @Nullable Message findRefusal(Message message) {
+    return findRefusal(message, CollectionSpec.DEFAULT_ID);
+  }
+
+  /** Returns the reply that refuses {@code message}, or null if it may proceed. */
+  @Nullable Message findRefusal(Message message, int collectionId) {
     Recovery recovery = map.getRecovery();
     if (recovery.version() == 0) {
       return null;
@@ -96,7 +102,8 @@ public final class RepairFence {
               ErrorCode.UNAVAILABLE,
               "a recovery has evicted the node at " + report.node().address());
       case GetRequest get ->
-          checkReadable(Ids.findShardIndex(get.id(), map.getSettings().shardCount()));
+          checkReadable(
+              map.getCollections().getRecord(collectionId).spec().findShardIndex(get.id()));
       case ExportRequest export -> checkReadable(export.shardIndex());
       case WriteRequest write -> checkWritable(write);
       default -> null;

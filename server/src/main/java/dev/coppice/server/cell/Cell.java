@@ -9,7 +9,6 @@ import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.CellCommand.Abort;
@@ -114,7 +113,7 @@ public final class Cell implements StateMachine {
     this.collection = collection;
     this.label = label;
     startNanos = context.nanoTime();
-    regionPublisher = new RegionPublisher(context);
+    regionPublisher = new RegionPublisher(context, collection.id());
     stagger = new ReplicaStagger(context, label);
     departures =
         new DepartureLog(context.caches().departureCounter(), context.caches().departures());
@@ -334,12 +333,12 @@ public final class Cell implements StateMachine {
     watermarks.merge(write.watermarks());
     var unownedLeafIds = new LongLinkedOpenHashSet();
     PointChanges accepted = PointChanges.createMutable();
-    int shardCount = collection.shardCount();
+
     for (PointChanges.Insertion insertion : write.changes().insertions()) {
       if (!isWritable(insertion.leafId())) {
         unownedLeafIds.add(insertion.leafId());
       } else if (!watermarks.isCompleted(
-          Ids.findShardIndex(insertion.id(), shardCount), insertion.version())) {
+          collection.findShardIndex(insertion.id()), insertion.version())) {
         accepted.insertions().add(insertion);
       }
     }
@@ -505,6 +504,6 @@ public final class Cell implements StateMachine {
       facts.add(Placement.createRetired(label));
     }
     regionPublisher.publish(paths, facts);
-    regions = regions.shareCenters(context.map().getTree());
+    regions = regions.shareCenters(context.map().getTree(collection.id()));
   }
 }

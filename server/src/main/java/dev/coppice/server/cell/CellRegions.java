@@ -15,7 +15,8 @@ import java.util.Optional;
  * @param epoch increases with each change, so that a plan made for older regions is refused
  * @param pathNodes the {@link LeafPaths#nodes} of the owned leaves
  * @param leafIds the owned leaves, sorted
- * @param nextNodeId the first tree node id that the cell has not used; ids start with the label
+ * @param nextNodeId the first tree node id that the cell has not used; ids start with the cell
+ *     number
  * @param plannedGroups the leaves of each cell that a bulk import or a subtree rebuild expects this
  *     cell to split into
  * @param partialNodes the other ancestors of the owned leaves
@@ -31,12 +32,12 @@ public record CellRegions(
 
   /** The first cell starts with all of space, and every other cell with nothing. */
   public static CellRegions createInitial(long label) {
-    boolean isFirst = label == Ids.FIRST_LABEL;
+    boolean isFirst = Ids.isFirstCell(label);
     return new CellRegions(
         0,
         isFirst ? List.of(TreeNode.createLeaf(TreeNode.ROOT_ID, label)) : List.of(),
         isFirst ? new long[] {TreeNode.ROOT_ID} : new long[0],
-        label << LABEL_SHIFT,
+        Ids.getCellNumber(label) << LABEL_SHIFT,
         List.of(),
         List.of());
   }
@@ -97,7 +98,7 @@ public record CellRegions(
     long[] newLeafIds = paths.getLeafIds();
     long newNextNodeId = nextNodeId;
     for (TreeNode node : changes.nodes()) {
-      if (node.id() >>> LABEL_SHIFT == label) {
+      if (node.id() >>> LABEL_SHIFT == Ids.getCellNumber(label)) {
         newNextNodeId = Math.max(newNextNodeId, node.id() + 1);
       }
     }

@@ -6,7 +6,6 @@ import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
@@ -22,9 +21,11 @@ final class RegionPublisher {
   private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final NodeContext context;
+  private final int collectionId;
   private Scheduler.@Nullable Timer retryTimer;
 
-  RegionPublisher(NodeContext context) {
+  RegionPublisher(NodeContext context, int collectionId) {
+    this.collectionId = collectionId;
     this.context = context;
   }
 
@@ -32,7 +33,8 @@ final class RegionPublisher {
   void publish(List<LeafPaths> paths, List<Fact> otherFacts) {
     cancelRetry();
     var facts = new ArrayList<Fact>();
-    paths.forEach(each -> each.nodes().forEach(node -> facts.add(new Region(node))));
+    paths.forEach(
+        each -> each.nodes().forEach(node -> facts.add(Fact.TreeFact.create(collectionId, node))));
     facts.addAll(otherFacts);
     context.map().learnFacts(facts);
     if (paths.stream().anyMatch(this::isIncompleteInMap)) {
@@ -50,7 +52,7 @@ final class RegionPublisher {
 
   /** Also true while the map is so far ahead of this replica that it has removed a leaf. */
   private boolean isIncompleteInMap(LeafPaths paths) {
-    RoutingTree tree = context.map().getTree();
+    RoutingTree tree = context.map().getTree(collectionId);
     return !paths.partialNodes().isEmpty()
         && paths.nodes().stream()
             .filter(TreeNode::isLeaf)

@@ -132,7 +132,7 @@ public final class Directory implements StateMachine {
   /** Counts outcomes, because a leader may decline an order. */
   private void countChange(Placement placement) {
     Placement old = map.getPlacement(placement.groupId());
-    boolean isSplit = old == null && placement.groupId() != Ids.FIRST_LABEL;
+    boolean isSplit = old == null && !Ids.isFirstCell(placement.groupId());
     long newVoterCount = 0;
     long learnerChangeCount = 0;
     if (old != null && !placement.isRetired()) {

@@ -26,7 +26,7 @@ record CellSampler(NodeContext context, Cell cell) {
 
   /** Returns a supplier, for any thread, of a copy of the node's current routing tree. */
   Supplier<RoutingTree> captureTree() {
-    List<TreeNode> nodes = context.map().getTree().getNodes();
+    List<TreeNode> nodes = context.map().getTree(cell.getCollection().id()).getNodes();
     int dimension = cell.getCollection().dimension();
     return () -> RoutingTree.create(dimension, nodes);
   }
@@ -39,7 +39,8 @@ record CellSampler(NodeContext context, Cell cell) {
   <T> void submitTask(
       Workers.Lane lane, int maxPointCount, Task<T> task, Consumer<Optional<T>> onDone) {
     CellRegions regions = cell.getRegions();
-    Optional<List<TreeNode>> pathNodes = regions.findCompletePaths(context.map().getTree());
+    Optional<List<TreeNode>> pathNodes =
+        regions.findCompletePaths(context.map().getTree(cell.getCollection().id()));
     if (pathNodes.isEmpty()) {
       context.scheduler().defer(() -> onDone.accept(Optional.empty()));
       return;

@@ -79,7 +79,7 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
   static List<TreeNode> planCollapse(NodeContext context, Cell cell) {
     CellRegions regions = cell.getRegions();
     return regions
-        .findCompletePaths(context.map().getTree())
+        .findCompletePaths(context.map().getTree(cell.getCollection().id()))
         .map(paths -> CollapsePlanner.planCollapse(paths, regions.leafIds(), cell.getLabel()))
         .orElse(List.of());
   }

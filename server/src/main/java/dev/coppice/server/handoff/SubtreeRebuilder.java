@@ -92,7 +92,7 @@ final class SubtreeRebuilder {
   }
 
   private long[] findOwners() {
-    return context.map().getTree().findOwners(order.subtreeId());
+    return context.map().getTreeOf(order.groupId()).findOwners(order.subtreeId());
   }
 
   private void fetchSamples(long[] ownerLabels) {

@@ -110,7 +110,7 @@ public final class DirectoryStatus {
                   historyCopy);
           var builder =
               new StatusBuilder(
-                  mapCopy, mapCopy.getTree().getNodeCount(), observations, view, null);
+                  mapCopy, mapCopy.getCollections().countTreeNodes(), observations, view, null);
           Runnable sendReplies = batch.prepareReplies(builder);
           return () -> {
             leaderlessSinceNanos = next;

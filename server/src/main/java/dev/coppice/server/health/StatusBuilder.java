@@ -381,7 +381,10 @@ final class StatusBuilder {
   }
 
   private List<GroupStatus> describeCells() {
-    return LongStream.concat(listOwnersDepthFirst(map.getTree()), groups.keySet().longStream())
+    return LongStream.concat(
+            map.getCollections().getSpecs().stream()
+                .flatMapToLong(collection -> listOwnersDepthFirst(map.getTree(collection.id()))),
+            groups.keySet().longStream())
         .filter(id -> Ids.isCell(id) && groups.containsKey(id))
         .distinct()
         .mapToObj(groups::get)

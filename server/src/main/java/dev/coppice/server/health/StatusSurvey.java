@@ -77,7 +77,7 @@ public final class StatusSurvey {
     StatusBatch batch = requests;
     requests = new StatusBatch();
     List<Placement> placements = context.map().getActivePlacements();
-    int treeNodeCount = context.map().getTree().getNodeCount();
+    int treeNodeCount = context.map().getCollections().countTreeNodes();
     var mapCopy = new ClusterMap(context.map().getClusterId(), context.getSettings());
     Problem problem = ProblemFinder.createDirectoryProblem(context.rpc());
     context

@@ -3,6 +3,7 @@ package dev.coppice.server.loop;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -100,7 +101,12 @@ final class QueryServices {
     return owner.validator().test(message, role)
         && switch (message) {
           case SearchRequest search ->
-              scanner.canScan(context.map().getTree().findLeaf(search.vector()).owner());
+              scanner.canScan(
+                  context
+                      .map()
+                      .getTree(CollectionSpec.DEFAULT_ID)
+                      .findLeaf(search.vector())
+                      .owner());
           case ScanRequest scan -> scanner.canScan(scan.labels());
           case ReadProbe _ -> true;
           default -> false;

@@ -43,7 +43,7 @@ final class CoVisitSampler {
     var labels = new LongLinkedOpenHashSet();
     for (QueryBall query : queries) {
       labels.clear();
-      map.getTree()
+      map.getTree(cell.getCollection().id())
           .findLeaves(
               query.center(),
               query.radius() * query.radius(),

@@ -43,6 +43,7 @@ final class LeafCoverage {
   private record DepartureKey(long id, long newVersion) {}
 
   private final ClusterMap map;
+  private final int collectionId;
   private final float[] query;
   private final Long2ObjectMap<CellRead> reads = new Long2ObjectLinkedOpenHashMap<>(4);
   private final Map<DepartureKey, SeenDeparture> departures = new LinkedHashMap<>();
@@ -57,7 +58,8 @@ final class LeafCoverage {
   private double candidatesSquaredRadius;
   private int scanCount;
 
-  LeafCoverage(ClusterMap map, float[] query) {
+  LeafCoverage(ClusterMap map, int collectionId, float[] query) {
+    this.collectionId = collectionId;
     this.map = map;
     this.query = query;
   }
@@ -109,7 +111,7 @@ final class LeafCoverage {
     double squaredRadius = neighbors.getSquaredRadius();
     double radius = Math.nextUp(Math.sqrt(squaredRadius));
     // A stored bound is looser than the tree's own test, which must decide whether a query fails.
-    if (candidatesTreeChangeCount != map.getTreeChangeCount()
+    if (candidatesTreeChangeCount != map.getTreeChangeCount(collectionId)
         || (squaredRadius < candidatesSquaredRadius && hasFailedRead())) {
       findCandidates(squaredRadius);
     }
@@ -141,7 +143,7 @@ final class LeafCoverage {
           && neighbors.isCandidate(departure.id(), departure.computeMaxSquaredDistance(query))) {
         // The insertion preceded the departure, so any scan sent after this record was seen finds
         // it.
-        TreeNode leaf = map.getTree().findLeaf(departure.newVector());
+        TreeNode leaf = map.getTree(collectionId).findLeaf(departure.newVector());
         if (!isCovered(leaf, seen.scanCount())) {
           neededCells.put(leaf.owner(), 0);
         }
@@ -158,7 +160,7 @@ final class LeafCoverage {
    */
   Long2DoubleMap findFurtherCells(NeighborMerger neighbors, int maxCount) {
     var cells = new Long2DoubleLinkedOpenHashMap();
-    if (candidatesTreeChangeCount != map.getTreeChangeCount()) {
+    if (candidatesTreeChangeCount != map.getTreeChangeCount(collectionId)) {
       return cells;
     }
     double radius = Math.nextUp(Math.sqrt(neighbors.getSquaredRadius()));
@@ -185,10 +187,10 @@ final class LeafCoverage {
 
   private void findCandidates(double squaredRadius) {
     candidatesSquaredRadius = squaredRadius;
-    candidatesTreeChangeCount = map.getTreeChangeCount();
+    candidatesTreeChangeCount = map.getTreeChangeCount(collectionId);
     candidates.clear();
     laterCandidates.clear();
-    map.getTree()
+    map.getTree(collectionId)
         .findLeaves(
             query,
             squaredRadius,

@@ -44,10 +44,12 @@ public final class QueryCoordinator {
     if (activeBytes > maxActiveBytes
         || admission.shouldRefuseQuery(CostClass.classify(scanNanos, message), nowNanos)) {
       localScanner.recordDemand(
-          context.map().getTree().findLikelyLeaf(message.vector()).owner(), message.demandCount());
+          context.map().getTree(request.getCollectionId()).findLikelyLeaf(message.vector()).owner(),
+          message.demandCount());
       query.onReply(new BusyReply(query.createFeedback(scanNanos, 0, true).pauseMicros()));
     } else {
-      QueryExecution.start(context, localScanner, peerCursors, message, query, nowNanos);
+      QueryExecution.start(
+          context, localScanner, peerCursors, request.getCollectionId(), message, query, nowNanos);
     }
   }
 

@@ -77,6 +77,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   private final NodeContext context;
   private final LocalScanner localScanner;
+  private final int collectionId;
   private final SearchRequest message;
   private final Listener listener;
   private final long startNanos;
@@ -116,6 +117,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private QueryExecution(
       NodeContext context,
       LocalScanner localScanner,
+      int collectionId,
       SearchRequest message,
       long deadlineNanos,
       CellTimeouts timeouts,
@@ -124,6 +126,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       long nowNanos) {
     this.context = context;
     this.localScanner = localScanner;
+    this.collectionId = collectionId;
     this.message = message;
     this.deadlineNanos = deadlineNanos;
     this.timeouts = timeouts;
@@ -131,9 +134,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
     this.listener = listener;
     isPartialPossible = message.allowPartial();
     startNanos = nowNanos;
-    startBallChangeCount = context.map().getTree().getBallChangeCount();
+    startBallChangeCount = context.map().getTree(collectionId).getBallChangeCount();
     neighbors = new NeighborMerger(message.k(), computeSquaredRadius(message.maxDistance()));
-    coverage = new LeafCoverage(context.map(), message.vector());
+    coverage = new LeafCoverage(context.map(), collectionId, message.vector());
     dispatcher = new ScanDispatcher(context, localScanner, this, timeouts, window, deadlineNanos);
   }
 
@@ -141,6 +144,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       NodeContext context,
       LocalScanner localScanner,
       PeerCursors peerCursors,
+      int collectionId,
       SearchRequest message,
       Listener listener,
       long nowNanos) {
@@ -150,6 +154,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
         new QueryExecution(
             context,
             localScanner,
+            collectionId,
             message,
             deadlineNanos,
             new CellTimeouts(context, message, deadlineNanos),
@@ -171,7 +176,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   private void scanHomeCell() {
-    homeLabel = context.map().getTree().findLeaf(message.vector()).owner();
+    homeLabel = context.map().getTree(collectionId).findLeaf(message.vector()).owner();
     queryNanos = getScanNanos();
     if (isUnreadyReadReplica(homeLabel)) {
       localScanner.recordDemand(homeLabel, demandCount);
@@ -297,7 +302,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (read == null
         || read.failure == null
         || coverage.getScanCount() > 1
-        || context.map().getTree().findLeaf(message.vector()).owner() != homeLabel) {
+        || context.map().getTree(collectionId).findLeaf(message.vector()).owner() != homeLabel) {
       return false;
     }
     isPartialPossible &= read.failure.code() != ErrorCode.OVERLOADED;
@@ -458,7 +463,15 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
     var next =
         new QueryExecution(
-            context, localScanner, message, deadlineNanos, timeouts, window, listener, nowNanos);
+            context,
+            localScanner,
+            collectionId,
+            message,
+            deadlineNanos,
+            timeouts,
+            window,
+            listener,
+            nowNanos);
     next.startBallChangeCount = startBallChangeCount;
     next.homeReply = homeReply.createSuccessor();
     next.scanHomeCell();
@@ -468,7 +481,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private boolean hasDroppedBall() {
     return context
         .map()
-        .getTree()
+        .getTree(collectionId)
         .hasEnlargedLeaves(startBallChangeCount, message.vector(), neighbors.getSquaredRadius());
   }
 
@@ -497,6 +510,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
               new QueryExecution(
                   context,
                   localScanner,
+                  collectionId,
                   message,
                   deadlineNanos,
                   timeouts,

@@ -559,7 +559,7 @@ public final class ReplicaSet {
   /** Verifies and opens the stores of {@code image} off the owner thread. */
   public void openStores(
       long groupId, MachineImage image, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
-    int dimension = context.getSettings().dimension();
+    int dimension = context.map().getCollectionOf(groupId).dimension();
     var stores = new ArrayList<PointStore>();
     context
         .workers()
@@ -610,6 +610,11 @@ public final class ReplicaSet {
   private @Nullable Replica createReplica(
       long groupId, long memberId, @Nullable Configuration firstConfiguration) {
     Placement placement = context.map().getPlacement(groupId);
+    if (context.map().getCollections().findRecord(Ids.getCollectionId(groupId)) == null) {
+      // The state machine needs the dimension. The sender repeats its message.
+      context.synchronizer().refresh(null);
+      return null;
+    }
     if (store.isRemoved(groupId, memberId)
         || (placement != null && isExcluded(placement, memberId))) {
       return null;

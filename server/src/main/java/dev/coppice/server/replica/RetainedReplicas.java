@@ -1,6 +1,7 @@
 package dev.coppice.server.replica;
 
 import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.replica.snapshot.PinnedImage;
@@ -16,6 +17,11 @@ import java.util.TreeMap;
  * subject id no group has.
  */
 public final class RetainedReplicas {
+
+  /** Marks a subject id whose low {@link #WIDE_ID_BITS} are the group id; otherwise 32 are. */
+  private static final long WIDE_ID_FLAG = 1L << 61;
+
+  private static final int WIDE_ID_BITS = 54;
 
   private record Copy(ReplicaCheckpoint checkpoint, StateMachine machine) {}
 
@@ -50,10 +56,7 @@ public final class RetainedReplicas {
 
     long groupId = replica.getGroupId();
     long memberId = replica.getRaft().getMemberId();
-    long subjectId =
-        Long.MIN_VALUE
-            | Ids.getIncarnation(memberId) << Integer.SIZE
-            | Integer.toUnsignedLong(Math.toIntExact(groupId));
+    long subjectId = chooseSubjectId(groupId, memberId);
     try (var pinned = new PinnedImage(replica.getMachine())) {
       var checkpoint =
           new ReplicaCheckpoint(
@@ -64,7 +67,7 @@ public final class RetainedReplicas {
               .map(
                   manifest ->
                       PointStore.open(
-                          context.getSettings().dimension(),
+                          context.map().getCollectionOf(groupId).dimension(),
                           Ids.isCell(groupId),
                           context.catalog(),
                           context.tuning().store(),
@@ -127,7 +130,25 @@ public final class RetainedReplicas {
     }
   }
 
+  /** The id of a group outside the default collection leaves no bits for the incarnation. */
+  private long chooseSubjectId(long groupId, long memberId) {
+    if (Ids.getCollectionId(groupId) == CollectionSpec.DEFAULT_ID) {
+      return Long.MIN_VALUE
+          | Ids.getIncarnation(memberId) << Integer.SIZE
+          | Integer.toUnsignedLong(Math.toIntExact(groupId));
+    }
+    long subjectId = Long.MIN_VALUE | WIDE_ID_FLAG | (groupId & ((1L << WIDE_ID_BITS) - 1));
+    for (Copy copy;
+        (copy = copiesBySubjectId.get(subjectId)) != null
+            && copy.checkpoint().memberId() != memberId; ) {
+      subjectId += 1L << WIDE_ID_BITS;
+    }
+    return subjectId;
+  }
+
   private static long getGroupId(ReplicaCheckpoint checkpoint) {
-    return (int) checkpoint.groupId();
+    long subjectId = checkpoint.groupId();
+    int otherBitCount = Long.SIZE - ((subjectId & WIDE_ID_FLAG) == 0 ? Integer.SIZE : WIDE_ID_BITS);
+    return subjectId << otherBitCount >> otherBitCount;
   }
 }

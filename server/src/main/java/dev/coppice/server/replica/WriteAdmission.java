@@ -52,7 +52,6 @@ public final class WriteAdmission {
   private final WriteThrottle smallCellThrottle;
   private final WriteThrottle largeCellThrottle;
 
-  private final double rowCost;
   private IntSupplier queryDelayMicros = () -> 0;
   private long nextSampleNanos;
   private long sampledScanNanos;
@@ -64,7 +63,7 @@ public final class WriteAdmission {
     this.context = context;
     this.memory = memory;
     pacer = new WritePacer(context.scheduler(), () -> context.counters().get(Counter.SCAN_NANOS));
-    rowCost = (1 + context.getSettings().dimension() / REFERENCE_DIMENSION) / 2;
+
     smallWrites = createQueue(handler);
     largeWrites = createQueue(handler);
     smallCellThrottle = createThrottle(CELL_FACTOR);
@@ -85,7 +84,11 @@ public final class WriteAdmission {
         Math.max(
             MIN_CLIENT_WINDOW_BYTES, context.tuning().writeMemoryBytes() / CLIENT_WINDOW_DIVISOR),
         WritePacer.WRITE_PERIOD_MILLIS,
-        rowCount -> !memory.isFull() && tryAcquire(throttle, rowCount),
+        write ->
+            !memory.isFull()
+                && tryAcquire(
+                    throttle,
+                    write.ids().length * getRowCost(Ids.getShardGroupId(write.shardIndex()))),
         handler);
   }
 
@@ -126,7 +129,7 @@ public final class WriteAdmission {
     int rowCount = write.changes().insertions().size();
     return tryAcquire(
         rowCount <= CELL_FACTOR * MAX_SMALL_ROW_COUNT ? smallCellThrottle : largeCellThrottle,
-        rowCount);
+        rowCount * getRowCost(write.groupId()));
   }
 
   /** See {@link WritePacer#scheduleCommit}. */
@@ -134,7 +137,11 @@ public final class WriteAdmission {
     pacer.scheduleCommit(commit);
   }
 
-  private boolean tryAcquire(WriteThrottle throttle, int rowCount) {
+  private double getRowCost(long groupId) {
+    return (1 + context.map().getCollectionOf(groupId).dimension() / REFERENCE_DIMENSION) / 2;
+  }
+
+  private boolean tryAcquire(WriteThrottle throttle, double cost) {
     long nowNanos = context.nanoTime();
     if (nowNanos >= nextSampleNanos) {
       nextSampleNanos = nowNanos + SAMPLING_INTERVAL_NANOS;
@@ -149,12 +156,13 @@ public final class WriteAdmission {
     if (isQueried && queryDelayMicros.getAsInt() > MAX_QUERY_DELAY_MICROS) {
       congestedUntilNanos = nowNanos + SAMPLING_INTERVAL_NANOS;
     }
-    return !(isQueried || isIndexingBehind) || throttle.tryAcquire(rowCount * rowCost);
+    return !(isQueried || isIndexingBehind) || throttle.tryAcquire(cost);
   }
 
   private boolean isIndexingBehind(Replica replica) {
     return Ids.isCell(replica.getGroupId())
-        && replica.getMachine().getStores().getFirst().getUnindexedRowCount() * rowCost
+        && replica.getMachine().getStores().getFirst().getUnindexedRowCount()
+                * getRowCost(replica.getGroupId())
             > MAX_UNINDEXED_FLUSH_COUNT * context.tuning().store().flushRowCount();
   }
 

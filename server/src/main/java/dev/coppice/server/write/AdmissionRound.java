@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.server.idshard.ShardBatch;
 import dev.coppice.server.message.PointChanges;
@@ -66,15 +67,14 @@ final class AdmissionRound {
     this.context = context;
     this.view = view;
     deadlineNanos = context.nanoTime() + MAX_DURATION_NANOS;
-    maxRowCount = getMaxRowCount(context);
+    maxRowCount = getMaxRowCount(context, view.getShard().getCollection());
   }
 
   /** Routing and applying half a chunk stalls the event loops for a few milliseconds. */
-  static int getMaxRowCount(NodeContext context) {
+  static int getMaxRowCount(NodeContext context, CollectionSpec collection) {
     return Math.max(
         MIN_SLICE_ROW_COUNT,
-        PointChanges.getMaxCount(
-            context.tuning().chunkBytes() / 2, context.getSettings().dimension()));
+        PointChanges.getMaxCount(context.tuning().chunkBytes() / 2, collection.dimension()));
   }
 
   int getRowCount() {
@@ -219,7 +219,8 @@ final class AdmissionRound {
     if (write.refuseIfConflicting(row, old.vector())) {
       return Health.UNAVAILABLE;
     }
-    TreeNode oldLeaf = context.map().getTree().findLeaf(old.vector());
+    TreeNode oldLeaf =
+        context.map().getTree(view.getShard().getCollection().id()).findLeaf(old.vector());
     Health health = write.cells.requireLeaf(oldLeaf);
     return health == Health.AVAILABLE && write.cells.checkBacklog(oldLeaf)
         ? Health.UNDECIDED

@@ -104,8 +104,8 @@ final class CellChecks {
 
   /** Forgets the routes of an earlier tree, and returns whether a cell's probe is still running. */
   boolean pollProbes() {
-    if (treeChangeCount != context.map().getTreeChangeCount()) {
-      treeChangeCount = context.map().getTreeChangeCount();
+    if (treeChangeCount != context.map().getTreeChangeCount(view.getShard().getCollection().id())) {
+      treeChangeCount = context.map().getTreeChangeCount(view.getShard().getCollection().id());
       Arrays.fill(newLeaves, null);
       probedLabels.clear();
       backloggedLeaf = null;
@@ -131,7 +131,7 @@ final class CellChecks {
       leaf =
           context
               .map()
-              .getTree()
+              .getTree(view.getShard().getCollection().id())
               .findLeaf(message.vectors(), row * view.getShard().getCollection().dimension());
       newLeaves[row] = leaf;
     }

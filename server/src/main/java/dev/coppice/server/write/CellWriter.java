@@ -59,7 +59,10 @@ public final class CellWriter {
     boolean isSendScheduled;
     final boolean hasOnlyRemovals;
 
-    Destination(boolean hasOnlyRemovals) {
+    final int maxChangeCount;
+
+    Destination(boolean hasOnlyRemovals, int maxChangeCount) {
+      this.maxChangeCount = maxChangeCount;
       this.hasOnlyRemovals = hasOnlyRemovals;
     }
   }
@@ -70,7 +73,7 @@ public final class CellWriter {
   private final ReadOnlyLeaves readOnlyLeaves;
   private final IntentBacklog backlog;
   private final CellWindows windows;
-  private final int maxChangeCount;
+
   private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>();
 
   /** The removals for cells with full disks, which must not wait behind refused insertions. */
@@ -82,9 +85,10 @@ public final class CellWriter {
     rejectedLeaves = new RejectedLeaves(context.scheduler());
     readOnlyLeaves = new ReadOnlyLeaves(context.scheduler(), this::pollCell);
     backlog = new IntentBacklog(context.scheduler());
-    windows = new CellWindows(context.scheduler(), AdmissionRound.getMaxRowCount(context));
-    maxChangeCount =
-        PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
+    windows =
+        new CellWindows(
+            context.scheduler(),
+            label -> AdmissionRound.getMaxRowCount(context, context.map().getCollectionOf(label)));
   }
 
   CellMonitor getMonitor() {
@@ -111,13 +115,20 @@ public final class CellWriter {
     if (task.owner.isClosed()) {
       return;
     }
-    long label = task.routeSteps(context.map().getTree());
+    long label = task.routeSteps(context.map().getTree(task.owner.getCollection().id()));
     backlog.recordStep(task);
     windows.addStep(task, label);
     boolean hasOnlyRemovals = !task.isInsertionDue && monitor.refusesUpserts(label);
     Destination destination =
         getDestinations(hasOnlyRemovals)
-            .computeIfAbsent(label, (long _) -> new Destination(hasOnlyRemovals));
+            .computeIfAbsent(
+                label,
+                (long _) ->
+                    new Destination(
+                        hasOnlyRemovals,
+                        PointChanges.getMaxCount(
+                            context.tuning().chunkBytes(),
+                            task.owner.getCollection().dimension())));
     destination.tasks.add(task);
     scheduleSend(label, destination);
   }
@@ -133,7 +144,7 @@ public final class CellWriter {
       }
     } else if (!destination.isSendScheduled
         && destination.callCount
-            < (destination.tasks.size() < maxChangeCount
+            < (destination.tasks.size() < destination.maxChangeCount
                 ? MAX_PARTIAL_CALL_COUNT
                 : MAX_CALL_COUNT)) {
       destination.isSendScheduled = true;
@@ -147,7 +158,7 @@ public final class CellWriter {
     PointChanges changes = PointChanges.createMutable();
     var removalIntentVersions = new LongArrayList();
     var maxRemovedVersions = new LinkedHashMap<IntentTask.Owner, Long>();
-    while (tasks.size() < maxChangeCount && !destination.tasks.isEmpty()) {
+    while (tasks.size() < destination.maxChangeCount && !destination.tasks.isEmpty()) {
       IntentTask task = destination.tasks.remove();
       if (!task.owner.isClosed()) {
         tasks.add(task);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -158,6 +159,11 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   }
 
   @Override
+  public CollectionSpec getCollection() {
+    return shard.getCollection();
+  }
+
+  @Override
   public IdShard getShard() {
     return shard;
   }
@@ -254,7 +260,8 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     isCompletionDue |=
         openTasks.isEmpty()
             && (memory.hasWaitingShards()
-                || 2 * completedVersions.size() >= AdmissionRound.getMaxRowCount(context));
+                || 2 * completedVersions.size()
+                    >= AdmissionRound.getMaxRowCount(context, getCollection()));
     if (isCompletionDue || !waitingWrites.isEmpty()) {
       scheduleAdmission();
     }
@@ -353,12 +360,12 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
       completionTimer.cancel();
     }
     roundInFlight = round;
-    memory.chargeProposal(round.getRowCount());
+    memory.chargeProposal(getCollection(), round.getRowCount());
     replica.propose(
         command,
         _ -> {
           roundInFlight = null;
-          memory.releaseProposal(round.getRowCount());
+          memory.releaseProposal(getCollection(), round.getRowCount());
           if (!isClosed) {
             for (int index = 0; index < round.admittedRows.size(); index++) {
               AdmissionRound.AdmittedRows admitted = round.admittedRows.get(index);

@@ -81,12 +81,12 @@ public final class ShardMemory {
     return !listeners.isEmpty();
   }
 
-  void chargeProposal(int rowCount) {
-    proposedBytes += rowCount * Intent.getMaxHeapBytes(context.getSettings().dimension());
+  void chargeProposal(CollectionSpec collection, int rowCount) {
+    proposedBytes += rowCount * Intent.getMaxHeapBytes(collection.dimension());
   }
 
-  void releaseProposal(int rowCount) {
-    chargeProposal(-rowCount);
+  void releaseProposal(CollectionSpec collection, int rowCount) {
+    chargeProposal(collection, -rowCount);
     runListeners();
   }
 
@@ -95,7 +95,8 @@ public final class ShardMemory {
     long nodeBytes =
         Math.max(
             MIN_SESSION_LIMIT_BYTES, SESSION_LIMIT_FACTOR * context.tuning().writeMemoryBytes());
-    long minShareBytes = nodeBytes / collection.shardCount();
+    long minShareBytes =
+        nodeBytes / Math.max(collection.shardCount(), context.getSettings().shardCount());
     return usedBytes < minShareBytes
         ? minShareBytes
         : nodeBytes / Math.max(1, admission.countShardReplicas());

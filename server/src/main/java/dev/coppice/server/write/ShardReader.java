@@ -56,7 +56,13 @@ public final class ShardReader {
   }
 
   public void getPoint(GetRequest message, Request request) {
-    int shardIndex = Ids.findShardIndex(message.id(), context.getSettings().shardCount());
+    int shardIndex =
+        context
+            .map()
+            .getCollections()
+            .getRecord(request.getCollectionId())
+            .spec()
+            .findShardIndex(message.id());
     replicas.runAfterPrefetch(
         Ids.getShardGroupId(shardIndex),
         () -> new long[] {message.id()},

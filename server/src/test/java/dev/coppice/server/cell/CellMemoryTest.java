@@ -4,6 +4,7 @@ import static dev.coppice.server.cell.CellFixture.DONOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.departure.DepartureLog;
 import dev.coppice.server.message.Departure;
 import java.util.List;
@@ -66,7 +67,8 @@ final class CellMemoryTest {
             donor.getStores(),
             _ -> {});
 
-    TreeNode root = fixture.context.map().getTree().getNode(TreeNode.ROOT_ID);
+    TreeNode root =
+        fixture.context.map().getTree(CollectionSpec.DEFAULT_ID).getNode(TreeNode.ROOT_ID);
     assertThat(restored.getRegions().pathNodes().getFirst().division())
         .isSameAs(Objects.requireNonNull(root).division());
   }

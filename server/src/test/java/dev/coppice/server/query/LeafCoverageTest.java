@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.message.Departure;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -12,7 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LeafCoverageTest {
-  private final LeafCoverage coverage = new LeafCoverage(new ScriptedCluster(2).map, new float[1]);
+  private final LeafCoverage coverage =
+      new LeafCoverage(new ScriptedCluster(2).map, CollectionSpec.DEFAULT_ID, new float[1]);
 
   @BeforeEach
   void readBothCells() {

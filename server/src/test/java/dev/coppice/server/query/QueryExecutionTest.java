@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.coppice.index.InMemorySegmentStorage;
 import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -405,7 +406,13 @@ class QueryExecutionTest {
           }
         };
     QueryExecution.start(
-        context, new NoReplicas(), peerCursors, request, listener, context.nanoTime());
+        context,
+        new NoReplicas(),
+        peerCursors,
+        CollectionSpec.DEFAULT_ID,
+        request,
+        listener,
+        context.nanoTime());
     return reply;
   }
 

@@ -9,6 +9,7 @@ import dev.coppice.client.SearchResult;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -244,7 +245,7 @@ final class ScriptedCluster implements Transport {
     }
 
     private SearchReply createReply(SearchRequest search) {
-      long label = map.getTree().findLeaf(search.vector()).owner();
+      long label = map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(search.vector()).owner();
       long placementVersion = requireNonNull(map.getPlacement(label)).version();
       return new SearchReply(
           new long[0],

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
@@ -172,6 +173,11 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
         new WriteRequest(0, clientId, sequence, sequence, new long[] {id}, new float[1], 10_000);
     return new PendingWrite(
         fixture.context, this, message, new RecordingRequest(message, replies), _ -> new long[0]);
+  }
+
+  @Override
+  public CollectionSpec getCollection() {
+    return getShard().getCollection();
   }
 
   @Override

@@ -112,7 +112,9 @@ public final class LogTruncator {
               .sum();
       bytesByGroupId.put(
           replica.getGroupId(),
-          NodeStore.computeRowBytes(rowCount, rowCount * context.getSettings().dimension())
+          NodeStore.computeRowBytes(
+                  rowCount,
+                  rowCount * context.map().getCollectionOf(replica.getGroupId()).dimension())
               + replica.getMachine().getIntentBytes()
               + replica.getUncommittedBytes());
     }

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * The client writes of a node, from their arrival until their reply. Clients take turns, and each
@@ -46,7 +46,7 @@ public final class WriteQueue {
   private final Scheduler scheduler;
   private final ClockTick pollTick;
   private final long clientWindowBytes;
-  private final IntPredicate tryAdmitRows;
+  private final Predicate<WriteRequest> tryAdmitRows;
   private final Consumer<Request> handler;
   private final Map<String, Client> clientsById = new LinkedHashMap<>();
 
@@ -67,7 +67,7 @@ public final class WriteQueue {
       Scheduler scheduler,
       long clientWindowBytes,
       long tickPeriodMillis,
-      IntPredicate tryAdmitRows,
+      Predicate<WriteRequest> tryAdmitRows,
       Consumer<Request> handler) {
     this.scheduler = scheduler;
     pollTick = new ClockTick(scheduler, tickPeriodMillis);
@@ -93,8 +93,7 @@ public final class WriteQueue {
   public void startWrites() {
     while (!readyClients.isEmpty()
         && startedBytes < CLIENT_WINDOW_COUNT * clientWindowBytes
-        && tryAdmitRows.test(
-            readyClients.getFirst().waitingWrites.element().message.ids().length)) {
+        && tryAdmitRows.test(readyClients.getFirst().waitingWrites.element().message)) {
       QueuedWrite write = readyClients.removeFirst().waitingWrites.remove();
       waitingBytes -= write.byteCount;
       write.chargeWindow(write.byteCount);

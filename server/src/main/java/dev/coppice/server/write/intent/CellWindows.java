@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongToIntFunction;
 
 /**
  * Flow control between the shards that this node leads and each cell. An intent cannot be aborted,
@@ -36,14 +37,16 @@ public final class CellWindows {
   }
 
   private final Scheduler scheduler;
-  private final int minStepCount;
+  private final LongToIntFunction getMinStepCount;
   private final Long2ObjectMap<Window> windowsByLabel = new Long2ObjectOpenHashMap<>();
   private long lastCleanupNanos;
 
-  /** Creates windows that hold at least {@code minStepCount} steps. */
-  public CellWindows(Scheduler scheduler, int minStepCount) {
+  /**
+   * Creates windows that hold at least the steps that {@code getMinStepCount} returns for a label.
+   */
+  public CellWindows(Scheduler scheduler, LongToIntFunction getMinStepCount) {
     this.scheduler = scheduler;
-    this.minStepCount = minStepCount;
+    this.getMinStepCount = getMinStepCount;
     lastCleanupNanos = scheduler.nanoTime();
   }
 
@@ -89,7 +92,9 @@ public final class CellWindows {
     return window == null
         ? 0
         : window.startNanosByTask.size()
-            / Math.max(minStepCount, window.getRecentAnswerCount(scheduler.nanoTime()));
+            / Math.max(
+                getMinStepCount.applyAsInt(label),
+                window.getRecentAnswerCount(scheduler.nanoTime()));
   }
 
   /** Returns the age of the cell's oldest unanswered step, or 0. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.PointChanges;
@@ -22,6 +23,8 @@ public final class IntentTask {
   public interface Owner {
     /** Returns whether the term has ended, which cancels its tasks. */
     boolean isClosed();
+
+    CollectionSpec getCollection();
 
     /** See {@link IdShard#createWatermark}. */
     Watermark createWatermark(long version);
