@@ -1,4 +1,5 @@
 package dev.coppice.protocol.cluster;
+import dev.coppice.payload.Fields;
 
 import dev.coppice.protocol.codec.Added;
 import java.util.List;
@@ -18,7 +19,7 @@ public record CollectionRecord(
     long version,
     long fenceVersion,
     State state,
-    List<NameBinding> names)
+    List<NameBinding> names, FieldDeclarations fields)
     implements Fact {
   /** Whether all groups of the collection have committed the last change, and what that was. */
   public enum State {
@@ -39,7 +40,7 @@ public record CollectionRecord(
         1,
         1,
         State.READY,
-        List.of(new NameBinding(name, 1, CollectionSpec.DEFAULT_ID)));
+        List.of(new NameBinding(name, 1, CollectionSpec.DEFAULT_ID)), FieldDeclarations.create(Fields.NONE));
   }
 
   public int getId() {

@@ -1,4 +1,5 @@
 package dev.coppice.server.cell;
+import dev.coppice.payload.Fields;
 
 import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
@@ -146,6 +147,11 @@ public final class Cell implements StateMachine {
 
   public CollectionSpec getCollection() {
     return collection;
+  }
+
+  /** Returns the declared fields, as far as this node knows. Every payload has their types. */
+  public Fields getFields() {
+    return context.map().getCollections().getRecord(collection.id()).fields().declared();
   }
 
   public long getLabel() {

@@ -1,4 +1,5 @@
 package dev.coppice.server.idshard;
+import dev.coppice.payload.Fields;
 
 import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
@@ -100,6 +101,11 @@ public final class IdShard implements StateMachine {
 
   public CollectionSpec getCollection() {
     return collection;
+  }
+
+  /** Returns the fields whose types each payload of the next batch must have. */
+  public Fields getEnforcedFields() {
+    return Fields.NONE;
   }
 
   public int getShardIndex() {

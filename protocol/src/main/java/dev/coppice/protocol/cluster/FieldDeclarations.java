@@ -1,0 +1,41 @@
+package dev.coppice.protocol.cluster;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.payload.Fields;
+
+import dev.coppice.payload.Field;
+/**
+ * The fields of a collection.
+ *
+ * @param initial those that the collection was created with
+ * @param declared those that filters may name. Every stored payload has their types.
+ * @param pending a field whose type the ID shards require of new payloads while they check the old
+ * @param conflict the last declaration that an old payload has prevented
+ */
+public record FieldDeclarations(
+    Fields initial, Fields declared, @Nullable Field pending, @Nullable Conflict conflict) {
+  /** A failed declaration. {@code version} is that of the first record that has it. */
+  public record Conflict(Field field, long version, String message) {}
+
+  public static FieldDeclarations create(Fields fields) {
+    return new FieldDeclarations(fields, fields, null, null);
+  }
+
+  /** Returns the fields whose types a new payload must have. */
+  public Fields getEnforced() {
+    return pending == null ? declared : declared.with(pending);
+  }
+
+  public FieldDeclarations withPending(Field field) {
+    return new FieldDeclarations(initial, declared, field, conflict);
+  }
+
+  public FieldDeclarations acceptPending() {
+    return new FieldDeclarations(initial, getEnforced(), null, conflict);
+  }
+
+  public FieldDeclarations rejectPending(long version, String message) {
+    return new FieldDeclarations(
+        initial, declared, null, new Conflict(requireNonNull(pending), version, message));
+  }
+}
