@@ -1,4 +1,7 @@
 package dev.coppice.cli;
+import dev.coppice.protocol.codec.Added;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -54,7 +57,8 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    slices().assignedFrom(new PackageSlices()).should().beFreeOfCycles().check(CLASSES);
+    // Added is a marker without code, which the records of any package may carry.
+slices().assignedFrom(new PackageSlices()).should().beFreeOfCycles().ignoreDependency(alwaysTrue(), equivalentTo(Added.class)).check(CLASSES);
   }
 
   /** The subpackages of {@code replica} are parts of a replica set, which owns and calls them. */
