@@ -1,8 +1,7 @@
 package dev.coppice.cli;
-import dev.coppice.protocol.codec.Added;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
-import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -12,6 +11,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import dev.coppice.protocol.codec.Added;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +58,12 @@ class ArchitectureTest {
   @Test
   void packagesHaveNoCycles() {
     // Added is a marker without code, which the records of any package may carry.
-slices().assignedFrom(new PackageSlices()).should().beFreeOfCycles().ignoreDependency(alwaysTrue(), equivalentTo(Added.class)).check(CLASSES);
+    slices()
+        .assignedFrom(new PackageSlices())
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(alwaysTrue(), equivalentTo(Added.class))
+        .check(CLASSES);
   }
 
   /** The subpackages of {@code replica} are parts of a replica set, which owns and calls them. */

@@ -1,6 +1,6 @@
 package dev.coppice.protocol.cluster;
-import dev.coppice.payload.Fields;
 
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.codec.Added;
 import java.util.List;
 
@@ -19,7 +19,8 @@ public record CollectionRecord(
     long version,
     long fenceVersion,
     State state,
-    List<NameBinding> names, FieldDeclarations fields)
+    List<NameBinding> names,
+    FieldDeclarations fields)
     implements Fact {
   /** Whether all groups of the collection have committed the last change, and what that was. */
   public enum State {
@@ -40,7 +41,8 @@ public record CollectionRecord(
         1,
         1,
         State.READY,
-        List.of(new NameBinding(name, 1, CollectionSpec.DEFAULT_ID)), FieldDeclarations.create(Fields.NONE));
+        List.of(new NameBinding(name, 1, CollectionSpec.DEFAULT_ID)),
+        FieldDeclarations.create(Fields.NONE));
   }
 
   public int getId() {

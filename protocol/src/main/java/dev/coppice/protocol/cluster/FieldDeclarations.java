@@ -1,9 +1,11 @@
 package dev.coppice.protocol.cluster;
+
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import dev.coppice.payload.Fields;
 
 import dev.coppice.payload.Field;
+import dev.coppice.payload.Fields;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The fields of a collection.
  *

@@ -1,5 +1,4 @@
 package dev.coppice.server.cell;
-import dev.coppice.payload.Fields;
 
 import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
@@ -7,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.PointStore;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;

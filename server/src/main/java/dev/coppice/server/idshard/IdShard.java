@@ -1,11 +1,11 @@
 package dev.coppice.server.idshard;
-import dev.coppice.payload.Fields;
 
 import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
