@@ -242,7 +242,7 @@ eviction = new EvictionService(context, store, replicas, this::dispatchRequest, 
 
   @Override
   public StateMachine createMachine(long groupId, byte[] metadata, List<PointStore> stores) {
-    CollectionSpec collection = context.getSettings().getDefaultCollection();
+    CollectionSpec collection = context.map().getCollectionOf(groupId);
     if (Ids.isCell(groupId)) {
       return createCell(context, groupId, metadata, stores);
     }

@@ -586,7 +586,7 @@ openStores(groupId, image, context.catalog(), onOpened, onCorrupt);
 
 /** The same for files of {@code catalog}. */
 public void openStores(long groupId, MachineImage image, SegmentCatalog catalog, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
-    int dimension = context.getSettings().dimension();
+    int dimension = context.map().getCollectionOf(groupId).dimension();
     var stores = new ArrayList<PointStore>();
     context
         .workers()
@@ -636,6 +636,11 @@ public void openStores(long groupId, MachineImage image, SegmentCatalog catalog,
   private @Nullable Replica createReplica(
       long groupId, long memberId, @Nullable Configuration firstConfiguration) {
     Placement placement = context.map().getPlacement(groupId);
+    if (context.map().getCollections().findRecord(Ids.getCollectionId(groupId)) == null) {
+      // The state machine needs the dimension. The sender repeats its message.
+      context.synchronizer().refresh(null);
+      return null;
+    }
     if (store.isRemoved(groupId, memberId)
         || (placement != null && isExcluded(placement, memberId))) {
       return null;
