@@ -252,7 +252,7 @@ eviction = new EvictionService(context, store, replicas, this::dispatchRequest, 
   }
 
   private Cell createCell(NodeContext cellContext, long label, byte[] metadata, List<PointStore> stores) {
- return new Cell(cellContext, context.getSettings().getDefaultCollection(), label, metadata, stores, replicas.getScrubber()::removeUsers);
+ return new Cell(cellContext, context.map().getCollectionOf(label), label, metadata, stores, replicas.getScrubber()::removeUsers);
 }
 
 @Override
