@@ -1,6 +1,5 @@
 package dev.coppice.node;
 
-import dev.coppice.server.replica.GroupCopy;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -44,6 +43,7 @@ import dev.coppice.server.message.MembershipMessage.JoinReply;
 import dev.coppice.server.message.MembershipMessage.JoinRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.restart.RecoveryMonitor;
 import dev.coppice.server.runtime.Counters;
@@ -202,10 +202,13 @@ public final class Node {
     return requireNonNull(services, "the node is not ready").replicas.getAll();
   }
 
-/** Returns the node's caches of hot cells. */
-public List<GroupCopy> getCaches() {
- return requireNonNull(services, "the node is not ready").replicas.getCacheRegistry().getCaches();
-}
+  /** Returns the node's caches of hot cells. */
+  public List<GroupCopy> getCaches() {
+    return requireNonNull(services, "the node is not ready")
+        .replicas
+        .getCacheRegistry()
+        .getCaches();
+  }
 
   /** Returns whether the node is ready and holds its membership lease. Needs the owner thread. */
   public boolean hasMembershipLease() {

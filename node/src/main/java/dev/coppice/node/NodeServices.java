@@ -1,7 +1,5 @@
 package dev.coppice.node;
 
-import dev.coppice.server.message.CacheMessage;
-import dev.coppice.server.cache.CacheManager;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
@@ -35,6 +33,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.repair.RepairService;
 import dev.coppice.repair.eviction.EvictionService;
+import dev.coppice.server.cache.CacheManager;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.confirmation.OwnerReadBarriers;
@@ -53,6 +52,7 @@ import dev.coppice.server.loop.OwnerServices;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.message.CacheMessage;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
@@ -125,7 +125,7 @@ final class NodeServices implements GroupFactory {
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
   private final CacheManager caches;
-private final MapServer mapServer;
+  private final MapServer mapServer;
   private final Purger purger;
   final EvictionService eviction;
   private final RepairService repair;
@@ -160,8 +160,7 @@ private final MapServer mapServer;
     cellWriter = new CellWriter(context, replicas.getContacts());
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
     var confirmer = new ScanConfirmer(context, new OwnerReadBarriers(replicas));
-var scanScheduler = new ScanScheduler(context, confirmer,
-            replicas.getScrubber()::removeUsers);
+    var scanScheduler = new ScanScheduler(context, confirmer, replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
     coordinator = new QueryCoordinator(context, scanService, admission);
@@ -172,8 +171,10 @@ var scanScheduler = new ScanScheduler(context, confirmer,
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
-    caches = new CacheManager(replicas, snapshotServer, confirmer, this::createCell, reporter::scheduleReport);
-eviction = new EvictionService(context, store, replicas, this::dispatchRequest, onEvicted);
+    caches =
+        new CacheManager(
+            replicas, snapshotServer, confirmer, this::createCell, reporter::scheduleReport);
+    eviction = new EvictionService(context, store, replicas, this::dispatchRequest, onEvicted);
     repair = new RepairService(context, store, self, replicas, eviction);
     health.setSiblingAddressSupplier(eviction::getSiblingAddresses);
     replicas.setStructureListener(reporter::scheduleReport);
@@ -191,7 +192,7 @@ eviction = new EvictionService(context, store, replicas, this::dispatchRequest, 
                 }
               }
               caches.onMapChanged(facts);
-// An operator can then start a node on the data that is set aside, to export it.
+              // An operator can then start a node on the data that is set aside, to export it.
               if (!eviction.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
                 store.saveMapChange(facts);
               }
@@ -251,11 +252,18 @@ eviction = new EvictionService(context, store, replicas, this::dispatchRequest, 
         : new Directory(context, metadata);
   }
 
-  private Cell createCell(NodeContext cellContext, long label, byte[] metadata, List<PointStore> stores) {
- return new Cell(cellContext, context.map().getCollectionOf(label), label, metadata, stores, replicas.getScrubber()::removeUsers);
-}
+  private Cell createCell(
+      NodeContext cellContext, long label, byte[] metadata, List<PointStore> stores) {
+    return new Cell(
+        cellContext,
+        context.map().getCollectionOf(label),
+        label,
+        metadata,
+        stores,
+        replicas.getScrubber()::removeUsers);
+  }
 
-@Override
+  @Override
   public LeaderRole createLeaderRole(Replica replica) {
     if (Ids.isCell(replica.getGroupId())) {
       return new CellLeader(
@@ -323,7 +331,7 @@ eviction = new EvictionService(context, store, replicas, this::dispatchRequest, 
       case GroupInquiry inquiry -> replicas.getFounder().answerInquiry(inquiry, request);
       case CreateGroup create -> replicas.bootstrapGroup(create.placement());
       case CacheMessage cache -> caches.handleRequest(cache, request);
-case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
+      case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
       case SnapshotRelease release -> snapshotServer.closeSession(release);
@@ -368,7 +376,7 @@ case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request
     replicas.getSoleVoterCheck().tick();
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());
     replicas.tick();
-caches.tick();
+    caches.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());

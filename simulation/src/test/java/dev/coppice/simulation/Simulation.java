@@ -28,15 +28,15 @@ final class Simulation {
   private static final int MULTI_CORE_SEED_PERIOD = 3;
 
   /** In one of this many seeds all cells have caches, whatever the scenario. */
-private static final int CACHE_SEED_PERIOD = 5;
+  private static final int CACHE_SEED_PERIOD = 5;
 
-final Environment environment;
+  final Environment environment;
   final EventQueue events;
   final SimulatedCluster cluster;
   final Workload workload;
   final Operator operator;
   final CacheChurn cacheChurn;
-final FaultInjector faults;
+  final FaultInjector faults;
   final ConvergenceCheck convergence;
 
   /** Forms the cluster and connects the clients. */
@@ -65,7 +65,7 @@ final FaultInjector faults;
     workload = new Workload(environment, cluster);
     operator = new Operator(environment, cluster);
     cacheChurn = new CacheChurn(events, cluster);
-faults = new FaultInjector(environment, cluster, workload);
+    faults = new FaultInjector(environment, cluster, workload);
     convergence = new ConvergenceCheck(environment, cluster, workload);
   }
 
@@ -79,8 +79,10 @@ faults = new FaultInjector(environment, cluster, workload);
     if (seed % UNCACHED_SEED_PERIOD == UNCACHED_SEED_PERIOD - 1) {
       simulation.reportPageFaults();
     }
-    if (seed % CACHE_SEED_PERIOD == CACHE_SEED_PERIOD - 1) { simulation.cacheChurn.start(); }
-try {
+    if (seed % CACHE_SEED_PERIOD == CACHE_SEED_PERIOD - 1) {
+      simulation.cacheChurn.start();
+    }
+    try {
       simulation.runScript(scenario);
       simulation.checkRecovery();
     } catch (RuntimeException | AssertionError e) {
@@ -112,7 +114,7 @@ try {
     operator.stop();
     faults.waitUntilEnded();
     workload.stop();
-cacheChurn.stop();
+    cacheChurn.stop();
     environment.writeTrace("all faults have ended");
     if (scenario.hasRequirement(Scenario.Requirement.AVAILABILITY)) {
       workload.requireSuccess("although every group had a majority");

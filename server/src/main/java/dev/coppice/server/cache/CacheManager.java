@@ -132,8 +132,6 @@ public final class CacheManager {
     }
   }
 
-  
-
   private void learnFacts(List<Fact> facts) {
     if (facts.stream().anyMatch(map::isNewer)) {
       map.learnFacts(facts);
@@ -216,7 +214,10 @@ public final class CacheManager {
   }
 
   void installCache(
-      CacheFetch fetch, SnapshotMetadata metadata, byte[] machineMetadata, List<PointStore> stores) {
+      CacheFetch fetch,
+      SnapshotMetadata metadata,
+      byte[] machineMetadata,
+      List<PointStore> stores) {
     long label = fetch.getLabel();
     CacheTopology topology = findTopology(label);
     if (!fetchesByLabel.remove(label, fetch) || fetch.isCancelled() || topology == null) {

@@ -186,7 +186,10 @@ final class CachePuller {
                     READ_TIMEOUT_NANOS / 2.0);
     var pull =
         new CachePull(
-            cache.getGroupId(), cache.getAppliedIndex(), cache.getAppliedTerm(), topology.getDepth());
+            cache.getGroupId(),
+            cache.getAppliedIndex(),
+            cache.getAppliedTerm(),
+            topology.getDepth());
     context
         .rpc()
         .call(
@@ -240,7 +243,7 @@ final class CachePuller {
       setCaughtUp(true);
       while (!waiters.isEmpty() && waiters.element().minPullNumber() <= pullNumber) {
         context.counters().increment(Counter.CACHE_READS);
-waiters.remove().onDone().accept(true);
+        waiters.remove().onDone().accept(true);
       }
     }
   }

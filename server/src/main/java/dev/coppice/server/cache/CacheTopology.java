@@ -8,7 +8,6 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.replica.snapshot.SnapshotTree;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
@@ -21,7 +20,7 @@ import java.util.Arrays;
  * @param fanOut the children of one follower or relay
  */
 record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fanOut) {
-private static final int FOLLOWER_COUNT = ClusterSettings.CELL_VOTER_COUNT - 1;
+  private static final int FOLLOWER_COUNT = ClusterSettings.CELL_VOTER_COUNT - 1;
 
   /** A cache tries this many other caches before it turns to the voters. */
   private static final int CACHE_SOURCE_COUNT = 3;
@@ -35,7 +34,8 @@ private static final int FOLLOWER_COUNT = ClusterSettings.CELL_VOTER_COUNT - 1;
     return new CacheTopology(
         placement.getActiveVoterNodeIds(),
         cacheNodeIds,
-        LongArrayList.wrap(cacheNodeIds).indexOf(nodeId), fanOut);
+        LongArrayList.wrap(cacheNodeIds).indexOf(nodeId),
+        fanOut);
   }
 
   private static boolean isDown(ClusterMap map, long nodeId) {
@@ -52,7 +52,9 @@ private static final int FOLLOWER_COUNT = ClusterSettings.CELL_VOTER_COUNT - 1;
     return depth;
   }
 
-  private int getLevelStart(int depth) { return depth == 1 ? 0 : fanOut * (FOLLOWER_COUNT + getLevelStart(depth - 1)); }
+  private int getLevelStart(int depth) {
+    return depth == 1 ? 0 : fanOut * (FOLLOWER_COUNT + getLevelStart(depth - 1));
+  }
 
   /**
    * Returns the nodes to pull from, best first: caches of the level above, the followers, and the
@@ -66,7 +68,7 @@ private static final int FOLLOWER_COUNT = ClusterSettings.CELL_VOTER_COUNT - 1;
       int levelSize = getLevelStart(depth) - levelStart;
       // The step differs between siblings, so that those of a silent relay take different ones.
       int step = 1 + index / levelSize % Math.max(1, levelSize / CACHE_SOURCE_COUNT);
-for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, levelSize); count++) {
+      for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, levelSize); count++) {
         sources.add(cacheNodeIds[levelStart + (index + count * step) % levelSize]);
       }
     }

@@ -1,13 +1,13 @@
 package dev.coppice.server.cache;
 
-import java.util.Collection;
-import java.lang.ref.Cleaner;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.SegmentStorage;
 import dev.coppice.server.runtime.Linux;
 import dev.coppice.server.storage.IncomingSegment;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,11 +26,12 @@ final class MemorySegmentStorage implements SegmentStorage {
 
   private static final Cleaner CLEANER = Cleaner.create();
 
-private record Allocation(Arena arena, MemorySegment contents) {
+  private record Allocation(Arena arena, MemorySegment contents) {
     static Allocation create(long byteCount) {
       Arena arena = Arena.ofShared();
       MemorySegment contents =
-          arena.allocate(byteCount, byteCount < HUGE_PAGE_BYTES ? CACHE_LINE_BYTES : HUGE_PAGE_BYTES);
+          arena.allocate(
+              byteCount, byteCount < HUGE_PAGE_BYTES ? CACHE_LINE_BYTES : HUGE_PAGE_BYTES);
       if (byteCount >= HUGE_PAGE_BYTES) {
         Linux.adviseHugePages(contents);
       }
@@ -41,11 +42,11 @@ private record Allocation(Arena arena, MemorySegment contents) {
   private final Map<Long, Allocation> allocationsByFileId = new ConcurrentHashMap<>();
   private final AtomicLong nextFileId = new AtomicLong(FIRST_FILE_ID);
 
-MemorySegmentStorage() {
- // An evicted node is replaced within its process, and closes none of its stores.
- Collection<Allocation> allocations = allocationsByFileId.values();
- CLEANER.register(this, () -> allocations.forEach(allocation -> allocation.arena().close()));
-}
+  MemorySegmentStorage() {
+    // An evicted node is replaced within its process, and closes none of its stores.
+    Collection<Allocation> allocations = allocationsByFileId.values();
+    CLEANER.register(this, () -> allocations.forEach(allocation -> allocation.arena().close()));
+  }
 
   @Override
   public long write(MemorySegment contents) {

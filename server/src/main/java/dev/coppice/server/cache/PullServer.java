@@ -3,7 +3,6 @@ package dev.coppice.server.cache;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.message.ClientMessage;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.Entry;
 import dev.coppice.server.confirmation.PendingRead;
@@ -55,7 +54,7 @@ final class PullServer {
     replicas.getCacheRegistry().openBuffer(copy);
     var pending = new PendingPull(copy, pull, request);
     if (copy instanceof CellCache) {
-context.counters().increment(Counter.CACHE_RELAYED_PULLS);
+      context.counters().increment(Counter.CACHE_RELAYED_PULLS);
       confirmer.addRead(pull.label(), pending);
       return;
     }

@@ -1,7 +1,7 @@
 package dev.coppice.server.confirmation;
 
-import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.ProbeStates;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
@@ -25,8 +25,12 @@ public record OwnerReadBarriers(ReplicaSet replicas) implements ReadBarriers {
 
   @Override
   public void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone) {
-    GroupCopy copy = replicas.findCopy(label); if (copy == null) { onDone.accept(replicas.createRedirect(label)); } else {
- copy.read(isReady -> onDone.accept(isReady ? null : (ClientMessage) copy.createReadFailure()));
+    GroupCopy copy = replicas.findCopy(label);
+    if (copy == null) {
+      onDone.accept(replicas.createRedirect(label));
+    } else {
+      copy.read(
+          isReady -> onDone.accept(isReady ? null : (ClientMessage) copy.createReadFailure()));
     }
   }
 }

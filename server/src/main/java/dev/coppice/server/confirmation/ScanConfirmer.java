@@ -1,6 +1,5 @@
 package dev.coppice.server.confirmation;
 
-import dev.coppice.server.replica.ProbeStates;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -11,6 +10,7 @@ import dev.coppice.raft.ProbeRound;
 import dev.coppice.raft.ProbeState;
 import dev.coppice.server.confirmation.ReadProber.CellProbe;
 import dev.coppice.server.replica.DeadlineTimer;
+import dev.coppice.server.replica.ProbeStates;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -82,7 +82,8 @@ public final class ScanConfirmer {
   public boolean isStalled(long label) {
     CellRounds cell = cellsByLabel.get(label);
     ProbeStates states = barriers.getProbeStates();
-return (cell != null && cell.isStalled) || (states.findState(label) == null && !states.isCached(label));
+    return (cell != null && cell.isStalled)
+        || (states.findState(label) == null && !states.isCached(label));
   }
 
   /** Returns the longest time that a voter has lately asked to leave between two rounds. */

@@ -1,7 +1,5 @@
 package dev.coppice.server.directory;
 
-import dev.coppice.server.message.CacheMessage.CacheNotice;
-import java.util.stream.LongStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.planner.Decision;
@@ -28,6 +26,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.server.health.DirectoryStatus;
 import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.message.CacheMessage.CacheNotice;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
 import dev.coppice.server.message.MembershipMessage.NodeReport;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
@@ -54,6 +53,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -381,18 +381,23 @@ public final class DirectoryLeader implements LeaderRole {
   }
 
   /** The nodes that start or serve caches hear of a new set at once, before their next reports. */
-private void announceCacheSets() {
-  for (CacheSet cacheSet : List.copyOf(proposedCacheSets.values())) {
-    if (directory.map.isNewer(cacheSet)) { continue; }
-    proposedCacheSets.remove(cacheSet.label());
-    Placement placement = directory.map.getPlacement(cacheSet.label());
-    var notice = new CacheNotice(placement == null ? List.of(cacheSet) : List.of(placement, cacheSet));
-    LongStream.concat(Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()), Arrays.stream(cacheSet.nodeIds()))
-        .forEach(nodeId -> context.sendToNode(nodeId, notice));
+  private void announceCacheSets() {
+    for (CacheSet cacheSet : List.copyOf(proposedCacheSets.values())) {
+      if (directory.map.isNewer(cacheSet)) {
+        continue;
+      }
+      proposedCacheSets.remove(cacheSet.label());
+      Placement placement = directory.map.getPlacement(cacheSet.label());
+      var notice =
+          new CacheNotice(placement == null ? List.of(cacheSet) : List.of(placement, cacheSet));
+      LongStream.concat(
+              Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()),
+              Arrays.stream(cacheSet.nodeIds()))
+          .forEach(nodeId -> context.sendToNode(nodeId, notice));
+    }
   }
-}
 
-private void proposePending() {
+  private void proposePending() {
     long nextLabel = plannerRunner.getNextLabel();
     boolean needsLabels = directory.labelLimit - nextLabel < LABEL_BLOCK_SIZE / 2;
     // A new or rebuilt directory takes over the level that this node knows to be enabled.

@@ -1,6 +1,5 @@
 package dev.coppice.server.handoff;
 
-import dev.coppice.server.replica.GroupCopy;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.planner.message.Operation.Reconfigure;
@@ -10,7 +9,7 @@ import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
-import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

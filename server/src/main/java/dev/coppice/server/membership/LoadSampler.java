@@ -1,9 +1,5 @@
 package dev.coppice.server.membership;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.LongStream;
-import dev.coppice.server.replica.GroupCopy;
 import static dev.coppice.server.membership.LeaderCapacity.REPLICATION_NANOS;
 import static dev.coppice.server.membership.LeaderCapacity.WRITE_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.index.PointStore;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.planner.message.ReplicaReport.LeaderReport;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.protocol.status.NodeLoad;
@@ -21,6 +18,7 @@ import dev.coppice.server.idshard.ShardRecovery;
 import dev.coppice.server.message.HandoffMessage.QuerySampleUpdate;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.QueryCoordinator;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.Counters;
@@ -28,8 +26,10 @@ import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,16 +123,20 @@ final class LoadSampler {
 
   /** Returns the current state of each replica, with the rates of the last interval. */
   List<ReplicaReport> describeReplicas() {
-    return Stream.concat(replicas.getCopies().stream().map(this::describeReplica),
-  streamPendingCacheLabels().mapToObj(label -> new ReplicaReport(label, 0, 0, 0, 0, 0, 0, false, null, null, true))).toList();
-}
+    return Stream.concat(
+            replicas.getCopies().stream().map(this::describeReplica),
+            streamPendingCacheLabels()
+                .mapToObj(
+                    label -> new ReplicaReport(label, 0, 0, 0, 0, 0, 0, false, null, null, true)))
+        .toList();
+  }
 
-/** Returns the cells of which this node should have a cache, and has no copy yet. */
-private LongStream streamPendingCacheLabels() {
-  return context.map().getCacheSets().stream()
-    .filter(cacheSet -> LongArrayList.wrap(cacheSet.nodeIds()).contains(context.nodeId()))
-    .mapToLong(CacheSet::label)
-    .filter(label -> replicas.findCopy(label) == null);
+  /** Returns the cells of which this node should have a cache, and has no copy yet. */
+  private LongStream streamPendingCacheLabels() {
+    return context.map().getCacheSets().stream()
+        .filter(cacheSet -> LongArrayList.wrap(cacheSet.nodeIds()).contains(context.nodeId()))
+        .mapToLong(CacheSet::label)
+        .filter(label -> replicas.findCopy(label) == null);
   }
 
   void onReportSent() {
@@ -159,7 +163,8 @@ private LongStream streamPendingCacheLabels() {
     rates.startInterval(intervalNanos / 1e9);
     lastSampleNanos = context.nanoTime();
     ratesByGroupId.clear();
-    replicas.getCopies()
+    replicas
+        .getCopies()
         .forEach(replica -> ratesByGroupId.put(replica.getGroupId(), measureReplica(replica)));
     scanRate = ratesByGroupId.values().stream().mapToDouble(Rates::scanRate).sum();
     measureMessageCost();
@@ -220,7 +225,9 @@ private LongStream streamPendingCacheLabels() {
       offeredRate = rates.update(cell.getLoad(), cell.getLoad().getOfferedScanCount());
       meanScanNanos = cell.getLoad().takeIntervalMeanScanNanos();
       writeRate = rates.update(cell, cell.getLoad().getWriteCount());
-      if (copy instanceof Replica replica && replica.getLeaderRole() == null && cell.getLoad().tryReportSample(replica.getTerm())) {
+      if (copy instanceof Replica replica
+          && replica.getLeaderRole() == null
+          && cell.getLoad().tryReportSample(replica.getTerm())) {
         sendQuerySample(cell);
       }
     } else if (copy.getMachine() instanceof IdShard shard) {
@@ -254,7 +261,8 @@ private LongStream streamPendingCacheLabels() {
     // The cost of a copy must not count as demand, which would cause more copies.
     boolean isCopying =
         measureRate(Counter.COPIED_BYTES) + measureRate(Counter.SNAPSHOTS_INSTALLED) > 0
-            || streamPendingCacheLabels().findAny().isPresent() || !replicas.getCopies().stream().allMatch(GroupCopy::isServing);
+            || streamPendingCacheLabels().findAny().isPresent()
+            || !replicas.getCopies().stream().allMatch(GroupCopy::isServing);
     messageNanos = isCopying ? Math.min(messageNanos, measuredNanos) : measuredNanos;
     queryLoopMessageNanos =
         isCopying
@@ -285,17 +293,20 @@ private LongStream streamPendingCacheLabels() {
   private ReplicaReport describeReplica(GroupCopy copy) {
     List<PointStore> stores = copy.getMachine().getStores();
     Rates measured = getRates(copy.getGroupId());
-Replica replica = copy instanceof Replica member ? member : null;
+    Replica replica = copy instanceof Replica member ? member : null;
     return new ReplicaReport(
         copy.getGroupId(),
         stores.isEmpty() ? 0 : stores.getFirst().getRowCount(),
-        stores.stream().mapToLong(PointStore::getByteCount).sum() + (replica == null ? 0 : replica.getFetchedBytes()),
+        stores.stream().mapToLong(PointStore::getByteCount).sum()
+            + (replica == null ? 0 : replica.getFetchedBytes()),
         measured.scanRate(),
         computeScanCores(measured) * Math.clamp(scanCores / capacityCores, 1, BACKLOG_FACTOR),
         measured.writeRate(),
         measured.writeCores(),
         copy.isServing(),
-        replica == null ? null : describeLeader(replica), coVisitSampler.getUnreported(copy.getGroupId()), replica == null);
+        replica == null ? null : describeLeader(replica),
+        coVisitSampler.getUnreported(copy.getGroupId()),
+        replica == null);
   }
 
   private @Nullable LeaderReport describeLeader(Replica replica) {

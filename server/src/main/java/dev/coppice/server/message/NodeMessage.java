@@ -8,7 +8,7 @@ public sealed interface NodeMessage extends Message
         MembershipMessage,
         ReplicationMessage,
         SnapshotMessage,
-CacheMessage,
+        CacheMessage,
         ScanMessage,
         CellWriteMessage,
         TokenMessage,

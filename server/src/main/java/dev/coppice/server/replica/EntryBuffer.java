@@ -1,6 +1,5 @@
 package dev.coppice.server.replica;
 
-import static dev.coppice.protocol.runtime.Invariants.checkState;
 
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.SnapshotMetadata;
@@ -72,12 +71,12 @@ public final class EntryBuffer {
   void addEntry(Entry entry) {
     long index = entry.index();
     if (index != getLastIndex() + 1) {
- // A halted replica skips its configuration entries.
- dropEntriesUntil(Long.MAX_VALUE);
- baseIndex = index;
- baseTerm = entry.term();
- return;
-}
+      // A halted replica skips its configuration entries.
+      dropEntriesUntil(Long.MAX_VALUE);
+      baseIndex = index;
+      baseTerm = entry.term();
+      return;
+    }
     entries.add(entry);
     byteCount += entry.command().length;
     budget.chargeEntry(entry.command().length, () -> dropEntriesUntil(index));

@@ -70,7 +70,8 @@ public final class MemoryUsage {
   void trimLogs() {
     getReplicas().stream().filter(Replica::isClosed).forEach(this::updateCopy);
     long[] logBytes =
-        getReplicas().stream().mapToLong(replica -> replica.getRaft().getLogBytes())
+        getReplicas().stream()
+            .mapToLong(replica -> replica.getRaft().getLogBytes())
             .sorted()
             .toArray();
     long remainingBytes = limitBytes;
@@ -89,10 +90,13 @@ public final class MemoryUsage {
   }
 
   public List<Replica> getReplicas() {
- return usageByCopy.keySet().stream().filter(Replica.class::isInstance).map(Replica.class::cast).toList();
-}
+    return usageByCopy.keySet().stream()
+        .filter(Replica.class::isInstance)
+        .map(Replica.class::cast)
+        .toList();
+  }
 
-public List<GroupCopy> getCopies() {
+  public List<GroupCopy> getCopies() {
     return List.copyOf(usageByCopy.keySet());
   }
 

@@ -1,9 +1,9 @@
 package dev.coppice.server.replica;
 
-import java.util.Set;
 import dev.coppice.raft.ProbeState;
 import dev.coppice.server.replica.restart.InstanceCheck;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ProbeStates {
   private final Map<Long, ProbeState> statesByLabel = new ConcurrentHashMap<>();
   private final Set<Long> cachedLabels = ConcurrentHashMap.newKeySet();
-private final InstanceCheck instanceCheck;
+  private final InstanceCheck instanceCheck;
 
   ProbeStates(InstanceCheck instanceCheck) {
     this.instanceCheck = instanceCheck;
@@ -32,13 +32,19 @@ private final InstanceCheck instanceCheck;
   }
 
   /** Returns whether the node has a cache of the cell, whose reads a pull confirms. */
-public boolean isCached(long label) { return cachedLabels.contains(label); }
+  public boolean isCached(long label) {
+    return cachedLabels.contains(label);
+  }
 
-void setCached(long label, boolean isCached) {
- if (isCached) { cachedLabels.add(label); } else { cachedLabels.remove(label); }
-}
+  void setCached(long label, boolean isCached) {
+    if (isCached) {
+      cachedLabels.add(label);
+    } else {
+      cachedLabels.remove(label);
+    }
+  }
 
-void storeState(long label, @Nullable ProbeState state) {
+  void storeState(long label, @Nullable ProbeState state) {
     if (state == null) {
       statesByLabel.remove(label);
     } else {

@@ -1,11 +1,10 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.index.SegmentStorage;
-import dev.coppice.server.replica.snapshot.ReplicaFetch;
 import static dev.coppice.protocol.runtime.Invariants.checkState;
 
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentStorage;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -29,6 +28,7 @@ import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.replica.maintenance.Scrubber;
 import dev.coppice.server.replica.snapshot.PinnedImage;
+import dev.coppice.server.replica.snapshot.ReplicaFetch;
 import dev.coppice.server.replica.snapshot.SnapshotFetch;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
@@ -89,12 +89,12 @@ public final class Replica implements GroupCopy {
   }
 
   @Override
-public long getGroupId() {
+  public long getGroupId() {
     return groupId;
   }
 
   @Override
-public StateMachine getMachine() {
+  public StateMachine getMachine() {
     return machine;
   }
 
@@ -103,17 +103,21 @@ public StateMachine getMachine() {
   }
 
   @Override
-public long getAppliedIndex() {
+  public long getAppliedIndex() {
     return raft.getAppliedIndex();
   }
 
   @Override
-public SnapshotMetadata getSnapshotMetadata() { return raft.getPersistentState().snapshot(); }
+  public SnapshotMetadata getSnapshotMetadata() {
+    return raft.getPersistentState().snapshot();
+  }
 
-@Override
-public SegmentStorage getSegmentStorage() { return owner.store.getSegments(); }
+  @Override
+  public SegmentStorage getSegmentStorage() {
+    return owner.store.getSegments();
+  }
 
-public long getCommitIndex() {
+  public long getCommitIndex() {
     return raft.getCommitIndex();
   }
 
@@ -122,7 +126,7 @@ public long getCommitIndex() {
   }
 
   @Override
-public boolean isClosed() {
+  public boolean isClosed() {
     return isClosed;
   }
 
@@ -131,7 +135,7 @@ public boolean isClosed() {
    * and its node is not stopping.
    */
   @Override
-public boolean isServing() {
+  public boolean isServing() {
     return !isClosed
         && !owner.isStopping()
         && !isHalted()
@@ -346,7 +350,7 @@ public boolean isServing() {
       return;
     }
     owner.getCacheRegistry().dropBuffer(groupId);
-StateMachine previous = machine;
+    StateMachine previous = machine;
     machine = owner.factory.createMachine(groupId, machineMetadata, stores);
     long sequence = writeCheckpoint();
     raft.onSnapshotPersisted(sequence);
@@ -373,13 +377,13 @@ StateMachine previous = machine;
   }
 
   @Override
-public void close() {
+  public void close() {
     isClosed = true;
     owner.getProbeStates().storeState(groupId, null);
     timer.cancel();
     leadership.close();
     readBarrier.failAll();
-owner.getCacheRegistry().dropBuffer(groupId);
+    owner.getCacheRegistry().dropBuffer(groupId);
     machine.close();
     owner.onCopyChanged(this);
   }
@@ -512,7 +516,7 @@ owner.getCacheRegistry().dropBuffer(groupId);
 
     @Override
     public void apply(Entry entry) {
-owner.getCacheRegistry().recordEntry(groupId, entry);
+      owner.getCacheRegistry().recordEntry(groupId, entry);
       if (entry.configuration() != null) {
         publishPlacement(entry.configuration());
         owner.onStructureChanged();

@@ -1,9 +1,8 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.index.SegmentCatalog;
-import java.util.stream.Stream;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.StoreManifest;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -55,6 +54,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +85,7 @@ public final class ReplicaSet {
   private final GroupFounder founder;
   private final RetainedReplicas retained = new RetainedReplicas(this);
   private final ProbeStates probeStates;
-private final CacheRegistry cacheRegistry;
+  private final CacheRegistry cacheRegistry;
   private final SoleVoterCheck soleVoterCheck;
   private final ErasureRule erasureRule;
   private final MembershipLease membershipLease;
@@ -124,7 +124,7 @@ private final CacheRegistry cacheRegistry;
     contacts = new PeerContacts(context);
     probeStates = new ProbeStates(contacts.instanceCheck);
     cacheRegistry = new CacheRegistry(this);
-stalledNodes = new StalledNodes(context.scheduler());
+    stalledNodes = new StalledNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
     membershipLease = new MembershipLease(context.scheduler(), store);
@@ -157,8 +157,8 @@ stalledNodes = new StalledNodes(context.scheduler());
   }
 
   /**
-   * Sets the listener that receives a copy before the end of each turn in which it may have
-   * applied an entry, installed a snapshot, or closed.
+   * Sets the listener that receives a copy before the end of each turn in which it may have applied
+   * an entry, installed a snapshot, or closed.
    */
   public void setChangeListener(Consumer<GroupCopy> changeListener) {
     this.changeListener = changeListener;
@@ -217,25 +217,27 @@ stalledNodes = new StalledNodes(context.scheduler());
   }
 
   /** Returns the replicas and the caches. */
-public List<GroupCopy> getCopies() {
-  return Stream.concat(replicas.values().stream(), cacheRegistry.getCaches().stream()).toList();
-}
+  public List<GroupCopy> getCopies() {
+    return Stream.concat(replicas.values().stream(), cacheRegistry.getCaches().stream()).toList();
+  }
 
-/** Returns the local replica or cache, whatever its state. */
-public @Nullable GroupCopy findCopy(long groupId) {
-  Replica replica = replicas.get(groupId);
-  return replica != null ? replica : cacheRegistry.findCache(groupId);
-}
+  /** Returns the local replica or cache, whatever its state. */
+  public @Nullable GroupCopy findCopy(long groupId) {
+    Replica replica = replicas.get(groupId);
+    return replica != null ? replica : cacheRegistry.findCache(groupId);
+  }
 
-/** Returns the local replica or cache if it can serve reads. */
-public @Nullable GroupCopy getServingCopy(long groupId) {
-  GroupCopy cache = cacheRegistry.findCache(groupId);
-  return cache != null && cache.isServing() && !isStopping ? cache : getServing(groupId);
-}
+  /** Returns the local replica or cache if it can serve reads. */
+  public @Nullable GroupCopy getServingCopy(long groupId) {
+    GroupCopy cache = cacheRegistry.findCache(groupId);
+    return cache != null && cache.isServing() && !isStopping ? cache : getServing(groupId);
+  }
 
-public CacheRegistry getCacheRegistry() { return cacheRegistry; }
+  public CacheRegistry getCacheRegistry() {
+    return cacheRegistry;
+  }
 
-/** See {@link DiskMonitor}. */
+  /** See {@link DiskMonitor}. */
   public boolean isDiskStalled() {
     return diskMonitor.isStalled();
   }
@@ -556,7 +558,8 @@ public CacheRegistry getCacheRegistry() { return cacheRegistry; }
     scheduleReserveCheck();
   }
 
-  void onCopyChanged(GroupCopy copy) { changeListener.accept(copy);
+  void onCopyChanged(GroupCopy copy) {
+    changeListener.accept(copy);
   }
 
   void onStructureChanged() {
@@ -581,11 +584,16 @@ public CacheRegistry getCacheRegistry() { return cacheRegistry; }
   /** Verifies and opens the stores of {@code image} off the owner thread. */
   public void openStores(
       long groupId, MachineImage image, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
-openStores(groupId, image, context.catalog(), onOpened, onCorrupt);
-}
+    openStores(groupId, image, context.catalog(), onOpened, onCorrupt);
+  }
 
-/** The same for files of {@code catalog}. */
-public void openStores(long groupId, MachineImage image, SegmentCatalog catalog, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
+  /** The same for files of {@code catalog}. */
+  public void openStores(
+      long groupId,
+      MachineImage image,
+      SegmentCatalog catalog,
+      Consumer<List<PointStore>> onOpened,
+      Runnable onCorrupt) {
     int dimension = context.map().getCollectionOf(groupId).dimension();
     var stores = new ArrayList<PointStore>();
     context
@@ -599,7 +607,8 @@ public void openStores(long groupId, MachineImage image, SegmentCatalog catalog,
                       PointStore.open(
                           dimension,
                           Ids.isCell(groupId),
-                          catalog, context.tuning().store(),
+                          catalog,
+                          context.tuning().store(),
                           manifest));
                 }
                 return true;
@@ -683,7 +692,7 @@ public void openStores(long groupId, MachineImage image, SegmentCatalog catalog,
       byte[] metadata,
       List<PointStore> stores) {
     cacheRegistry.dropCopyState(groupId);
-var replica =
+    var replica =
         new Replica(
             this, groupId, memberId, state, factory.createMachine(groupId, metadata, stores));
     replicas.put(groupId, replica);

@@ -69,11 +69,22 @@ public record NodeContext(
   }
 
   /** Returns a context whose stores keep their segments in {@code otherCatalog}. */
-public NodeContext withCatalog(SegmentCatalog otherCatalog) {
- return new NodeContext(nodeId, scheduler, workers, rpc, map, synchronizer, caller, otherCatalog, tuning, counters, caches);
-}
+  public NodeContext withCatalog(SegmentCatalog otherCatalog) {
+    return new NodeContext(
+        nodeId,
+        scheduler,
+        workers,
+        rpc,
+        map,
+        synchronizer,
+        caller,
+        otherCatalog,
+        tuning,
+        counters,
+        caches);
+  }
 
-public long nanoTime() {
+  public long nanoTime() {
     return scheduler.nanoTime();
   }
 

@@ -15,7 +15,8 @@ import dev.coppice.raft.RaftOptions;
  * @param chunkBytes the size of one message of a snapshot, a handoff or a batch of writes
  * @param writeMemoryBytes the limit of each kind of heap that writes take on a node: buffered rows,
  *     open intents and retained log entries
- * @param cacheFanOut the caches that pull from one follower or relay, each of which costs it the cell's write bandwidth
+ * @param cacheFanOut the caches that pull from one follower or relay, each of which costs it the
+ *     cell's write bandwidth
  */
 public record NodeTuning(
     RaftOptions raft,
@@ -24,16 +25,40 @@ public record NodeTuning(
     long minWalBytes,
     int chunkBytes,
     long scrubIntervalNanos,
-    long writeMemoryBytes, int cacheFanOut) {
-private static final int DEFAULT_CACHE_FAN_OUT = 10;
+    long writeMemoryBytes,
+    int cacheFanOut) {
+  private static final int DEFAULT_CACHE_FAN_OUT = 10;
 
-public NodeTuning(RaftOptions raft, StoreOptions store, long walFileBytes, long minWalBytes, int chunkBytes, long scrubIntervalNanos, long writeMemoryBytes) {
- this(raft, store, walFileBytes, minWalBytes, chunkBytes, scrubIntervalNanos, writeMemoryBytes, DEFAULT_CACHE_FAN_OUT);
-}
+  public NodeTuning(
+      RaftOptions raft,
+      StoreOptions store,
+      long walFileBytes,
+      long minWalBytes,
+      int chunkBytes,
+      long scrubIntervalNanos,
+      long writeMemoryBytes) {
+    this(
+        raft,
+        store,
+        walFileBytes,
+        minWalBytes,
+        chunkBytes,
+        scrubIntervalNanos,
+        writeMemoryBytes,
+        DEFAULT_CACHE_FAN_OUT);
+  }
 
-public NodeTuning withCacheFanOut(int newFanOut) {
- return new NodeTuning(raft, store, walFileBytes, minWalBytes, chunkBytes, scrubIntervalNanos, writeMemoryBytes, newFanOut);
-}
+  public NodeTuning withCacheFanOut(int newFanOut) {
+    return new NodeTuning(
+        raft,
+        store,
+        walFileBytes,
+        minWalBytes,
+        chunkBytes,
+        scrubIntervalNanos,
+        writeMemoryBytes,
+        newFanOut);
+  }
 
   /** Returns the size of the WAL records on the heap, not yet durable, that stops new entries. */
   public long getMaxPendingWalBytes() {
@@ -41,9 +66,11 @@ public NodeTuning withCacheFanOut(int newFanOut) {
   }
 
   /** Returns the memory that the caches of hot cells may take, mostly outside the heap. */
-public long getMaxCacheBytes() { return Math.max(4 * writeMemoryBytes, 16 << 20); }
+  public long getMaxCacheBytes() {
+    return Math.max(4 * writeMemoryBytes, 16 << 20);
+  }
 
-public static NodeTuning createDefault() {
+  public static NodeTuning createDefault() {
     return createDefault(Runtime.getRuntime().maxMemory());
   }
 
@@ -61,7 +88,8 @@ public static NodeTuning createDefault() {
   }
 
   /**
-   * Returns sizes with which a fault test of some minutes truncates the WAL, copies in chunks and has relays among its caches.
+   * Returns sizes with which a fault test of some minutes truncates the WAL, copies in chunks and
+   * has relays among its caches.
    */
   public static NodeTuning createAccelerated() {
     return new NodeTuning(
@@ -70,6 +98,8 @@ public static NodeTuning createDefault() {
         256 << 10,
         1 << 20,
         16 << 10,
-        SECONDS.toNanos(1), 16 << 20, /* cacheFanOut= */ 1);
+        SECONDS.toNanos(1),
+        16 << 20,
+        /* cacheFanOut= */ 1);
   }
 }

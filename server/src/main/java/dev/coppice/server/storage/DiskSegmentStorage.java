@@ -225,7 +225,7 @@ public final class DiskSegmentStorage implements SegmentStorage {
     }
 
     /** Makes the file durable and returns its id. */
-@Override
+    @Override
     public synchronized long finish() {
       checkOpen();
       runOrAbort(

@@ -123,7 +123,7 @@ public final class Purger {
 
   private void beginPurge() {
     purgeCount++;
-replicas.getCacheRegistry().dropAll();
+    replicas.getCacheRegistry().dropAll();
     purgeTimeMillis = context.scheduler().currentTimeMillis();
     purgedMachines.clear();
     replicaPurge = null;

@@ -1,11 +1,11 @@
 package dev.coppice.server.replica.maintenance;
 
-import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.raft.Configuration;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -78,7 +78,9 @@ public final class Scrubber {
    */
   public void removeUsers(long fileId) {
     removeUsers(fileId, _ -> true);
-replicas.getCacheRegistry().getCaches().stream().filter(cache -> getFileIds(cache).anyMatch(id -> id == fileId)).forEach(GroupCopy::close);
+    replicas.getCacheRegistry().getCaches().stream()
+        .filter(cache -> getFileIds(cache).anyMatch(id -> id == fileId))
+        .forEach(GroupCopy::close);
   }
 
   private void removeUsers(long fileId, Predicate<Replica> isRemovable) {
@@ -134,6 +136,7 @@ replicas.getCacheRegistry().getCaches().stream().filter(cache -> getFileIds(cach
     }
   }
 
-  private static LongStream getFileIds(GroupCopy copy) { return copy.getMachine().getStores().stream().flatMapToLong(PointStore::getFileIds);
+  private static LongStream getFileIds(GroupCopy copy) {
+    return copy.getMachine().getStores().stream().flatMapToLong(PointStore::getFileIds);
   }
 }

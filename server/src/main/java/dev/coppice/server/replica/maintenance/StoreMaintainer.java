@@ -1,6 +1,5 @@
 package dev.coppice.server.replica.maintenance;
 
-import dev.coppice.server.replica.GroupCopy;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,6 +9,7 @@ import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.MemoryUsage;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -24,7 +24,10 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the flushes and merges of the stores of replicas or caches, and checkpoints replicas afterwards. */
+/**
+ * Runs the flushes and merges of the stores of replicas or caches, and checkpoints replicas
+ * afterwards.
+ */
 public final class StoreMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreMaintainer.class);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -37,8 +40,7 @@ public final class StoreMaintainer {
   private final MemoryUsage memory;
 
   /**
-   * The copies that may need work, in the order of their turns, with the time of their last
-   * write.
+   * The copies that may need work, in the order of their turns, with the time of their last write.
    */
   private final Map<GroupCopy, Long> lastWriteNanos = new LinkedHashMap<>();
 
@@ -191,7 +193,9 @@ public final class StoreMaintainer {
         cause -> handleFailure(copy, cause),
         () -> {
           context.counters().increment(Counter.MAINTENANCE_TASKS);
-          if (copy instanceof Replica replica) { scheduleCheckpoint(replica); }
+          if (copy instanceof Replica replica) {
+            scheduleCheckpoint(replica);
+          }
         });
     memory.updateCopy(copy);
     changedCopies.add(copy);
@@ -201,9 +205,7 @@ public final class StoreMaintainer {
   private void handleFailure(GroupCopy copy, RuntimeException cause) {
     context.counters().increment(Counter.MAINTENANCE_FAILURES);
     LOGGER.warn(
-        "Cannot write a segment of {}: {}",
-        Ids.formatGroup(copy.getGroupId()),
-        cause.getMessage());
+        "Cannot write a segment of {}: {}", Ids.formatGroup(copy.getGroupId()), cause.getMessage());
     if (cause instanceof CorruptSegmentException corruption) {
       scrubber.removeUsers(corruption.getFileId());
     } else {

@@ -1,7 +1,5 @@
 package dev.coppice.server.replica.snapshot;
 
-import dev.coppice.server.storage.IncomingSegment;
-import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,7 +11,7 @@ import dev.coppice.server.message.SnapshotMessage.ChunkReply;
 import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.runtime.NodeContext;
-import dev.coppice.server.storage.DiskSegmentStorage;
+import dev.coppice.server.storage.IncomingSegment;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.io.UncheckedIOException;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

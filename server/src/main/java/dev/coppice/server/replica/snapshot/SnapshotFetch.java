@@ -1,35 +1,24 @@
 package dev.coppice.server.replica.snapshot;
 
-import dev.coppice.raft.SnapshotMetadata;
-import dev.coppice.index.PointStore;
-import dev.coppice.index.SegmentCatalog;
-import dev.coppice.server.storage.IncomingSegment;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
-import java.util.Iterator;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;
-import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
-import dev.coppice.server.message.SnapshotMessage.SnapshotSourceReply;
-import dev.coppice.server.message.SnapshotMessage.SnapshotSourceRequest;
-import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.storage.IncomingSegment;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongIterator;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,17 +27,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies one snapshot from the first of its sources that offers one. The files are served as they
- * arrive; no index is rebuilt. On any failure the fetch ends. A fetch waits for a slot of the {@link
- * SnapshotBudget} before it joins a {@link SnapshotTree}, so no running fetch waits for a queued one.
+ * arrive; no index is rebuilt. On any failure the fetch ends. A fetch waits for a slot of the
+ * {@link SnapshotBudget} before it joins a {@link SnapshotTree}, so no running fetch waits for a
+ * queued one.
  */
 public abstract class SnapshotFetch {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFetch.class);
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(4);
-  
-/** A node, and the request that it answers with a {@link SnapshotOffer}. */
-public record Source(long nodeId, Message request) {}
 
-private final ReplicaSet replicas;
+  /** A node, and the request that it answers with a {@link SnapshotOffer}. */
+  public record Source(long nodeId, Message request) {}
+
+  private final ReplicaSet replicas;
   private final NodeContext context;
   private final long groupId;
   private final long startNanos;
@@ -60,49 +50,54 @@ private final ReplicaSet replicas;
   private @Nullable SnapshotRelay relay;
 
   private long receivedBytes;
-  
-protected SnapshotFetch(ReplicaSet replicas, long groupId) {
- this.replicas = replicas;
- this.context = replicas.context;
- this.groupId = groupId;
- startNanos = context.nanoTime();
-}
 
-public void start() {
- replicas.snapshotBudget.acquireSlot(groupId == Ids.DIRECTORY, this::startInSlot);
-}
+  protected SnapshotFetch(ReplicaSet replicas, long groupId) {
+    this.replicas = replicas;
+    this.context = replicas.context;
+    this.groupId = groupId;
+    startNanos = context.nanoTime();
+  }
 
-protected abstract boolean isCancelled();
+  public void start() {
+    replicas.snapshotBudget.acquireSlot(groupId == Ids.DIRECTORY, this::startInSlot);
+  }
 
-/** Returns whether the download yields to queries. */
-protected boolean isPaced() { return false; }
+  protected abstract boolean isCancelled();
 
-/** Passes the sources to {@code onSources}, best first. */
-protected abstract void findSources(Consumer<List<Source>> onSources);
+  /** Returns whether the download yields to queries. */
+  protected boolean isPaced() {
+    return false;
+  }
 
-protected abstract boolean tryReserveSpace(SnapshotOffer offer);
+  /** Passes the sources to {@code onSources}, best first. */
+  protected abstract void findSources(Consumer<List<Source>> onSources);
 
-protected abstract IncomingSegment createSegment(long byteCount);
+  protected abstract boolean tryReserveSpace(SnapshotOffer offer);
 
-/** Deletes a finished segment of a failed fetch. */
-protected abstract void releaseSegment(long fileId);
+  protected abstract IncomingSegment createSegment(long byteCount);
 
-/** Returns the catalog of the storage that {@link #createSegment} writes to. */
-protected abstract SegmentCatalog getCatalog();
+  /** Deletes a finished segment of a failed fetch. */
+  protected abstract void releaseSegment(long fileId);
 
-/** Takes over {@code stores}. */
-protected abstract void installSnapshot(SnapshotMetadata metadata, byte[] machineMetadata, List<PointStore> stores);
+  /** Returns the catalog of the storage that {@link #createSegment} writes to. */
+  protected abstract SegmentCatalog getCatalog();
 
-protected abstract void onFailure();
+  /** Takes over {@code stores}. */
+  protected abstract void installSnapshot(
+      SnapshotMetadata metadata, byte[] machineMetadata, List<PointStore> stores);
 
-private void startInSlot() {
- relayWaiters = new ArrayList<>();
- findSources(sources -> requestOffer(sources.iterator()));
-}
+  protected abstract void onFailure();
 
-long getGroupId() { return groupId; }
+  private void startInSlot() {
+    relayWaiters = new ArrayList<>();
+    findSources(sources -> requestOffer(sources.iterator()));
+  }
 
-public long getReceivedBytes() {
+  long getGroupId() {
+    return groupId;
+  }
+
+  public long getReceivedBytes() {
     return receivedBytes;
   }
 
@@ -124,24 +119,27 @@ public long getReceivedBytes() {
   }
 
   private void requestOffer(Iterator<Source> sources) {
- if (isCancelled() || !sources.hasNext()) {
-  abandonFetch();
-  return;
- }
- Source source = sources.next();
- callNode(source.nodeId(), source.request(), reply -> {
-   String address = context.map().getAddress(source.nodeId());
-   if (!(reply instanceof SnapshotOffer offer) || address == null) {
-     requestOffer(sources);
-   } else if (tryReserveSpace(offer)) {
-     downloadSnapshot(address, offer);
-   } else {
-     handleFailure(address, offer, Long2LongMaps.EMPTY_MAP, false);
-   }
- });
-}
+    if (isCancelled() || !sources.hasNext()) {
+      abandonFetch();
+      return;
+    }
+    Source source = sources.next();
+    callNode(
+        source.nodeId(),
+        source.request(),
+        reply -> {
+          String address = context.map().getAddress(source.nodeId());
+          if (!(reply instanceof SnapshotOffer offer) || address == null) {
+            requestOffer(sources);
+          } else if (tryReserveSpace(offer)) {
+            downloadSnapshot(address, offer);
+          } else {
+            handleFailure(address, offer, Long2LongMaps.EMPTY_MAP, false);
+          }
+        });
+  }
 
-protected void callNode(long nodeId, Message message, Consumer<Message> onReply) {
+  protected void callNode(long nodeId, Message message, Consumer<Message> onReply) {
     String address = context.map().getAddress(nodeId);
     if (address == null) {
       context.synchronizer().refresh(null);
@@ -199,7 +197,8 @@ protected void callNode(long nodeId, Message message, Consumer<Message> onReply)
             replicas.snapshotBudget,
             source,
             offer,
-            isPaced(), this::isCancelled,
+            isPaced(),
+            this::isCancelled,
             listener)
         .start();
     releaseRelayWaiters();
@@ -208,7 +207,9 @@ protected void callNode(long nodeId, Message message, Consumer<Message> onReply)
   private void openSnapshot(String source, SnapshotOffer offer, Long2LongMap localFileIds) {
     MachineImage image = offer.image().mapFileIds(localFileIds::get);
     replicas.openStores(
-        groupId, image, getCatalog(),
+        groupId,
+        image,
+        getCatalog(),
         stores -> {
           context.rpc().send(source, new SnapshotRelease(offer.sessionId(), false));
           LOGGER.info(

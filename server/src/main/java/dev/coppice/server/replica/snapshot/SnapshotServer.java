@@ -1,13 +1,11 @@
 package dev.coppice.server.replica.snapshot;
 
-import dev.coppice.server.replica.GroupCopy;
-import dev.coppice.index.SegmentStorage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentStorage;
 import dev.coppice.index.StoreManifest;
-import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
@@ -21,6 +19,7 @@ import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceReply;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceRequest;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.MemberIds;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
@@ -37,7 +36,10 @@ import java.util.Arrays;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves snapshots to caches, and to new and lagging replicas: from this node's files, or as it receives them. */
+/**
+ * Serves snapshots to caches, and to new and lagging replicas: from this node's files, or as it
+ * receives them.
+ */
 public final class SnapshotServer {
   /** Bounds the files that copies keep from being deleted. */
   private static final int MAX_SESSION_COUNT = 8;
@@ -65,8 +67,8 @@ public final class SnapshotServer {
     final @Nullable SnapshotRelay relay;
     final long[] fileIds;
 
-/** Holds the files of a pinned snapshot. */
-final @Nullable SegmentStorage storage;
+    /** Holds the files of a pinned snapshot. */
+    final @Nullable SegmentStorage storage;
 
     long receiverNodeId;
     long lastUseNanos;
@@ -76,14 +78,20 @@ final @Nullable SegmentStorage storage;
 
     long nextSendNanos;
 
-    Session(@Nullable PinnedImage pinned, @Nullable SnapshotRelay relay, long[] fileIds, @Nullable SegmentStorage storage) {
-this.storage = storage;
+    Session(
+        @Nullable PinnedImage pinned,
+        @Nullable SnapshotRelay relay,
+        long[] fileIds,
+        @Nullable SegmentStorage storage) {
+      this.storage = storage;
       this.pinned = pinned;
       this.relay = relay;
       this.fileIds = fileIds;
     }
 
-MemorySegment mapFile(long fileId) { return requireNonNull(storage).map(fileId); }
+    MemorySegment mapFile(long fileId) {
+      return requireNonNull(storage).map(fileId);
+    }
   }
 
   private final ReplicaSet replicas;
@@ -115,7 +123,8 @@ MemorySegment mapFile(long fileId) { return requireNonNull(storage).map(fileId);
     long sourceNodeId =
         tree.addReceiver(
             message.nodeId(),
-            SnapshotTree.getMachineId(context.map(), message.nodeId()), chooseVoter(replica.getRaft(), message.nodeId()),
+            SnapshotTree.getMachineId(context.map(), message.nodeId()),
+            chooseVoter(replica.getRaft(), message.nodeId()),
             context.nanoTime());
     request.reply(new SnapshotSourceReply(sourceNodeId, replica.isPacedCopy(message.nodeId())));
   }
@@ -156,18 +165,20 @@ MemorySegment mapFile(long fileId) { return requireNonNull(storage).map(fileId);
   }
 
   /** Offers the snapshot that {@code fetch} receives, if its index is at least {@code minIndex}. */
-public void offerFetch(SnapshotFetch fetch, long minIndex, Request request) {
-  fetch.awaitRelay(relay -> {
-    if (relay == null || relay.offer.metadata().index() < minIndex) {
-      request.reply(replicas.createRedirect(fetch.getGroupId()));
-    } else {
-      offerRelay(relay, request);
-    }
-  });
-}
+  public void offerFetch(SnapshotFetch fetch, long minIndex, Request request) {
+    fetch.awaitRelay(
+        relay -> {
+          if (relay == null || relay.offer.metadata().index() < minIndex) {
+            request.reply(replicas.createRedirect(fetch.getGroupId()));
+          } else {
+            offerRelay(relay, request);
+          }
+        });
+  }
 
-/** Pins the state of {@code copy}, and offers it. */
-public void offerCopy(GroupCopy copy, long receiverNodeId, Request request) { var pinned = new PinnedImage(copy.getMachine());
+  /** Pins the state of {@code copy}, and offers it. */
+  public void offerCopy(GroupCopy copy, long receiverNodeId, Request request) {
+    var pinned = new PinnedImage(copy.getMachine());
     long[] fileIds = pinned.getImage().getFileIds();
     long[] holderNodeIds =
         sessions.values().stream()
@@ -182,17 +193,13 @@ public void offerCopy(GroupCopy copy, long receiverNodeId, Request request) { va
       return;
     }
     SegmentStorage storage = copy.getSegmentStorage();
-long[] fileSizes = Arrays.stream(fileIds).map(fileId -> storage.map(fileId).byteSize()).toArray();
-var session = new Session(pinned, null, fileIds, storage);
+    long[] fileSizes =
+        Arrays.stream(fileIds).map(fileId -> storage.map(fileId).byteSize()).toArray();
+    var session = new Session(pinned, null, fileIds, storage);
     session.receiverNodeId = receiverNodeId;
     double stagingNanosPerByte = (double) STAGING_COPY_NANOS / Arrays.stream(fileSizes).sum();
     session.nanosPerByte = () -> copy.getMachine().isStaging() ? stagingNanosPerByte : 0;
-    sendOffer(
-        session,
-        copy.getSnapshotMetadata(),
-        pinned.getImage(),
-        fileSizes,
-        request);
+    sendOffer(session, copy.getSnapshotMetadata(), pinned.getImage(), fileSizes, request);
   }
 
   /** One receiver with a slow disk or link can hold all regular sessions for minutes. */
@@ -204,7 +211,7 @@ var session = new Session(pinned, null, fileIds, storage);
   }
 
   private void offerRelay(SnapshotRelay relay, Request request) {
-relay.retain();
+    relay.retain();
     SnapshotOffer offer = relay.offer;
     context.counters().increment(Counter.SNAPSHOTS_RELAYED);
     sendOffer(
@@ -268,7 +275,8 @@ relay.retain();
             sendNanos - nowNanos,
             () -> {
               if (findSession(message, request) != null) {
-                sendChunk(session, sliceChunk(session, message).toArray(ValueLayout.JAVA_BYTE), request);
+                sendChunk(
+                    session, sliceChunk(session, message).toArray(ValueLayout.JAVA_BYTE), request);
               }
             });
   }
@@ -316,9 +324,8 @@ relay.retain();
     return session;
   }
 
-  private MemorySegment sliceChunk(Session session, ChunkRequest message) { MemorySegment rest = session.mapFile(message.fileId()).asSlice(message.offset());
+  private MemorySegment sliceChunk(Session session, ChunkRequest message) {
+    MemorySegment rest = session.mapFile(message.fileId()).asSlice(message.offset());
     return rest.asSlice(0, Math.min(context.tuning().chunkBytes(), rest.byteSize()));
   }
-
-  
 }

@@ -1,9 +1,9 @@
 package dev.coppice.server.replica.snapshot;
 
-import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.rpc.ClusterMap;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.rpc.ClusterMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
@@ -11,8 +11,9 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Comparator;
 
 /**
- * Chooses the source of each new replica or cache of one group. They form a tree in the order in which they are added, and forward each chunk as it arrives. One copy leaves the voter at
- * the root, which is usually saturated, and one enters each machine, however many nodes it has.
+ * Chooses the source of each new replica or cache of one group. They form a tree in the order in
+ * which they are added, and forward each chunk as it arrives. One copy leaves the voter at the
+ * root, which is usually saturated, and one enters each machine, however many nodes it has.
  *
  * <p>A chain is fastest while its hops take less time than a second copy over one link. The tree
  * branches only beyond that length (journal/scale-out.md).
@@ -52,12 +53,12 @@ public final class SnapshotTree {
   }
 
   /** Returns the id of the node's machine. A node whose machine is unknown has its own. */
-public static String getMachineId(ClusterMap map, long nodeId) {
- NodeRecord node = map.getNode(nodeId);
- return node == null || node.machineId().isEmpty() ? "node " + nodeId : node.machineId();
-}
+  public static String getMachineId(ClusterMap map, long nodeId) {
+    NodeRecord node = map.getNode(nodeId);
+    return node == null || node.machineId().isEmpty() ? "node " + nodeId : node.machineId();
+  }
 
-boolean includes(long nodeId) {
+  boolean includes(long nodeId) {
     return receivers.containsKey(nodeId);
   }
 
