@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
@@ -166,8 +167,25 @@ public final class ClientCore {
 
   public CompletableFuture<@Nullable Void> upsert(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
-    Limits.checkPoints(ids, vectors, getSettings().dimension());
-    return writeSender.write(new PointBatch(ids, vectors), identity, writeCaller, createDeadline());
+    return upsert(new PointBatch(ids, vectors), identity, writeCaller);
+  }
+
+  /** The payloads must be normalized. */
+  public CompletableFuture<@Nullable Void> upsert(PointBatch points, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
+    Limits.checkPoints(points.ids(), points.vectors(), getSettings().dimension());
+    Limits.checkPayloadSizes(points.ids(), points.vectors(), points.payloads());
+    return writeSender.write(points, null, identity, writeCaller, createDeadline());
+  }
+
+  /** Merges normalized payloads into those of distinct ids, and adds absent ones to {@code missingIds}. */
+  public CompletableFuture<@Nullable Void> updatePayloads(
+      PointBatch updates, @Nullable WriteIdentity identity, WriteCaller writeCaller, LongSet missingIds) {
+    Limits.checkPointCount(updates.ids().length);
+    Limits.checkPayloadSizes(updates.ids(), updates.vectors(), updates.payloads());
+    if (updates.vectors().length > 0 || updates.payloads().size() != updates.ids().length) {
+      throw Limits.createInvalidArgument("a payload update needs one payload per id, and no vectors");
+    }
+    return writeSender.write(updates, new WriteSender.Conditional(null, missingIds), identity, writeCaller, createDeadline());
   }
 
   public CompletableFuture<@Nullable Void> delete(long[] ids, @Nullable WriteIdentity identity) {
@@ -177,7 +195,7 @@ public final class ClientCore {
   public CompletableFuture<@Nullable Void> delete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPointCount(ids.length);
-    return writeSender.write(PointBatch.createDelete(ids), identity, writeCaller, createDeadline());
+    return writeSender.write(PointBatch.createDelete(ids), null, identity, writeCaller, createDeadline());
   }
 
   /** Runs {@code sendParts}, whose writes for {@code writeCaller} all count as starting now. */

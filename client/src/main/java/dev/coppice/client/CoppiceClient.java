@@ -181,35 +181,61 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> upsertAsync(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
+    return upsertAsync(new PointBatch(ids, vectors), identity);
+  }
+
+  /** Inserts or replaces a point, with the JSON object {@code payload}. */
+  public void upsert(long id, float[] vector, String payload) {
+    upsert(PointBatch.create(new long[] {id}, vector, List.of(payload)));
+  }
+
+  /** As {@link #upsert(long[], float[])}. It replaces the whole payload of each point. */
+  public void upsert(PointBatch points) {
+    this.<@Nullable Void>callBlocking(() -> upsertAsync(points, null, WriteCaller.WAITING));
+  }
+
+  public CompletableFuture<@Nullable Void> upsertAsync(PointBatch points, @Nullable WriteIdentity identity) {
     var result = new WriteFuture(core.getLatestTokens());
-    return submit(result, ids, prepareUpsert(ids, vectors, identity, result));
+    return submit(result, points.ids(), prepareUpsert(points, identity, result));
   }
 
   /** Upserts on behalf of another program, whose waiting {@code caller} describes. */
   public CompletableFuture<@Nullable Void> upsertAsync(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller caller) {
-    var result = new CompletableFuture<@Nullable Void>();
-    return submit(
-        result, ids, prepareUpsert(ids, vectors, identity, new BoundedCaller(caller, result)));
+    return upsertAsync(new PointBatch(ids, vectors), identity, caller);
   }
 
+  public CompletableFuture<@Nullable Void> upsertAsync(PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
+    var result = new CompletableFuture<@Nullable Void>();
+    return submit(result, points.ids(), prepareUpsert(points, identity, new BoundedCaller(caller, result)));
+  }
+
+  /** Validates on the calling thread, which keeps the parsing of payloads off the I/O thread. */
   private Supplier<CompletableFuture<@Nullable Void>> prepareUpsert(
-      long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller caller) {
-    if (identity != null
-        || !caller.allowsDivision()
-        || !DividedWrite.exceedsRequestLimits(ids.length, vectors.length)) {
-      return () -> core.upsert(ids, vectors, identity, caller);
-    }
+      PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
     try {
-      Limits.checkVectors(ids, vectors, getSettings().dimension());
+      PointBatch normalized = points.normalizePayloads();
+      if (shouldDivide(normalized, identity, caller)) {
+        Limits.checkVectors(points.ids(), points.vectors(), getSettings().dimension());
+      }
+      return prepareWrite(normalized, identity, caller, batch -> core.upsert(batch, identity, caller));
     } catch (CoppiceException e) {
       return () -> CompletableFuture.failedFuture(e);
     }
-    var write =
-        new DividedWrite(
-            new PointBatch(ids, vectors),
-            batch -> core.upsert(batch.ids(), batch.vectors(), null, caller));
-    return () -> core.runDividedWrite(ids, caller, write::start);
+  }
+
+  private Supplier<CompletableFuture<@Nullable Void>> prepareWrite(
+      PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller,
+      Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
+    if (!shouldDivide(points, identity, caller)) {
+      return () -> sendRequest.apply(points);
+    }
+    var write = new DividedWrite(points, sendRequest);
+    return () -> core.runDividedWrite(points.ids(), caller, write::start);
+  }
+
+  private static boolean shouldDivide(PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
+    return identity == null && caller.allowsDivision() && DividedWrite.exceedsRequestLimits(points);
   }
 
   /** Deletes points. Deleting an absent id succeeds. Many ids are divided as in an upsert. */
@@ -236,15 +262,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   private Supplier<CompletableFuture<@Nullable Void>> prepareDelete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller caller) {
-    if (identity != null
-        || !caller.allowsDivision()
-        || !DividedWrite.exceedsRequestLimits(ids.length, 0)) {
-      return () -> core.delete(ids, identity, caller);
-    }
-    var write =
-        new DividedWrite(
-            PointBatch.createDelete(ids), batch -> core.delete(batch.ids(), null, caller));
-    return () -> core.runDividedWrite(ids, caller, write::start);
+    return prepareWrite(PointBatch.createDelete(ids), identity, caller, batch -> core.delete(batch.ids(), identity, caller));
   }
 
   public Optional<float[]> get(long id) {

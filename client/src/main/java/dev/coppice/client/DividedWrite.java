@@ -16,7 +16,7 @@ final class DividedWrite {
   /** Well below a node's limits, so that a small cluster finishes a request within the timeout. */
   private static final int MAX_ROW_COUNT = 16_384;
 
-  private static final int MAX_COMPONENT_COUNT = 1 << 20;
+  private static final int MAX_BYTES = 4 << 20;
 
   private final PointBatch points;
   private final Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest;
@@ -29,7 +29,7 @@ final class DividedWrite {
   private final LongArrayList unknownIds = new LongArrayList();
   private @Nullable WriteException lastFailure;
 
-  /** Prepares an upsert of validated points, or a delete if they have no vectors. */
+  /** Prepares a write of validated points. */
   DividedWrite(
       PointBatch points, Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
     this.points = points;
@@ -37,8 +37,8 @@ final class DividedWrite {
     rows = points.findLastRows();
   }
 
-  static boolean exceedsRequestLimits(int pointCount, int componentCount) {
-    return pointCount > MAX_ROW_COUNT || (pointCount > 0 && componentCount > MAX_COMPONENT_COUNT);
+  static boolean exceedsRequestLimits(PointBatch points) {
+    return points.ids().length > MAX_ROW_COUNT || (points.ids().length > 0 && points.getByteCount() > MAX_BYTES);
   }
 
   CompletableFuture<@Nullable Void> start() {
@@ -47,9 +47,7 @@ final class DividedWrite {
   }
 
   private void sendFrom(int startIndex) {
-    int maxRowCount =
-        Math.min(MAX_ROW_COUNT, MAX_COMPONENT_COUNT / Math.max(1, points.getRowLength()));
-    int endIndex = startIndex + Math.min(maxRowCount, rows.size() - startIndex);
+int endIndex = findEndIndex(startIndex);
     var _ =
         sendRequest
             .apply(points.selectRows(rows.subList(startIndex, endIndex)))
@@ -65,6 +63,18 @@ final class DividedWrite {
                       new CoppiceException(ErrorCode.OUTCOME_UNKNOWN, failure.toString()));
                   return null;
                 });
+  }
+
+  private int findEndIndex(int startIndex) {
+    int maxIndex = Math.min(rows.size(), startIndex + MAX_ROW_COUNT);
+    long byteCount = 0;
+    for (int index = startIndex; index < maxIndex; index++) {
+      byteCount += (long) Float.BYTES * points.getRowLength() + points.getPayload(rows.getInt(index)).length;
+      if (byteCount > MAX_BYTES && index > startIndex) {
+        return index;
+      }
+    }
+    return maxIndex;
   }
 
   private void handleOutcome(@Nullable Throwable failure, int endIndex) {

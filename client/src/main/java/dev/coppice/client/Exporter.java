@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.LookupMessage.ExportReply;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
@@ -32,7 +33,7 @@ final class Exporter {
     do {
       page = readPage(shardIndex, page);
       deliverBatch(
-          shardIndex, page, new PointBatch(page.reply().ids(), page.reply().vectors()), consumer);
+          shardIndex, page, createBatch(page.reply()), consumer);
     } while (page.reply().cursorId() != 0);
   }
 
@@ -90,16 +91,17 @@ final class Exporter {
     }
   }
 
-  private PointBatch collectNewRows(ExportReply reply, LongSet deliveredIds) {
-    int dimension = client.getSettings().dimension();
-    var ids = new LongArrayList(reply.ids().length);
-    var vectors = new FloatArrayList(reply.vectors().length);
+  private static PointBatch createBatch(ExportReply reply) {
+    return new PointBatch(reply.ids(), reply.vectors(), reply.payloads());
+  }
+
+  private static PointBatch collectNewRows(ExportReply reply, LongSet deliveredIds) {
+    var rows = new IntArrayList(reply.ids().length);
     for (int row = 0; row < reply.ids().length; row++) {
       if (deliveredIds.add(reply.ids()[row])) {
-        ids.add(reply.ids()[row]);
-        vectors.addElements(vectors.size(), reply.vectors(), row * dimension, dimension);
+        rows.add(row);
       }
     }
-    return new PointBatch(ids.toLongArray(), vectors.toFloatArray());
+    return createBatch(reply).selectRows(rows);
   }
 }

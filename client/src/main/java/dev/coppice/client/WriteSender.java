@@ -1,5 +1,7 @@
 package dev.coppice.client;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import dev.coppice.payload.Condition;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.OrderedShardWrite;
@@ -30,6 +32,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Divides a write among the ID shards, and combines their outcomes. */
 final class WriteSender {
+  /**
+   * Marks a write whose effect depends on the stored points.
+   *
+   * @param deleteCondition null for a payload update
+   * @param unmatchedIds receives the ids that are absent or fail the condition
+   */
+  record Conditional(@Nullable Condition deleteCondition, LongSet unmatchedIds) {}
+
   private final Scheduler scheduler;
   private final CollectionSpec collection;
   private final GroupCaller caller;
@@ -67,16 +77,19 @@ final class WriteSender {
         .toArray();
   }
 
-  /** Upserts the points, or deletes their ids if they have no vectors. */
+  /**
+   * Upserts the points, updates their payloads if they have no vectors, or deletes them if they have only ids.
+   *
+   * @param conditional null unless the write is a payload update or has a condition
+   */
   CompletableFuture<@Nullable Void> write(
-      PointBatch points,
-      @Nullable WriteIdentity identity,
+PointBatch points, @Nullable Conditional conditional, @Nullable WriteIdentity identity,
       WriteCaller writeCaller,
       long deadlineNanos) {
     if (points.ids().length == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    var write = new Write(identity, writeCaller, deadlineNanos);
+    var write = new Write(conditional, identity, writeCaller, deadlineNanos);
     groupRowsByShard(points)
         .forEach((shardIndex, rows) -> write.sendShardWrite(shardIndex, points.selectRows(rows)));
     return write.future;
@@ -106,6 +119,7 @@ final class WriteSender {
 
   private final class Write {
     final CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
+    private final @Nullable Conditional conditional;
     private final boolean isOwnIdentity;
     private final WriteIdentity identity;
     private final WriteCaller writeCaller;
@@ -118,7 +132,8 @@ final class WriteSender {
     private boolean hasShardReply;
     private int pendingShardCount;
 
-    Write(@Nullable WriteIdentity callerIdentity, WriteCaller writeCaller, long deadlineNanos) {
+    Write(@Nullable Conditional conditional, @Nullable WriteIdentity callerIdentity, WriteCaller writeCaller, long deadlineNanos) {
+this.conditional = conditional;
       this.writeCaller = writeCaller;
       this.deadlineNanos = deadlineNanos;
       callNumber = overlaps.assignCallNumber(writeCaller);
@@ -141,8 +156,7 @@ final class WriteSender {
                   isOwnIdentity ? openSequences.firstLong() : identity.sequence(),
                   points.ids(),
                   points.vectors(),
-                  Replies.getRemainingMillis(scheduler, deadlineNanos),
-                  precondition);
+                  Replies.getRemainingMillis(scheduler, deadlineNanos), precondition, points.payloads(), conditional == null ? null : conditional.deleteCondition());
       new OrderedShardWrite(
               createContext(this::recordResult),
               overlaps,
@@ -160,7 +174,7 @@ final class WriteSender {
 
     private ShardWrite.Context createContext(Consumer<ShardWrite.Result> onDone) {
       return new ShardWrite.Context(
-          scheduler, caller, tokens, writeCaller, !isOwnIdentity, deadlineNanos, onDone);
+          scheduler, caller, tokens, writeCaller, !isOwnIdentity, deadlineNanos, conditional == null ? null : conditional.unmatchedIds(), onDone);
     }
 
     private void recordResult(ShardWrite.Result result) {

@@ -111,7 +111,7 @@ final class WriteSenderTest implements Transport, Connection {
     long deadlineNanos = loop.nanoTime() + Duration.ofSeconds(3).toNanos();
     var result =
         loop.call(
-            () -> sender.write(new PointBatch(ids, new float[1]), null, caller, deadlineNanos));
+            () -> sender.write(new PointBatch(ids, new float[1]), null, null, caller, deadlineNanos));
     while (!result.isDone()) {
       Envelope request = requests.poll(10, TimeUnit.MILLISECONDS);
       if (request != null) {
@@ -254,7 +254,7 @@ final class WriteSenderTest implements Transport, Connection {
     }
     long deadlineNanos = loop.nanoTime() + Duration.ofMinutes(1).toNanos();
     return loop.call(
-        () -> sender.write(new PointBatch(ids, vectors), identity, caller, deadlineNanos));
+        () -> sender.write(new PointBatch(ids, vectors), null, identity, caller, deadlineNanos));
   }
 
   private WriteRequest answerRequest(Envelope request, Message reply) {

@@ -123,6 +123,11 @@ public final class PointStore {
     return store;
   }
 
+  /** Inserts a row; returns false, and changes nothing, if its key exists. */
+  public boolean insert(Row row) {
+    return insert(row.id(), row.version(), row.vector(), 0, row.payload());
+  }
+
   /** Inserts a row without a payload. */
   public boolean insert(long id, long version, float[] vectors, int offset) {
     return insert(id, version, vectors, offset, Row.NO_PAYLOAD);
@@ -213,6 +218,11 @@ public final class PointStore {
     return byteCount;
   }
 
+  /** Returns the size of the stored payloads, those of removed rows included. */
+  public long getPayloadBytes() {
+    return members.stream().mapToLong(member -> member.source.getPayloadBytes()).sum();
+  }
+
   /** Returns the ids of the segment files. */
   public LongStream getFileIds() {
     return members.stream()
@@ -227,6 +237,16 @@ public final class PointStore {
       count += member.isBuffer() ? member.getLiveRowCount() : 0;
     }
     return count;
+  }
+
+  /** Returns the size of the payloads in the write buffers, those of removed rows included. */
+  public long getBufferedPayloadBytes() {
+    return members.stream().filter(StoreMember::isBuffer).mapToLong(member -> member.source.getPayloadBytes()).sum();
+  }
+
+  /** Returns what the rows in no file count for against {@link StoreOptions#flushRowCount}. */
+  public long getBufferedWeight() {
+    return members.stream().filter(StoreMember::isBuffer).mapToLong(StoreMember::getWeight).sum();
   }
 
   /** Returns the heap that the write buffers take, their removed rows included. */

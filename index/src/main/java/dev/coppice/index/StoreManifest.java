@@ -43,6 +43,15 @@ public record StoreManifest(
     return bufferedPayloads.isEmpty() ? Row.NO_PAYLOAD : bufferedPayloads.get(row);
   }
 
+  /** Returns the size of the buffered vectors and payloads. */
+  public long getBufferedContentBytes() {
+    return (long) Float.BYTES * bufferedVectors.length + getBufferedPayloadBytes();
+  }
+
+  public long getBufferedPayloadBytes() {
+    return bufferedPayloads.stream().mapToLong(payload -> payload.length).sum();
+  }
+
   /** Returns the distinct ids of the files that this manifest names. */
   public long[] getFileIds() {
     return segments.stream().mapToLong(SegmentEntry::fileId).distinct().toArray();

@@ -91,6 +91,16 @@ final class RequestValidator {
     if (write.vectors().length > 0) {
       Limits.checkPoints(write.ids(), write.vectors(), settings.dimension());
     }
+    Limits.checkPayloadSizes(write.ids(), write.vectors(), write.payloads());
+    for (int row = 0; row < write.payloads().size(); row++) {
+      byte[] payload = write.getPayload(row);
+      if (!Arrays.equals(payload, Limits.normalizePayload(write.ids()[row], payload))) {
+        throw Limits.createInvalidArgument("the payload of row=%d is not normalized".formatted(row));
+      }
+    }
+    if (write.deleteCondition() != null && !write.isDelete()) {
+      throw Limits.createInvalidArgument("only a delete may have a condition");
+    }
     var distinctIds = new LongOpenHashSet(write.ids());
     if (distinctIds.isEmpty()
         || distinctIds.size() != write.ids().length

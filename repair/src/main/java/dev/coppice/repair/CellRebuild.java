@@ -142,7 +142,7 @@ final class CellRebuild {
 
   private CompletableFuture<?> stageMergedRows(List<Row> rows) {
     return stagePage(
-        rows.stream().map(row -> new Insertion(row.id(), row.version(), 0, row.vector())).toList());
+        rows.stream().map(row -> new Insertion(row, 0)).toList());
   }
 
   private CompletableFuture<?> stagePage(List<Insertion> rows) {

@@ -28,7 +28,7 @@ final class CellUpdater {
         row.vector(),
         leafId ->
             new PointChanges(
-                List.of(new Insertion(row.id(), row.version(), leafId, row.vector())), List.of()));
+                List.of(new Insertion(row, leafId)), List.of()));
   }
 
   /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */

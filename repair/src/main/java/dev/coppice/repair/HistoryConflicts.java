@@ -99,7 +99,7 @@ final class HistoryConflicts {
         .allMatch(
             row ->
                 rowsById.getOrDefault(row.id(), List.of()).stream()
-                    .anyMatch(other -> Arrays.equals(other.vector(), row.vector())));
+                    .anyMatch(other -> other.hasSameContent(row.toRow())));
   }
 
   private long getLastVersion(RowSource.Halted survivor) {

@@ -314,7 +314,7 @@ final class RepairParticipant {
   private void proposeRefill(Replica replica, Refill refill, Request request) {
     if (!context.map().getRecovery().isRebuilding(replica.getGroupId())) {
       request.replyError(ErrorCode.INVALID_ARGUMENT, "the rebuild of the ID shard has ended");
-    } else if (((IdShard) replica.getMachine()).getRows().getBufferedRowCount()
+    } else if (((IdShard) replica.getMachine()).getRows().getBufferedWeight()
         > MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount()) {
       request.replyError(ErrorCode.OVERLOADED, "the ID shard has too many rows to flush");
     } else {

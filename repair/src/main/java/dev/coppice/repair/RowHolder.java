@@ -72,7 +72,7 @@ final class RowHolder {
             row ->
                 unappliedRowsById
                     .computeIfAbsent(row.id(), _ -> new ArrayList<>())
-                    .add(new Row(row.id(), row.version(), row.vector())));
+                    .add(row.toRow()));
     unappliedChanges.removals().forEach(row -> removedKeys.add(new Key(row.id(), row.version())));
   }
 

@@ -67,7 +67,7 @@ final class RowSelection {
       Row state = states.get(index);
       if (state != null
           && state.version() == row.version()
-          && Arrays.equals(state.vector(), row.vector())) {
+          && state.hasSameContent(row)) {
         return index;
       }
     }

@@ -73,8 +73,9 @@ final class RowServer {
     /** Adds the next selected rows to {@code page}. Returns false at the end of the snapshot. */
     boolean readRows(List<Insertion> page) {
       float[] vector = new float[dimension];
+      long payloadBytes = 0;
       for (int count = 0;
-          count < MAX_SCANNED_COMPONENT_COUNT / dimension && page.size() < maxRowCount;
+          count < MAX_SCANNED_COMPONENT_COUNT / dimension && page.size() < maxRowCount && payloadBytes < context.tuning().chunkBytes();
           count++) {
         while (!remainingCursors.element().next()) {
           remainingCursors.remove();
@@ -87,7 +88,8 @@ final class RowServer {
         rows.copyVector(vector, 0);
         if (Arrays.binarySearch(shardIndexes, Ids.findShardIndex(rows.getId(), shardCount)) >= 0
             && isInRegion(vector)) {
-          page.add(new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone()));
+          page.add(new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone(), rows.getPayload()));
+payloadBytes += page.getLast().payload().length;
         }
       }
       return true;

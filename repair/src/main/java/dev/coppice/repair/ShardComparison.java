@@ -101,7 +101,7 @@ final class ShardComparison {
             TreeNode leaf = map.getTree().findLeaf(row.vector());
             rowsByLabel
                 .computeIfAbsent(leaf.owner(), _ -> new ArrayList<>())
-                .add(new Insertion(row.id(), row.version(), leaf.id(), row.vector()));
+                .add(new Insertion(row.toRow(), leaf.id()));
           }
           remainingRows.clear();
           return caller
@@ -191,7 +191,7 @@ final class ShardComparison {
     for (Insertion row : rows) {
       if (!history.openIds().contains(row.id())
           && rowsById.getOrDefault(row.id(), List.of()).stream()
-              .noneMatch(other -> Arrays.equals(other.vector(), row.vector()))) {
+              .noneMatch(other -> other.hasSameContent(row.toRow()))) {
         NavigableSet<Long> ids =
             differingIdsByGroupId.computeIfAbsent(
                 history.source().groupId(), _ -> new TreeSet<>(Long::compareUnsigned));

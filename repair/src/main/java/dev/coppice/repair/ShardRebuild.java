@@ -33,9 +33,9 @@ import java.util.concurrent.CompletableFuture;
 final class ShardRebuild {
   private static final int MAX_SOURCE_COUNT = 16;
 
-  /** Only a shard whose logs have diverged can have assigned one version to two vectors. */
+  /** Only a shard whose logs have diverged can have assigned one version to two contents. */
   private static final Comparator<Row> OLDEST_FIRST =
-      Comparator.comparingLong(Row::version).thenComparing(Row::vector, Arrays::compare);
+      Comparator.comparingLong(Row::version).thenComparing(Row::vector, Arrays::compare).thenComparing(Row::payload, Arrays::compare);
 
   private final RepairCaller caller;
   private final int[] shardIndexes;
@@ -89,7 +89,7 @@ final class ShardRebuild {
     for (Insertion row : sentRows) {
       NavigableSet<Row> versions = conflictsById.get(row.id());
       if (versions != null) {
-        versions.add(new Row(row.id(), row.version(), row.vector()));
+        versions.add(row.toRow());
       }
     }
   }
@@ -99,7 +99,7 @@ final class ShardRebuild {
     Collection<Row> olderRows = versions.headSet(newest, false);
     var changes =
         new PointChanges(
-            List.of(new Insertion(newest.id(), newest.version(), 0, newest.vector())),
+            List.of(new Insertion(newest, 0)),
             olderRows.stream().map(row -> new Removal(row.id(), row.version(), 0, null)).toList());
     return refillShard(findShardIndex(newest.id()), changes, 0)
         .thenCompose(

@@ -1,5 +1,6 @@
 package dev.coppice.repair;
 
+import dev.coppice.server.message.PointChanges.Insertion;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
@@ -160,7 +161,7 @@ final class SurvivorMerge {
                 mergeRows(
                     holder,
                     page.rows().stream()
-                        .map(row -> new Row(row.id(), row.version(), row.vector()))
+                        .map(Insertion::toRow)
                         .toList()))
         .thenCompose(_ -> forEachPage(unappliedRows, rows -> mergeRows(holder, rows)));
   }

@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.index.Row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,7 +46,7 @@ final class OldReleaseTest {
   void requestsGetAnErrorAndHaveNoEffect(boolean isMultiCore) {
     var cluster = new ManualCluster(1, isMultiCore);
     List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
-    var insertion = new Insertion(1, 1, TreeNode.ROOT_ID, new float[] {1});
+    var insertion = new Insertion(1, 1, TreeNode.ROOT_ID, new float[] {1}, Row.NO_PAYLOAD);
     var write =
         new CellWrite(
             Ids.FIRST_LABEL, List.of(), new PointChanges(List.of(insertion), List.of()), 0);

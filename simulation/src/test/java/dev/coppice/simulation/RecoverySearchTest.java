@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.index.Row;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,7 +79,7 @@ final class RecoverySearchTest {
     TreeNode newLeaf = findLeaf(NEW_VALUE);
     assertThat(newLeaf.owner()).isNotEqualTo(oldLabel);
 
-    var insertion = new Insertion(MOVED_ID, 2 * POINT_COUNT, newLeaf.id(), new float[] {NEW_VALUE});
+    var insertion = new Insertion(MOVED_ID, 2 * POINT_COUNT, newLeaf.id(), new float[] {NEW_VALUE}, Row.NO_PAYLOAD);
     var changes = new PointChanges(List.of(insertion), List.of());
     callAll(new CellWrite(newLeaf.owner(), List.of(), changes, 0));
     callAll(new RecoveryRequest(0, 0, new UpdateNode(new long[] {oldLabel, SHARD}, List.of())));

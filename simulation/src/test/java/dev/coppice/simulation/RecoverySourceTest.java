@@ -205,7 +205,7 @@ final class RecoverySourceTest {
             .filter(Ids::isCell)
             .findFirst()
             .orElseThrow();
-    var insertion = new Insertion(row.id(), row.version(), TreeNode.ROOT_ID, row.vector());
+    var insertion = new Insertion(row, TreeNode.ROOT_ID);
     var changes = new PointChanges(List.of(insertion), List.of());
     var write = new CellWrite(label, List.of(), changes, map.getRecovery().version());
     var reply =

@@ -107,7 +107,7 @@ public final class OrderedShardWrite {
     unacknowledgedIds.addAll(LongArrayList.wrap(result.unknownIds()));
     // A repeated or conditional write can succeed without replacing an earlier one.
     LaterWrite success =
-        context.hasCallerIdentity() || context.caller().forbidsOverwrite()
+        context.hasCallerIdentity() || context.caller().forbidsOverwrite() || isConditional()
             ? LaterWrite.UNKNOWN
             : LaterWrite.ACKNOWLEDGED;
     for (long id : ids) {
@@ -124,6 +124,10 @@ public final class OrderedShardWrite {
     checkWaitingRows();
   }
 
+  private boolean isConditional() {
+    return context.unmatchedIds() != null;
+  }
+
   private void checkWaitingRows() {
     timer = null;
     long remainingNanos = context.deadlineNanos() - context.scheduler().nanoTime();
@@ -133,7 +137,7 @@ public final class OrderedShardWrite {
     var retriedIds = new LongArrayList();
     for (long id : ids) {
       LaterWrite later = overlaps.findLaterWrite(id, callNumber);
-      if (later == LaterWrite.ACKNOWLEDGED && !context.hasCallerIdentity()) {
+      if (later == LaterWrite.ACKNOWLEDGED && !context.hasCallerIdentity() && !isConditional()) {
         overlaps.closeRow(id, callNumber, later);
       } else if (later == LaterWrite.ACKNOWLEDGED || later == LaterWrite.UNKNOWN || !mayContinue) {
         failRow(id);

@@ -1,5 +1,7 @@
 package dev.coppice.client.write;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -37,7 +39,11 @@ public final class ShardWrite {
       boolean isStale,
       boolean hasShardReply) {}
 
-  /** What the parts of a write have in common. */
+  /**
+   * What the parts of a write have in common.
+   *
+   * @param unmatchedIds null unless the write is conditional; then it receives the ids that the write has left alone
+   */
   public record Context(
       Scheduler scheduler,
       GroupCaller groupCaller,
@@ -45,7 +51,7 @@ public final class ShardWrite {
       WriteCaller caller,
       boolean hasCallerIdentity,
       long deadlineNanos,
-      Consumer<Result> onDone) {}
+@Nullable LongSet unmatchedIds, Consumer<Result> onDone) {}
 
   private static final long[] NO_IDS = {};
 
@@ -108,6 +114,9 @@ public final class ShardWrite {
       return;
     }
     hasShardReply = true;
+    if (context.unmatchedIds() != null) {
+      context.unmatchedIds().addAll(LongList.of(retainPendingIds(reply.unmatchedIds())));
+    }
     long[] refusedIds = retainPendingIds(reply.refusedIds());
     long[] unknownIds = retainPendingIds(reply.unknownIds());
     WriteToken token = reply.token();

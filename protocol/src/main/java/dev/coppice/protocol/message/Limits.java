@@ -1,5 +1,7 @@
 package dev.coppice.protocol.message;
 
+import dev.coppice.payload.Payloads;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The limits on requests, and the checks that clients and nodes both apply. */
@@ -8,6 +10,10 @@ public final class Limits {
   public static final int MAX_K = 10_000;
   public static final int MAX_POINTS_PER_REQUEST = 100_000;
   public static final int MAX_COMPONENTS_PER_REQUEST = 12 << 20;
+
+  /** For the vectors and payloads together. With the ids, such a request fits a frame. */
+  public static final int MAX_POINT_BYTES_PER_REQUEST = Float.BYTES * MAX_COMPONENTS_PER_REQUEST;
+
   public static final int MAX_TIMEOUT_MILLIS = 60_000;
 
   /** The most queries that one request may report as demand. */
@@ -87,6 +93,42 @@ public final class Limits {
                   Long.toUnsignedString(ids[index / dimension]),
                   index % dimension,
                   vectors[index]));
+    }
+  }
+
+  /** Throws a {@link CoppiceException} unless there is a payload per id, or none, and all fit. */
+  public static void checkPayloadSizes(long[] ids, float[] vectors, List<byte[]> payloads) {
+checkPayloadCount(ids, payloads);
+    long byteCount = (long) Float.BYTES * vectors.length + countBytes(payloads);
+    if (byteCount > MAX_POINT_BYTES_PER_REQUEST) {
+      throw new CoppiceException(
+          ErrorCode.TOO_LARGE,
+          "the request has %d bytes of vectors and payloads; the limit is %d"
+              .formatted(byteCount, MAX_POINT_BYTES_PER_REQUEST));
+    }
+  }
+
+  public static void checkPayloadCount(long[] ids, List<byte[]> payloads) {
+    if (!payloads.isEmpty() && payloads.size() != ids.length) {
+      throw createInvalidArgument("there are %d payloads for %d ids".formatted(payloads.size(), ids.length));
+    }
+  }
+
+  /** Returns the total length of {@code payloads}. */
+  public static long countBytes(List<byte[]> payloads) {
+    long byteCount = 0;
+    for (byte[] payload : payloads) {
+      byteCount += payload.length;
+    }
+    return byteCount;
+  }
+
+  /** Returns the normalized payload of {@code id}, or throws a {@link CoppiceException}. */
+  public static byte[] normalizePayload(long id, byte[] json) {
+    try {
+      return Payloads.normalize(json);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument("id=%s: %s".formatted(Long.toUnsignedString(id), e.getMessage()));
     }
   }
 

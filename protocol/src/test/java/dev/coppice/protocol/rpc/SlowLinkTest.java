@@ -126,7 +126,7 @@ final class SlowLinkTest {
     }
     request.reply(
         request.getMessage() instanceof ExportRequest
-            ? new ExportReply(0, new long[1], VECTORS)
+            ? new ExportReply(0, new long[1], VECTORS, List.of())
             : new OkReply());
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.server.handoff;
 
+import dev.coppice.index.PointStore;
 import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -79,6 +80,7 @@ final class DonorDriver {
   private final HandoffAttempt attempt;
   private final long recipientLabel;
   private final Runnable onEnded;
+  private final int chunkBytes;
   private final int maxChangeCount;
   private final long startNanos;
 
@@ -96,6 +98,10 @@ final class DonorDriver {
   private long stageDepartureValue;
 
   private int chunkCount;
+
+  /** The size of the payloads in the last chunk of the tail. */
+  private long tailPayloadBytes;
+
   private long freezeStartNanos;
   private boolean isFreezeProposed;
   private boolean isFrozen;
@@ -109,9 +115,8 @@ final class DonorDriver {
     this.onEnded = onEnded;
     attempt = new HandoffAttempt(cell.getLabel(), handoff.handoffId(), replica.getTerm());
     recipientLabel = handoff.recipient().groupId();
-    maxChangeCount =
-        PointChanges.getMaxCount(
-            Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes()),
+    chunkBytes = Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes());
+maxChangeCount = PointChanges.getMaxCount(chunkBytes,
             cell.getCollection().dimension());
     startNanos = context.nanoTime();
     freezeStartNanos = startNanos;
@@ -198,6 +203,7 @@ final class DonorDriver {
     for (PointChanges.Insertion insertion : changes.insertions()) {
       if (handoff.movesLeaf(insertion.leafId())) {
         getOpenTailChunk().insertions().add(insertion);
+tailPayloadBytes += insertion.payload().length;
       }
     }
     for (PointChanges.Removal removal : changes.removals()) {
@@ -210,7 +216,8 @@ final class DonorDriver {
   }
 
   private PointChanges getOpenTailChunk() {
-    if (tail.isEmpty() || tail.getLast().getCount() == maxChangeCount) {
+    if (tail.isEmpty() || tail.getLast().getCount() == maxChangeCount || tailPayloadBytes >= chunkBytes) {
+tailPayloadBytes = 0;
       tail.add(PointChanges.createMutable());
     }
     context.counters().increment(Counter.HANDOFF_TAIL_CHANGES);
@@ -242,8 +249,7 @@ final class DonorDriver {
     requireNonNull(stream)
         .readChunks(
             isPaced ? 1 : MAX_PENDING_CHUNK_COUNT,
-            maxChangeCount,
-            chunks -> {
+maxChangeCount, chunkBytes, chunks -> {
               if (chunks.isEmpty()) {
                 pipeline.whenPendingBelow(1, this::waitForWarmUp);
               } else {
@@ -253,9 +259,10 @@ final class DonorDriver {
   }
 
   private long computeChunkIntervalNanos() {
-    return Math.min(
+    PointStore points = cell.getPoints();
+return Math.min(
         PACED_CHUNK_INTERVAL_NANOS,
-        MAX_PACED_COPY_NANOS * maxChangeCount / Math.max(1, cell.getPoints().getRowCount()));
+        Math.min(MAX_PACED_COPY_NANOS * maxChangeCount / Math.max(1, points.getRowCount()), MAX_PACED_COPY_NANOS * chunkBytes / Math.max(1, points.getPayloadBytes())));
   }
 
   /** Keeps the recipient up to date until the warm-up has ended. */
@@ -349,7 +356,7 @@ final class DonorDriver {
         .counters()
         .add(
             Counter.COPIED_BYTES,
-            (long) changes.insertions().size() * Float.BYTES * cell.getCollection().dimension());
+            (long) changes.insertions().size() * Float.BYTES * cell.getCollection().dimension() + changes.getPayloadBytes());
     return new HandoffChunk(recipientLabel, attempt, chunkCount++, changes);
   }
 

@@ -41,7 +41,7 @@ final class PointStream {
    * Passes up to {@code maxChunkCount} chunks to {@code onChunks}, and none at the end. One read
    * runs at a time. A damaged row is reported to {@code onCorruptFile} instead.
    */
-  void readChunks(int maxChunkCount, int maxRowCount, Consumer<List<PointChanges>> onChunks) {
+  void readChunks(int maxChunkCount, int maxRowCount, int maxPayloadBytes, Consumer<List<PointChanges>> onChunks) {
     isReading = true;
     context
         .workers()
@@ -50,7 +50,7 @@ final class PointStream {
             () -> {
               try {
                 List<PointChanges> chunks =
-                    Stream.generate(() -> readRows(maxRowCount))
+                    Stream.generate(() -> readRows(maxRowCount, maxPayloadBytes))
                         .limit(maxChunkCount)
                         .takeWhile(chunk -> chunk.getCount() > 0)
                         .toList();
@@ -69,17 +69,20 @@ final class PointStream {
             });
   }
 
-  private PointChanges readRows(int maxCount) {
+  private PointChanges readRows(int maxCount, int maxPayloadBytes) {
     PointChanges chunk = PointChanges.createMutable();
     float[] vector = new float[dimension];
-    while (chunk.getCount() < maxCount && cursor.next()) {
+    long payloadBytes = 0;
+while (chunk.getCount() < maxCount && payloadBytes < maxPayloadBytes && cursor.next()) {
       cursor.copyVector(vector, 0);
       if (isMoving.test(vector)) {
+        byte[] payload = cursor.getPayload();
+ payloadBytes += payload.length;
         // The recipient stages whatever it gets, so it does not read the leaf id.
         chunk
             .insertions()
             .add(
-                new PointChanges.Insertion(cursor.getId(), cursor.getVersion(), 0, vector.clone()));
+                new PointChanges.Insertion(cursor.getId(), cursor.getVersion(), 0, vector.clone(), payload));
       }
     }
     return chunk;

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of an ID shard: {@code id -> (version, vector)}, the open intents and the
+ * The state machine of an ID shard: {@code id -> (version, vector, payload)}, the open intents and the
  * sessions.
  */
 public final class IdShard implements StateMachine {
@@ -167,10 +167,10 @@ public final class IdShard implements StateMachine {
       for (int row = 0; row < admission.ids().length; row++) {
         long id = admission.ids()[row];
         if (isDelete) {
-          writePoint(id, null);
+          writePoint(id, null, Row.NO_PAYLOAD);
           deletedIds.add(id);
         } else if (!writePoint(
-            id, Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension))) {
+            id, Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension), admission.getPayload(row))) {
           unchangedIds.add(id);
         }
       }
@@ -230,21 +230,20 @@ public final class IdShard implements StateMachine {
   }
 
   /** Returns whether the write changes the point. */
-  private boolean writePoint(long id, float @Nullable [] vector) {
+  private boolean writePoint(long id, float @Nullable [] vector, byte[] payload) {
     if (openById.containsKey(id)) {
       checkState(false, "an id has two open intents (shardIndex, id)", shardIndex, id);
     }
     Row old = rows.find(id);
-    float[] oldVector = old == null ? null : old.vector();
-    if (Arrays.equals(vector, oldVector)) {
+    if (old == null ? vector == null : vector != null && old.hasContent(vector, payload)) {
       return false;
     }
-    var intent = new Intent(id, ++lastVersion, vector, old == null ? 0 : old.version(), oldVector);
+    Row row = vector == null ? null : new Row(id, lastVersion + 1, vector, payload);
+    Intent intent = Intent.create(id, ++lastVersion, row, old);
     if (old != null) {
       rows.remove(id, old.version());
     }
-    if (vector != null) {
-      rows.insert(id, intent.version(), vector, 0);
+    if (row != null) { rows.insert(row);
     }
     openIntent(intent);
     intentListener.accept(intent);

@@ -1,5 +1,6 @@
 package dev.coppice.server.idshard;
 
+import dev.coppice.index.Row;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.server.message.RecoveryCall.Refill;
@@ -32,6 +33,7 @@ public record ShardBatch(
    *     request may still admit
    * @param contentHash the hash of the whole request; 0 in a log of release 0.5.0 or earlier
    * @param isSequenceWithoutToken ignored; only a log of release 0.6.0 sets it
+   * @param payloads one per id, or none
    */
   public record Admission(
       String clientId,
@@ -41,5 +43,7 @@ public record ShardBatch(
       float[] vectors,
       long[] refusedIds,
       @Added long contentHash,
-      @Added boolean isSequenceWithoutToken) {}
+      @Added boolean isSequenceWithoutToken, @Added List<byte[]> payloads) {
+    byte[] getPayload(int row) { return payloads.isEmpty() ? Row.NO_PAYLOAD : payloads.get(row); }
+}
 }

@@ -1,5 +1,7 @@
 package dev.coppice.server.idshard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.message.Message;
@@ -69,7 +71,7 @@ public final class ShardRecovery {
           .flatMapToLong(command -> Arrays.stream(shard.findLookupIds(command)))
           .mapToObj(shard.getRows()::find)
           .filter(Objects::nonNull)
-          .forEach(row -> copy.getRows().insert(row.id(), row.version(), row.vector(), 0));
+          .forEach(copy.getRows()::insert);
       copy.setIntentListener(intent -> writes.add(createOpenWrite(intent, false)));
       commands.forEach(command -> copy.apply(0, command));
     } finally {
@@ -79,13 +81,11 @@ public final class ShardRecovery {
   }
 
   private static OpenWrite createOpenWrite(Intent intent, boolean isCommitted) {
-    float[] oldVector = intent.oldVector();
-    float[] newVector = intent.newVector();
     return new OpenWrite(
         intent.id(),
         intent.version(),
-        oldVector == null ? null : new Row(intent.id(), intent.oldVersion(), oldVector),
-        newVector == null ? null : new Row(intent.id(), intent.version(), newVector),
+        intent.getOldRow(),
+        intent.getNewRow(),
         isCommitted);
   }
 
@@ -104,7 +104,7 @@ public final class ShardRecovery {
           && newVector != null
           && region.test(oldVector)
           && !region.test(newVector)) {
-        moves.add(new Row(intent.id(), intent.version(), newVector));
+        moves.add(requireNonNull(intent.getNewRow()));
       }
     }
     return moves;
@@ -121,9 +121,9 @@ public final class ShardRecovery {
     for (Insertion insertion : changes.insertions()) {
       Row stored = rows.find(insertion.id());
       if (stored == null) {
-        rows.insert(insertion.id(), insertion.version(), insertion.vector(), 0);
+        rows.insert(insertion.toRow());
       } else if (stored.version() != insertion.version()
-          || !Arrays.equals(stored.vector(), insertion.vector())) {
+          || !stored.hasSameContent(insertion.toRow())) {
         conflicts.add(stored);
       }
     }

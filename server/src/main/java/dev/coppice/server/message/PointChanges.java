@@ -1,5 +1,7 @@
 package dev.coppice.server.message;
 
+import dev.coppice.protocol.codec.Added;
+import dev.coppice.index.Row;
 import dev.coppice.index.PointStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +13,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
   /** A new row. A leaf id's region never shrinks, so the cell need not route the vector. */
-  public record Insertion(long id, long version, long leafId, float[] vector) {}
+  public record Insertion(long id, long version, long leafId, float[] vector, @Added byte[] payload) {
+    public Insertion(Row row, long leafId) {
+      this(row.id(), row.version(), leafId, row.vector(), row.payload());
+    }
+
+    public Row toRow() {
+      return new Row(id, version, vector, payload);
+    }
+}
 
   /** The removal of a row; {@code departure} is null for a delete or a move within the leaf. */
   public record Removal(long id, long version, long leafId, @Nullable Departure departure) {}
@@ -21,7 +31,9 @@ public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
     return new PointChanges(new ArrayList<>(), new ArrayList<>());
   }
 
-  /** Returns how many changes fit one message, which is about {@code maxBytes} of vectors. */
+  /**
+   * Returns how many changes fit one message, which is about {@code maxBytes} of vectors. A message also ends once it has that many bytes of payloads.
+   */
   public static int getMaxCount(int maxBytes, int dimension) {
     return Math.max(1, maxBytes / (Float.BYTES * dimension + 32));
   }
@@ -30,9 +42,17 @@ public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
     return insertions.size() + removals.size();
   }
 
+  public long getPayloadBytes() {
+    long byteCount = 0;
+    for (Insertion insertion : insertions) {
+      byteCount += insertion.payload().length;
+    }
+    return byteCount;
+  }
+
   public void applyTo(PointStore store) {
     for (Insertion insertion : insertions) {
-      store.insert(insertion.id(), insertion.version(), insertion.vector(), 0);
+      store.insert(insertion.id(), insertion.version(), insertion.vector(), 0, insertion.payload());
     }
     for (Removal removal : removals) {
       store.remove(removal.id(), removal.version());

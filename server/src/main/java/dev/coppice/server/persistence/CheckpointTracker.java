@@ -84,7 +84,7 @@ final class CheckpointTracker {
             .mapToLong(
                 store ->
                     NodeStore.computeRowBytes(
-                        store.bufferedIds().length, store.bufferedVectors().length))
+                        store.bufferedIds().length, store.bufferedVectors().length) + store.getBufferedPayloadBytes())
             .sum());
   }
 

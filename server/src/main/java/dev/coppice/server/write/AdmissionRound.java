@@ -1,5 +1,8 @@
 package dev.coppice.server.write;
 
+import dev.coppice.server.idshard.Intent;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
@@ -62,6 +65,9 @@ final class AdmissionRound {
   private final Set<RequestKey> requestKeys = new HashSet<>();
   private int rowCount;
 
+  /** The size of the old and new payloads of the rows that have passed their checks. */
+  private long payloadBytes;
+
   AdmissionRound(NodeContext context, ShardView view) {
     this.context = context;
     this.view = view;
@@ -79,6 +85,11 @@ final class AdmissionRound {
 
   int getRowCount() {
     return rowCount;
+  }
+
+  /** Returns an upper bound on the heap of the intents that the batch opens. */
+  long getMaxIntentBytes() {
+    return rowCount * Intent.getMaxHeapBytes(view.getShard().getCollection().dimension()) + payloadBytes;
   }
 
   boolean isFull() {
@@ -105,9 +116,12 @@ final class AdmissionRound {
         || !requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
     }
-    return write.resolveEarlierAttempts()
+    boolean isDone = write.resolveEarlierAttempts()
         || write.refuseSessionGrowth()
+        || write.refuseIfInvalid()
         || admitRows(write, isPartialAdmissionDue);
+write.resolver.endRound();
+return isDone;
   }
 
   /** Ends the wait of a write for which the round has no room, if it is overdue. */
@@ -128,7 +142,13 @@ final class AdmissionRound {
       if (!write.isAdmitted(row)) {
         Health health;
         boolean isContended = true;
-        if (!write.awaitsReservedTurn(row) && write.refuseIfStale(row)) {
+        if (write.message.isConditional() && rows.size() >= maxRowCount) {
+          health = Health.UNDECIDED;
+          isContended = false;
+        } else if (write.message.isConditional() && write.resolver.checkUnmatched(row, findRow(ids[row]))) {
+          // It writes nothing, so it cannot replace a later write, and needs neither turn nor cell.
+          health = Health.AVAILABLE;
+        } else if (!write.awaitsReservedTurn(row) && write.refuseIfStale(row)) {
           health = Health.UNAVAILABLE;
         } else if (!view.getReservations().claimTurn(ids[row], write)) {
           health = Health.UNDECIDED;
@@ -148,7 +168,7 @@ final class AdmissionRound {
           remainingRows.set(row);
           mustWait |= health == Health.UNDECIDED;
         }
-        if ((mustWait || !rows.isEmpty()) && context.nanoTime() > deadlineNanos) {
+        if ((mustWait || !rows.isEmpty()) && (payloadBytes >= context.tuning().chunkBytes() / 2 || context.nanoTime() > deadlineNanos)) {
           maxRowCount = rows.size();
         }
       }
@@ -170,7 +190,7 @@ final class AdmissionRound {
     if (rows.isEmpty()) {
       write.finishAdmission();
     } else {
-      admissions.add(createAdmission(write, rows, remainingRows));
+      admissions.add(write.resolver.createAdmission(rows, remainingRows, view.getShard().getCollection().dimension(), write.contentHash));
       admittedRows.add(
           new AdmittedRows(write, rows, !mustWait, findLatestStartCounter(write, rows)));
       rowCount += rows.size();
@@ -195,8 +215,12 @@ final class AdmissionRound {
     if (openTask != null) {
       return checkOpenTask(write, openTask);
     }
-    if (message.vectors().length > 0) {
-      TreeNode leaf = write.cells.findNewLeaf(row);
+    Row old = findRow(id);
+    if (!message.isDelete()) {
+      if (message.isPayloadUpdate() && !write.tryMergePayload(row, requireNonNull(old))) {
+        return Health.UNAVAILABLE;
+      }
+      TreeNode leaf = message.isPayloadUpdate() ? findLeaf(requireNonNull(old)) : write.cells.findNewLeaf(row);
       newLeaves.put(id, leaf);
       Health health = write.cells.requireLeaf(leaf);
       if (health != Health.AVAILABLE) {
@@ -209,17 +233,29 @@ final class AdmissionRound {
         return Health.UNDECIDED;
       }
     }
-    Row old = view.getShard().getRows().find(id);
     if (write.refuseIfWriteDropped(row, old)) {
       return Health.UNAVAILABLE;
     }
-    if (old == null) {
-      return Health.AVAILABLE;
+    Health health = old == null ? Health.AVAILABLE : checkOldRow(write, row, old);
+    if (health == Health.AVAILABLE) {
+      payloadBytes += write.resolver.getNewPayload(row).length + (old == null ? 0 : old.payload().length);
     }
-    if (write.refuseIfConflicting(row, old.vector())) {
+    return health;
+  }
+
+  private @Nullable Row findRow(long id) {
+    return view.getShard().getRows().find(id);
+  }
+
+  private TreeNode findLeaf(Row row) {
+    return context.map().getTree().findLeaf(row.vector());
+  }
+
+  private Health checkOldRow(PendingWrite write, int row, Row old) {
+    if (write.refuseIfConflicting(row, old)) {
       return Health.UNAVAILABLE;
     }
-    TreeNode oldLeaf = context.map().getTree().findLeaf(old.vector());
+    TreeNode oldLeaf = findLeaf(old);
     Health health = write.cells.requireLeaf(oldLeaf);
     return health == Health.AVAILABLE && write.cells.checkBacklog(oldLeaf)
         ? Health.UNDECIDED
@@ -235,36 +271,5 @@ final class AdmissionRound {
                 || write.cells.checkLeaf(task.getLastLeaf()) == Health.UNAVAILABLE)
         ? Health.UNAVAILABLE
         : Health.UNDECIDED;
-  }
-
-  private ShardBatch.Admission createAdmission(
-      PendingWrite write, IntList rows, BitSet remainingRows) {
-    WriteRequest message = write.message;
-    long[] ids = message.ids();
-    float[] vectors = message.vectors();
-    if (rows.size() < ids.length) {
-      int rowLength = vectors.length / ids.length;
-      ids = new long[rows.size()];
-      vectors = new float[rows.size() * rowLength];
-      for (int index = 0; index < ids.length; index++) {
-        ids[index] = message.ids()[rows.getInt(index)];
-        System.arraycopy(
-            message.vectors(),
-            rows.getInt(index) * rowLength,
-            vectors,
-            index * rowLength,
-            rowLength);
-      }
-    }
-
-    return new ShardBatch.Admission(
-        message.clientId(),
-        message.sequence(),
-        message.minOpenSequence(),
-        ids,
-        vectors,
-        RefusedRows.encode(remainingRows, message.ids(), write.contentHash),
-        write.contentHash,
-        /* isSequenceWithoutToken= */ false);
   }
 }

@@ -147,10 +147,12 @@ public final class CellWriter {
     PointChanges changes = PointChanges.createMutable();
     var removalIntentVersions = new LongArrayList();
     var maxRemovedVersions = new LinkedHashMap<IntentTask.Owner, Long>();
-    while (tasks.size() < maxChangeCount && !destination.tasks.isEmpty()) {
+    long payloadBytes = 0;
+while (tasks.size() < maxChangeCount && payloadBytes < context.tuning().chunkBytes() && !destination.tasks.isEmpty()) {
       IntentTask task = destination.tasks.remove();
       if (!task.owner.isClosed()) {
         tasks.add(task);
+        payloadBytes += task.isInsertionDue ? task.intent.newPayload().length : 0;
         task.addCurrentStep(changes);
         if (task.isRemovalDue()) {
           removalIntentVersions.add(task.intent.version());

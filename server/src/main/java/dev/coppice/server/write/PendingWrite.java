@@ -1,5 +1,6 @@
 package dev.coppice.server.write;
 
+import dev.coppice.protocol.cluster.FeatureLevel;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -90,6 +91,7 @@ public final class PendingWrite implements IdReservations.Attempt {
   final long contentHash;
 
   final CellChecks cells;
+  final RowResolver resolver;
 
   private final WritePrecondition precondition;
   private final RequestKey requestKey;
@@ -139,6 +141,7 @@ public final class PendingWrite implements IdReservations.Attempt {
             ? new RequestKey(message.clientId(), message.sequence())
             : new RequestKey("", precondition.turnKey());
     startCounter = view.getShard().getOrder().recordArrival(precondition);
+    resolver = new RowResolver(message);
     contentHash = WriteContent.computeHash(message);
 
     partialAdmissionNanos = context.nanoTime() + PARTIAL_ADMISSION_DELAY_NANOS;
@@ -292,7 +295,7 @@ public final class PendingWrite implements IdReservations.Attempt {
   boolean refuseIfWriteDropped(int row, @Nullable Row old) {
     long id = message.ids()[row];
     if (!view.getShard().getOrder().mayHaveDroppedWrite(precondition, id, old)
-        || isUnchanged(row, old)) {
+        || resolver.isUnchanged(row, old)) {
       return false;
     }
     refusals.add(Refusal.STALE);
@@ -301,31 +304,47 @@ public final class PendingWrite implements IdReservations.Attempt {
     return true;
   }
 
-  private boolean isUnchanged(int row, @Nullable Row old) {
-    float[] vectors = message.vectors();
-    if (old == null || vectors.length == 0) {
-      return old == null && vectors.length == 0;
-    }
-    int dimension = old.vector().length;
-    return Arrays.equals(
-        old.vector(), 0, dimension, vectors, row * dimension, (row + 1) * dimension);
-  }
-
-  /** Refuses the row, and returns true, if it may not replace {@code oldVector}. */
-  boolean refuseIfConflicting(int row, float[] oldVector) {
-    if (!precondition.forbidsOverwrite()) {
-      return false;
-    }
-    int offset = row * oldVector.length;
-    boolean isConflict =
-        message.vectors().length == 0
-            || IntStream.range(0, oldVector.length)
-                .anyMatch(index -> oldVector[index] != message.vectors()[offset + index]);
-    if (isConflict && refusals.add(Refusal.CONFLICT)) {
-      refusalReason =
-          "id=%s already has another vector".formatted(Long.toUnsignedString(message.ids()[row]));
+  /** Refuses the row, and returns true, if it may not replace {@code old}. */
+  boolean refuseIfConflicting(int row, Row old) {
+    boolean isConflict = precondition.forbidsOverwrite() && resolver.isOverwrite(row, old);
+    if (isConflict) {
+      recordConflict("id=%s already has another vector or payload".formatted(Long.toUnsignedString(old.id())));
     }
     return isConflict;
+  }
+
+  /** Merges the row's payload into that of {@code old}; refuses the row if that is too large. */
+  boolean tryMergePayload(int row, Row old) {
+    try {
+      resolver.mergePayload(row, old);
+      return true;
+    } catch (IllegalArgumentException e) {
+      recordConflict(resolver.describeError(row, e));
+      return false;
+    }
+  }
+
+  /** Refuses the remaining rows, and returns true, if the shard cannot store their payloads. */
+  boolean refuseIfInvalid() {
+    if (!message.isExtended()) {
+      return false;
+    }
+    String reason =
+        context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
+            ? "payloads and filters need release 0.7.0 on every node; finish the upgrade"
+            : resolver.findTypeError(view.getFields());
+    if (reason != null) {
+      recordConflict(reason);
+      releaseReservations();
+      finishAdmission();
+    }
+    return reason != null;
+  }
+
+  private void recordConflict(String reason) {
+    if (refusals.add(Refusal.CONFLICT)) {
+      refusalReason = reason;
+    }
   }
 
   /** Returns whether the client will repeat the request with the token of the reply. */
@@ -370,8 +389,10 @@ public final class PendingWrite implements IdReservations.Attempt {
     }
     long storedHash = shard.getSessions().getContentHash(message.clientId(), message.sequence());
     LongSet remaining = RefusedRows.decodeIds(remainingIds, message.ids(), storedHash);
+    BitSet unmatchedRows = RefusedRows.decodeUnmatchedRows(remainingIds, message.ids(), storedHash);
     for (int row = 0; row < message.ids().length; row++) {
       if (!isAdmitted(row) && !remaining.contains(message.ids()[row])) {
+        resolver.setUnmatched(row, unmatchedRows.get(row));
         markAdmitted(row);
       }
     }
@@ -493,7 +514,7 @@ public final class PendingWrite implements IdReservations.Attempt {
         (refusals.contains(Refusal.DEFERRAL)
                 || (refusals.contains(Refusal.OVERLOAD) && hasTimeForRetry()))
             && refusedIds.length > 0,
-        refusals.contains(Refusal.CONFLICT) && refusedIds.length > 0);
+        refusals.contains(Refusal.CONFLICT) && refusedIds.length > 0, resolver.getUnmatchedIds(admittedRows));
   }
 
   private long[] getUnadmittedIds() {

@@ -7,22 +7,29 @@ import java.util.BitSet;
 /**
  * The stored form of the rows of a request that are not admitted. With a content hash, which fixes
  * the order of the rows in every attempt, it is the words of a bitmap of rows. Without one it is
- * their ids. Both are empty if all rows are admitted.
+ * their ids. Both are empty if all rows are admitted. A second bit per row follows in the bitmap, which is set for the admitted rows that are {@linkplain RowResolver unmatched}.
  */
 final class RefusedRows {
   private RefusedRows() {}
 
   /** Encodes {@code rows}, which index {@code ids}. {@code contentHash} is the stored one. */
-  static long[] encode(BitSet rows, long[] ids, long contentHash) {
-    return contentHash == 0
-        ? rows.stream().mapToLong(row -> ids[row]).toArray()
-        : rows.toLongArray();
+  static long[] encode(BitSet rows, BitSet unmatchedRows, long[] ids, long contentHash) {
+    if (contentHash == 0) {
+      return rows.stream().mapToLong(row -> ids[row]).toArray();
+    }
+    var bits = (BitSet) rows.clone();
+    unmatchedRows.stream().filter(row -> !rows.get(row)).forEach(row -> bits.set(ids.length + row));
+    return bits.toLongArray();
+  }
+
+  static BitSet decodeUnmatchedRows(long[] stored, long[] ids, long contentHash) {
+    return contentHash == 0 ? new BitSet() : BitSet.valueOf(stored).get(ids.length, 2 * ids.length);
   }
 
   /** Returns the ids of the rows that {@link #encode} has stored. */
   static LongSet decodeIds(long[] stored, long[] ids, long contentHash) {
     return contentHash == 0
         ? new LongOpenHashSet(stored)
-        : LongOpenHashSet.toSet(BitSet.valueOf(stored).stream().mapToLong(row -> ids[row]));
+        : LongOpenHashSet.toSet(BitSet.valueOf(stored).get(0, ids.length).stream().mapToLong(row -> ids[row]));
   }
 }

@@ -353,12 +353,12 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
       completionTimer.cancel();
     }
     roundInFlight = round;
-    memory.chargeProposal(round.getRowCount());
+    memory.chargeProposal(round.getMaxIntentBytes());
     replica.propose(
         command,
         _ -> {
           roundInFlight = null;
-          memory.releaseProposal(round.getRowCount());
+          memory.releaseProposal(round.getMaxIntentBytes());
           if (!isClosed) {
             for (int index = 0; index < round.admittedRows.size(); index++) {
               AdmissionRound.AdmittedRows admitted = round.admittedRows.get(index);

@@ -81,12 +81,12 @@ public final class ShardMemory {
     return !listeners.isEmpty();
   }
 
-  void chargeProposal(int rowCount) {
-    proposedBytes += rowCount * Intent.getMaxHeapBytes(context.getSettings().dimension());
+  void chargeProposal(long byteCount) {
+    proposedBytes += byteCount;
   }
 
-  void releaseProposal(int rowCount) {
-    chargeProposal(-rowCount);
+  void releaseProposal(long byteCount) {
+    proposedBytes -= byteCount;
     runListeners();
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.server.write;
 
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.CorruptSegmentException;
@@ -241,21 +242,32 @@ public final class ShardReader {
             });
   }
 
-  private static ExportReply copyRows(
+  private ExportReply copyRows(
       RowCursor cursor, int dimension, int maxCount, long nextCursorId) {
     var ids = new LongArrayList();
     float[] vectors = new float[maxCount * dimension];
-    while (ids.size() < maxCount && cursor.next()) {
+    var payloads = new ArrayList<byte[]>();
+    long payloadBytes = 0;
+    boolean isFull = false;
+    while (!isFull && cursor.next()) {
       cursor.copyVector(vectors, ids.size() * dimension);
       ids.add(cursor.getId());
+      payloads.add(cursor.getPayload());
+      payloadBytes += payloads.getLast().length;
+      isFull = ids.size() == maxCount || payloadBytes >= context.tuning().chunkBytes();
     }
     return new ExportReply(
-        ids.size() < maxCount ? 0 : nextCursorId,
+        isFull ? nextCursorId : 0,
         ids.toLongArray(),
-        Arrays.copyOf(vectors, ids.size() * dimension));
+        Arrays.copyOf(vectors, ids.size() * dimension), payloadBytes == 0 ? List.of() : payloads);
   }
 
   private void sendPage(ExportReply page, Snapshot snapshot, RowCursor cursor, Request request) {
+    if (!page.payloads().isEmpty() && !((ExportRequest) request.getMessage()).acceptsPayloads()) {
+      snapshot.release();
+      request.replyError(ErrorCode.INVALID_ARGUMENT, "points have payloads, which this client would drop; export with release 0.7.0 or later");
+      return;
+    }
     if (page.cursorId() == 0) {
       snapshot.release();
     } else {

@@ -1,5 +1,6 @@
 package dev.coppice.server.write;
 
+import dev.coppice.payload.Fields;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.write.intent.CellMonitor.Health;
@@ -13,6 +14,11 @@ interface ShardView {
   IdShard getShard();
 
   IdReservations getReservations();
+
+  /** Returns the declared fields, whose types each admitted payload must have. */
+  default Fields getFields() {
+    return Fields.NONE;
+  }
 
   /** See {@link ShardMemory#getSessionLimitBytes}. */
   long getSessionLimitBytes();

@@ -1,5 +1,7 @@
 package dev.coppice.server.write;
 
+import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.payload.Condition;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -9,10 +11,11 @@ import java.security.NoSuchAlgorithmException;
 /** Tells the retry of a request from another request with the same client id and sequence. */
 final class WriteContent {
   private static final int BUFFER_ELEMENT_COUNT = 1024;
+ private static final RecordCodec<Condition> CONDITION_CODEC = RecordCodec.of(Condition.class);
 
   private WriteContent() {}
 
-  /** Returns 63 bits of the SHA-256 of the ids and vectors. It is stored, and is never 0. */
+  /** Returns 63 bits of the SHA-256 of all that the request writes. It is stored, and is never 0. */
   static long computeHash(WriteRequest request) {
     long[] ids = request.ids();
     float[] vectors = request.vectors();
@@ -29,6 +32,13 @@ final class WriteContent {
       int count = Math.min(capacity, vectors.length - start);
       buffer.asFloatBuffer().put(vectors, start, count);
       digest.update(buffer.array(), 0, count * Float.BYTES);
+    }
+    for (byte[] payload : request.payloads()) {
+      digest.update(buffer.putInt(0, payload.length).array(), 0, Integer.BYTES);
+      digest.update(payload);
+    }
+    if (request.deleteCondition() != null) {
+      digest.update(CONDITION_CODEC.encode(request.deleteCondition()));
     }
     return ByteBuffer.wrap(digest.digest()).getLong() | 1;
   }

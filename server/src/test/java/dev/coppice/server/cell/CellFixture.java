@@ -1,5 +1,6 @@
 package dev.coppice.server.cell;
 
+import dev.coppice.index.Row;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.InMemorySegmentStorage;
@@ -109,7 +110,7 @@ public final class CellFixture implements Transport {
   static PointChanges createInsertions(long leafId, long firstId, long lastId) {
     return new PointChanges(
         LongStream.rangeClosed(firstId, lastId)
-            .mapToObj(id -> new PointChanges.Insertion(id, 1, leafId, new float[] {id + 0.5f}))
+            .mapToObj(id -> new PointChanges.Insertion(id, 1, leafId, new float[] {id + 0.5f}, Row.NO_PAYLOAD))
             .toList(),
         List.of());
   }

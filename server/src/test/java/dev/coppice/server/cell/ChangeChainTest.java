@@ -1,5 +1,6 @@
 package dev.coppice.server.cell;
 
+import dev.coppice.index.Row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.server.message.PointChanges;
@@ -58,7 +59,7 @@ final class ChangeChainTest {
   }
 
   private void insertPoint(long index, float component) {
-    var insertion = new Insertion(100, 1, 0, new float[] {component});
+    var insertion = new Insertion(100, 1, 0, new float[] {component}, Row.NO_PAYLOAD);
     chain.addChanges(index, new PointChanges(List.of(insertion), List.of()), 1);
   }
 

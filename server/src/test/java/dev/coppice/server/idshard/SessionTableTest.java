@@ -19,7 +19,7 @@ class SessionTableTest {
             new float[0],
             new long[0],
             sequence,
-            false));
+            false, List.of()));
   }
 
   @Test
@@ -62,7 +62,7 @@ class SessionTableTest {
               new float[0],
               /* refusedIds= */ new long[] {2},
               1,
-              false));
+              false, List.of()));
     }
     assertThat(table.getHeapBytes()).isPositive();
 

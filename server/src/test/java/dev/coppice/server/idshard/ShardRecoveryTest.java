@@ -1,5 +1,6 @@
 package dev.coppice.server.idshard;
 
+import dev.coppice.index.Row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.server.cell.CellFixture;
@@ -36,7 +37,7 @@ final class ShardRecoveryTest {
   }
 
   private void applyRefill(long maxVersion) {
-    var changes = new PointChanges(List.of(new Insertion(7, 5, 0, new float[1])), List.of());
+    var changes = new PointChanges(List.of(new Insertion(7, 5, 0, new float[1], Row.NO_PAYLOAD)), List.of());
     shard.apply(1, ShardRecovery.encodeCommand(new Refill(changes, maxVersion)));
   }
 }

@@ -37,7 +37,7 @@ public final class FullVoterCheck {
   public boolean recordRequest(Message request) {
     boolean hasInsertions =
         switch (request) {
-          case WriteRequest write -> write.vectors().length > 0;
+          case WriteRequest write -> !write.isDelete();
           case CellWrite write -> !write.changes().insertions().isEmpty();
           case HandoffChunk _ -> true;
           default -> false;

@@ -44,7 +44,7 @@ final class SnapshotRelay {
     long fileBytes = Arrays.stream(offer.fileSizes()).sum();
     long byteCount = fileBytes + offer.image().metadata().length;
     for (StoreManifest store : offer.image().stores()) {
-      byteCount += (long) Float.BYTES * store.bufferedVectors().length;
+      byteCount += store.getBufferedContentBytes();
     }
     return fileBytes <= MAX_BYTES && budget.tryAcquire(byteCount)
         ? new SnapshotRelay(offer, budget, byteCount)

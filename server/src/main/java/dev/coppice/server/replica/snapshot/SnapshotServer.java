@@ -214,7 +214,7 @@ public final class SnapshotServer {
     for (StoreManifest store : image.stores()) {
       context
           .counters()
-          .add(Counter.COPIED_BYTES, (long) Float.BYTES * store.bufferedVectors().length);
+          .add(Counter.COPIED_BYTES, store.getBufferedContentBytes());
     }
     if (fileSizes.length == 0) {
       closeSession(new SnapshotRelease(sessionId, false));

@@ -67,7 +67,7 @@ public final class LogBackpressure {
             || (replica.isBufferFull() && !isDiskFull.getAsBoolean());
     return switch (request) {
       case WriteRequest write ->
-          mustWait || (write.vectors().length > 0 && isDiskFull.getAsBoolean());
+          mustWait || (!write.isDelete() && isDiskFull.getAsBoolean());
       case HandoffChunk _ ->
           mustWait
               || isDiskFull.getAsBoolean()

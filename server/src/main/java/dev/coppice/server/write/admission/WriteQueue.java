@@ -1,5 +1,6 @@
 package dev.coppice.server.write.admission;
 
+import dev.coppice.protocol.message.Limits;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -171,7 +172,7 @@ public final class WriteQueue {
       byteCount =
           REQUEST_OVERHEAD_BYTES
               + (long) Long.BYTES * message.ids().length
-              + (long) Float.BYTES * message.vectors().length;
+              + (long) Float.BYTES * message.vectors().length + Limits.countBytes(message.payloads());
     }
 
     boolean isExpired(long nowNanos) {
@@ -182,15 +183,7 @@ public final class WriteQueue {
     void deductWaitFromTimeout() {
       long waitMillis = NANOSECONDS.toMillis(scheduler.nanoTime() - arrivalNanos);
       message =
-          new WriteRequest(
-              message.shardIndex(),
-              message.clientId(),
-              message.sequence(),
-              message.minOpenSequence(),
-              message.ids(),
-              message.vectors(),
-              (int) Math.max(1, message.timeoutMillis() - waitMillis),
-              message.precondition());
+          message.withTimeoutMillis((int) Math.max(1, message.timeoutMillis() - waitMillis));
     }
 
     @Override

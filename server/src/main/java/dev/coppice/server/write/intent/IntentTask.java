@@ -109,7 +109,7 @@ public final class IntentTask {
           .insertions()
           .add(
               new PointChanges.Insertion(
-                  intent.id(), intent.version(), leafId, getCurrentVector()));
+                  intent.id(), intent.version(), leafId, getCurrentVector(), intent.newPayload()));
     }
     if (!isRemovalDue()) {
       return;

@@ -1,0 +1,169 @@
+package dev.coppice.server.write;
+
+import dev.coppice.index.Row;
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.ConditionEvaluator;
+import dev.coppice.payload.FieldReader;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Payloads;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.server.idshard.ShardBatch;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the rows of one request into the plain upserts and deletes of a shard's log. A payload
+ * update becomes an upsert of the stored vector and the merged payload. A row is <i>unmatched</i>
+ * if it updates an absent id, or deletes one that fails the request's condition. It is admitted
+ * like any other, so that its outcome is committed and a retry gets the same, but writes nothing.
+ */
+final class RowResolver {
+  private final WriteRequest message;
+  private final @Nullable ConditionEvaluator evaluator;
+
+  /** Final for the admitted rows; for the others, the result of the last check. */
+  private final BitSet unmatchedRows = new BitSet(0);
+
+  /** The results of the payload updates that the current round has checked. */
+  private final Int2ObjectMap<Row> mergedRows = new Int2ObjectOpenHashMap<>(0);
+
+  private Fields checkedFields = Fields.NONE;
+
+  RowResolver(WriteRequest message) {
+    this.message = message;
+    Condition condition = message.deleteCondition();
+    evaluator = condition == null ? null : new ConditionEvaluator(condition);
+  }
+
+  /** Returns why a payload does not fit {@code fields}, or null if all do. */
+  @Nullable String findTypeError(Fields fields) {
+    if (message.payloads().isEmpty() || fields.equals(checkedFields)) {
+      return null;
+    }
+    var reader = new FieldReader(fields.list());
+    for (int row = 0; row < message.ids().length; row++) {
+      try {
+        reader.check(message.getPayload(row));
+      } catch (IllegalArgumentException e) {
+        return describeError(row, e);
+      }
+    }
+    checkedFields = fields;
+    return null;
+  }
+
+  String describeError(int row, IllegalArgumentException cause) {
+    return "id=%s: %s".formatted(Long.toUnsignedString(message.ids()[row]), cause.getMessage());
+  }
+
+  /** Records and returns whether a row of a conditional request leaves {@code old} alone. */
+  boolean checkUnmatched(int row, @Nullable Row old) {
+    boolean isUnmatched =
+        old == null || (evaluator != null && !evaluator.matches(old.id(), old.payload()));
+    setUnmatched(row, isUnmatched);
+    return isUnmatched;
+  }
+
+  void setUnmatched(int row, boolean isUnmatched) {
+    unmatchedRows.set(row, isUnmatched);
+  }
+
+  long[] getUnmatchedIds(BitSet admittedRows) {
+    return unmatchedRows.isEmpty()
+        ? new long[0]
+        : unmatchedRows.stream().filter(admittedRows::get).mapToLong(row -> message.ids()[row]).toArray();
+  }
+
+  /**
+   * Computes the result of a payload update.
+   *
+   * @throws IllegalArgumentException if the merged payload is too large
+   */
+  void mergePayload(int row, Row old) {
+    byte[] payload = Payloads.merge(old.payload(), message.getPayload(row));
+    mergedRows.put(row, new Row(old.id(), old.version(), old.vector(), payload));
+  }
+
+  /** Forgets the merged rows, which hold only for the state that they were read from. */
+  void endRound() {
+    mergedRows.clear();
+  }
+
+  /** Returns the payload that a checked row would store. */
+  byte[] getNewPayload(int row) {
+    return message.isPayloadUpdate() ? mergedRows.get(row).payload() : message.getPayload(row);
+  }
+
+  /** Returns whether a checked row would leave {@code old} as it is. */
+  boolean isUnchanged(int row, @Nullable Row old) {
+    if (old == null || message.isDelete()) {
+      return old == null && message.isDelete();
+    }
+    float[] vector = new float[old.vector().length];
+    copyNewVector(row, vector.length, vector, 0);
+    return old.hasContent(vector, getNewPayload(row));
+  }
+
+  /** Returns whether a row would destroy a part of {@code old}. The zeros count as equal. */
+  boolean isOverwrite(int row, Row old) {
+    if (message.vectors().length == 0) {
+      return true;
+    }
+    int offset = row * old.vector().length;
+    for (int index = 0; index < old.vector().length; index++) {
+      if (old.vector()[index] != message.vectors()[offset + index]) {
+        return true;
+      }
+    }
+    return old.payload().length > 0 && !Arrays.equals(old.payload(), message.getPayload(row));
+  }
+
+  /** Returns the log's form of the checked {@code rows}; {@code remainingRows} are not admitted. */
+  ShardBatch.Admission createAdmission(
+      IntList rows, BitSet remainingRows, int dimension, long contentHash) {
+    long[] ids = message.ids();
+    float[] vectors = message.vectors();
+    List<byte[]> payloads = message.payloads();
+    if (rows.size() < ids.length || message.isConditional()) {
+      var writtenRows = new IntArrayList(rows);
+      writtenRows.removeIf((int row) -> unmatchedRows.get(row));
+      int rowLength = message.isDelete() ? 0 : dimension;
+      ids = new long[writtenRows.size()];
+      vectors = new float[ids.length * rowLength];
+      payloads = new ArrayList<>();
+      for (int index = 0; index < ids.length; index++) {
+        int row = writtenRows.getInt(index);
+        ids[index] = message.ids()[row];
+        copyNewVector(row, rowLength, vectors, index * rowLength);
+        if (!message.payloads().isEmpty()) {
+          payloads.add(getNewPayload(row));
+        }
+      }
+    }
+    return new ShardBatch.Admission(
+        message.clientId(),
+        message.sequence(),
+        message.minOpenSequence(),
+        ids,
+        vectors,
+        RefusedRows.encode(remainingRows, unmatchedRows, message.ids(), contentHash),
+        contentHash,
+        /* isSequenceWithoutToken= */ false,
+        payloads);
+  }
+
+  private void copyNewVector(int row, int rowLength, float[] target, int offset) {
+    if (message.isPayloadUpdate()) {
+      System.arraycopy(mergedRows.get(row).vector(), 0, target, offset, rowLength);
+    } else {
+      System.arraycopy(message.vectors(), row * rowLength, target, offset, rowLength);
+    }
+  }
+}
