@@ -1,6 +1,5 @@
 package dev.coppice.client;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
@@ -21,6 +20,7 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.status.RecoveryReport;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -171,21 +171,34 @@ public final class ClientCore {
   }
 
   /** The payloads must be normalized. */
-  public CompletableFuture<@Nullable Void> upsert(PointBatch points, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
+  public CompletableFuture<@Nullable Void> upsert(
+      PointBatch points, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPoints(points.ids(), points.vectors(), getSettings().dimension());
     Limits.checkPayloadSizes(points.ids(), points.vectors(), points.payloads());
     return writeSender.write(points, null, identity, writeCaller, createDeadline());
   }
 
-  /** Merges normalized payloads into those of distinct ids, and adds absent ones to {@code missingIds}. */
+  /**
+   * Merges normalized payloads into those of distinct ids, and adds absent ones to {@code
+   * missingIds}.
+   */
   public CompletableFuture<@Nullable Void> updatePayloads(
-      PointBatch updates, @Nullable WriteIdentity identity, WriteCaller writeCaller, LongSet missingIds) {
+      PointBatch updates,
+      @Nullable WriteIdentity identity,
+      WriteCaller writeCaller,
+      LongSet missingIds) {
     Limits.checkPointCount(updates.ids().length);
     Limits.checkPayloadSizes(updates.ids(), updates.vectors(), updates.payloads());
     if (updates.vectors().length > 0 || updates.payloads().size() != updates.ids().length) {
-      throw Limits.createInvalidArgument("a payload update needs one payload per id, and no vectors");
+      throw Limits.createInvalidArgument(
+          "a payload update needs one payload per id, and no vectors");
     }
-    return writeSender.write(updates, new WriteSender.Conditional(null, missingIds), identity, writeCaller, createDeadline());
+    return writeSender.write(
+        updates,
+        new WriteSender.Conditional(null, missingIds),
+        identity,
+        writeCaller,
+        createDeadline());
   }
 
   public CompletableFuture<@Nullable Void> delete(long[] ids, @Nullable WriteIdentity identity) {
@@ -195,7 +208,8 @@ public final class ClientCore {
   public CompletableFuture<@Nullable Void> delete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPointCount(ids.length);
-    return writeSender.write(PointBatch.createDelete(ids), null, identity, writeCaller, createDeadline());
+    return writeSender.write(
+        PointBatch.createDelete(ids), null, identity, writeCaller, createDeadline());
   }
 
   /** Runs {@code sendParts}, whose writes for {@code writeCaller} all count as starting now. */

@@ -194,7 +194,8 @@ public final class CoppiceClient implements AutoCloseable {
     this.<@Nullable Void>callBlocking(() -> upsertAsync(points, null, WriteCaller.WAITING));
   }
 
-  public CompletableFuture<@Nullable Void> upsertAsync(PointBatch points, @Nullable WriteIdentity identity) {
+  public CompletableFuture<@Nullable Void> upsertAsync(
+      PointBatch points, @Nullable WriteIdentity identity) {
     var result = new WriteFuture(core.getLatestTokens());
     return submit(result, points.ids(), prepareUpsert(points, identity, result));
   }
@@ -205,9 +206,11 @@ public final class CoppiceClient implements AutoCloseable {
     return upsertAsync(new PointBatch(ids, vectors), identity, caller);
   }
 
-  public CompletableFuture<@Nullable Void> upsertAsync(PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
+  public CompletableFuture<@Nullable Void> upsertAsync(
+      PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
     var result = new CompletableFuture<@Nullable Void>();
-    return submit(result, points.ids(), prepareUpsert(points, identity, new BoundedCaller(caller, result)));
+    return submit(
+        result, points.ids(), prepareUpsert(points, identity, new BoundedCaller(caller, result)));
   }
 
   /** Validates on the calling thread, which keeps the parsing of payloads off the I/O thread. */
@@ -218,14 +221,17 @@ public final class CoppiceClient implements AutoCloseable {
       if (shouldDivide(normalized, identity, caller)) {
         Limits.checkVectors(points.ids(), points.vectors(), getSettings().dimension());
       }
-      return prepareWrite(normalized, identity, caller, batch -> core.upsert(batch, identity, caller));
+      return prepareWrite(
+          normalized, identity, caller, batch -> core.upsert(batch, identity, caller));
     } catch (CoppiceException e) {
       return () -> CompletableFuture.failedFuture(e);
     }
   }
 
   private Supplier<CompletableFuture<@Nullable Void>> prepareWrite(
-      PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller,
+      PointBatch points,
+      @Nullable WriteIdentity identity,
+      WriteCaller caller,
       Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
     if (!shouldDivide(points, identity, caller)) {
       return () -> sendRequest.apply(points);
@@ -234,7 +240,8 @@ public final class CoppiceClient implements AutoCloseable {
     return () -> core.runDividedWrite(points.ids(), caller, write::start);
   }
 
-  private static boolean shouldDivide(PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
+  private static boolean shouldDivide(
+      PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
     return identity == null && caller.allowsDivision() && DividedWrite.exceedsRequestLimits(points);
   }
 
@@ -262,7 +269,11 @@ public final class CoppiceClient implements AutoCloseable {
 
   private Supplier<CompletableFuture<@Nullable Void>> prepareDelete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller caller) {
-    return prepareWrite(PointBatch.createDelete(ids), identity, caller, batch -> core.delete(batch.ids(), identity, caller));
+    return prepareWrite(
+        PointBatch.createDelete(ids),
+        identity,
+        caller,
+        batch -> core.delete(batch.ids(), identity, caller));
   }
 
   public Optional<float[]> get(long id) {

@@ -38,7 +38,8 @@ final class DividedWrite {
   }
 
   static boolean exceedsRequestLimits(PointBatch points) {
-    return points.ids().length > MAX_ROW_COUNT || (points.ids().length > 0 && points.getByteCount() > MAX_BYTES);
+    return points.ids().length > MAX_ROW_COUNT
+        || (points.ids().length > 0 && points.getByteCount() > MAX_BYTES);
   }
 
   CompletableFuture<@Nullable Void> start() {
@@ -47,7 +48,7 @@ final class DividedWrite {
   }
 
   private void sendFrom(int startIndex) {
-int endIndex = findEndIndex(startIndex);
+    int endIndex = findEndIndex(startIndex);
     var _ =
         sendRequest
             .apply(points.selectRows(rows.subList(startIndex, endIndex)))
@@ -69,7 +70,8 @@ int endIndex = findEndIndex(startIndex);
     int maxIndex = Math.min(rows.size(), startIndex + MAX_ROW_COUNT);
     long byteCount = 0;
     for (int index = startIndex; index < maxIndex; index++) {
-      byteCount += (long) Float.BYTES * points.getRowLength() + points.getPayload(rows.getInt(index)).length;
+      byteCount +=
+          (long) Float.BYTES * points.getRowLength() + points.getPayload(rows.getInt(index)).length;
       if (byteCount > MAX_BYTES && index > startIndex) {
         return index;
       }

@@ -1,10 +1,8 @@
 package dev.coppice.client;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.LookupMessage.ExportReply;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,8 +30,7 @@ final class Exporter {
     AdminSender.ExportPage page = null;
     do {
       page = readPage(shardIndex, page);
-      deliverBatch(
-          shardIndex, page, createBatch(page.reply()), consumer);
+      deliverBatch(shardIndex, page, createBatch(page.reply()), consumer);
     } while (page.reply().cursorId() != 0);
   }
 

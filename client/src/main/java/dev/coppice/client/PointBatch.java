@@ -31,7 +31,8 @@ public record PointBatch(long[] ids, float[] vectors, List<byte[]> payloads) {
     for (String json : payloads) {
       if (!UTF_8.newEncoder().canEncode(json)) {
         throw Limits.createInvalidArgument(
-            "payloads[%d] has an unpaired surrogate; it must be valid Unicode".formatted(encoded.size()));
+            "payloads[%d] has an unpaired surrogate; it must be valid Unicode"
+                .formatted(encoded.size()));
       }
       encoded.add(json.getBytes(UTF_8));
     }
@@ -95,7 +96,8 @@ public record PointBatch(long[] ids, float[] vectors, List<byte[]> payloads) {
   PointBatch selectRows(IntList rows) {
     int rowLength = getRowLength();
     var selected =
-        new PointBatch(new long[rows.size()], new float[rows.size() * rowLength], new ArrayList<>());
+        new PointBatch(
+            new long[rows.size()], new float[rows.size() * rowLength], new ArrayList<>());
     for (int index = 0; index < rows.size(); index++) {
       int row = rows.getInt(index);
       selected.ids[index] = ids[row];

@@ -1,13 +1,12 @@
 package dev.coppice.client;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
-import dev.coppice.payload.Condition;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.OrderedShardWrite;
 import dev.coppice.client.write.OverlappingWrites;
 import dev.coppice.client.write.ShardWrite;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.payload.Condition;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -21,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -78,12 +78,15 @@ final class WriteSender {
   }
 
   /**
-   * Upserts the points, updates their payloads if they have no vectors, or deletes them if they have only ids.
+   * Upserts the points, updates their payloads if they have no vectors, or deletes them if they
+   * have only ids.
    *
    * @param conditional null unless the write is a payload update or has a condition
    */
   CompletableFuture<@Nullable Void> write(
-PointBatch points, @Nullable Conditional conditional, @Nullable WriteIdentity identity,
+      PointBatch points,
+      @Nullable Conditional conditional,
+      @Nullable WriteIdentity identity,
       WriteCaller writeCaller,
       long deadlineNanos) {
     if (points.ids().length == 0) {
@@ -132,8 +135,12 @@ PointBatch points, @Nullable Conditional conditional, @Nullable WriteIdentity id
     private boolean hasShardReply;
     private int pendingShardCount;
 
-    Write(@Nullable Conditional conditional, @Nullable WriteIdentity callerIdentity, WriteCaller writeCaller, long deadlineNanos) {
-this.conditional = conditional;
+    Write(
+        @Nullable Conditional conditional,
+        @Nullable WriteIdentity callerIdentity,
+        WriteCaller writeCaller,
+        long deadlineNanos) {
+      this.conditional = conditional;
       this.writeCaller = writeCaller;
       this.deadlineNanos = deadlineNanos;
       callNumber = overlaps.assignCallNumber(writeCaller);
@@ -156,7 +163,10 @@ this.conditional = conditional;
                   isOwnIdentity ? openSequences.firstLong() : identity.sequence(),
                   points.ids(),
                   points.vectors(),
-                  Replies.getRemainingMillis(scheduler, deadlineNanos), precondition, points.payloads(), conditional == null ? null : conditional.deleteCondition());
+                  Replies.getRemainingMillis(scheduler, deadlineNanos),
+                  precondition,
+                  points.payloads(),
+                  conditional == null ? null : conditional.deleteCondition());
       new OrderedShardWrite(
               createContext(this::recordResult),
               overlaps,
@@ -174,7 +184,14 @@ this.conditional = conditional;
 
     private ShardWrite.Context createContext(Consumer<ShardWrite.Result> onDone) {
       return new ShardWrite.Context(
-          scheduler, caller, tokens, writeCaller, !isOwnIdentity, deadlineNanos, conditional == null ? null : conditional.unmatchedIds(), onDone);
+          scheduler,
+          caller,
+          tokens,
+          writeCaller,
+          !isOwnIdentity,
+          deadlineNanos,
+          conditional == null ? null : conditional.unmatchedIds(),
+          onDone);
     }
 
     private void recordResult(ShardWrite.Result result) {

@@ -14,8 +14,12 @@ import org.junit.jupiter.api.Test;
 class DividedWriteTest {
   @Test
   void dividesFewRowsOfAHighDimension() {
-    assertThat(DividedWrite.exceedsRequestLimits(new PointBatch(new long[256], new float[256 * 4096]))).isFalse();
-    assertThat(DividedWrite.exceedsRequestLimits(new PointBatch(new long[257], new float[257 * 4096]))).isTrue();
+    assertThat(
+            DividedWrite.exceedsRequestLimits(new PointBatch(new long[256], new float[256 * 4096])))
+        .isFalse();
+    assertThat(
+            DividedWrite.exceedsRequestLimits(new PointBatch(new long[257], new float[257 * 4096])))
+        .isTrue();
   }
 
   @Test

@@ -111,7 +111,8 @@ final class WriteSenderTest implements Transport, Connection {
     long deadlineNanos = loop.nanoTime() + Duration.ofSeconds(3).toNanos();
     var result =
         loop.call(
-            () -> sender.write(new PointBatch(ids, new float[1]), null, null, caller, deadlineNanos));
+            () ->
+                sender.write(new PointBatch(ids, new float[1]), null, null, caller, deadlineNanos));
     while (!result.isDone()) {
       Envelope request = requests.poll(10, TimeUnit.MILLISECONDS);
       if (request != null) {

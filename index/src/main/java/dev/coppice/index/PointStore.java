@@ -241,7 +241,10 @@ public final class PointStore {
 
   /** Returns the size of the payloads in the write buffers, those of removed rows included. */
   public long getBufferedPayloadBytes() {
-    return members.stream().filter(StoreMember::isBuffer).mapToLong(member -> member.source.getPayloadBytes()).sum();
+    return members.stream()
+        .filter(StoreMember::isBuffer)
+        .mapToLong(member -> member.source.getPayloadBytes())
+        .sum();
   }
 
   /** Returns what the rows in no file count for against {@link StoreOptions#flushRowCount}. */

@@ -95,7 +95,8 @@ final class RequestValidator {
     for (int row = 0; row < write.payloads().size(); row++) {
       byte[] payload = write.getPayload(row);
       if (!Arrays.equals(payload, Limits.normalizePayload(write.ids()[row], payload))) {
-        throw Limits.createInvalidArgument("the payload of row=%d is not normalized".formatted(row));
+        throw Limits.createInvalidArgument(
+            "the payload of row=%d is not normalized".formatted(row));
       }
     }
     if (write.deleteCondition() != null && !write.isDelete()) {

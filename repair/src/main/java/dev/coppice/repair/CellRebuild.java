@@ -141,8 +141,7 @@ final class CellRebuild {
   }
 
   private CompletableFuture<?> stageMergedRows(List<Row> rows) {
-    return stagePage(
-        rows.stream().map(row -> new Insertion(row, 0)).toList());
+    return stagePage(rows.stream().map(row -> new Insertion(row, 0)).toList());
   }
 
   private CompletableFuture<?> stagePage(List<Insertion> rows) {

@@ -26,9 +26,7 @@ final class CellUpdater {
     return applyChanges(
         caller,
         row.vector(),
-        leafId ->
-            new PointChanges(
-                List.of(new Insertion(row, leafId)), List.of()));
+        leafId -> new PointChanges(List.of(new Insertion(row, leafId)), List.of()));
   }
 
   /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */

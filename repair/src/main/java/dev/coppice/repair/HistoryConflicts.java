@@ -7,7 +7,6 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.RecoveryResult.FoundRows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

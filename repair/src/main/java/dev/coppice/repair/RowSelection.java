@@ -6,7 +6,6 @@ import dev.coppice.repair.RowHolder.Observation;
 import dev.coppice.server.message.RecoveryResult.OpenWrite;
 import dev.coppice.server.message.Watermark;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,9 +64,7 @@ final class RowSelection {
   private static int findState(List<@Nullable Row> states, Row row) {
     for (int index = 0; index < states.size(); index++) {
       Row state = states.get(index);
-      if (state != null
-          && state.version() == row.version()
-          && state.hasSameContent(row)) {
+      if (state != null && state.version() == row.version() && state.hasSameContent(row)) {
         return index;
       }
     }

@@ -75,7 +75,9 @@ final class RowServer {
       float[] vector = new float[dimension];
       long payloadBytes = 0;
       for (int count = 0;
-          count < MAX_SCANNED_COMPONENT_COUNT / dimension && page.size() < maxRowCount && payloadBytes < context.tuning().chunkBytes();
+          count < MAX_SCANNED_COMPONENT_COUNT / dimension
+              && page.size() < maxRowCount
+              && payloadBytes < context.tuning().chunkBytes();
           count++) {
         while (!remainingCursors.element().next()) {
           remainingCursors.remove();
@@ -88,8 +90,9 @@ final class RowServer {
         rows.copyVector(vector, 0);
         if (Arrays.binarySearch(shardIndexes, Ids.findShardIndex(rows.getId(), shardCount)) >= 0
             && isInRegion(vector)) {
-          page.add(new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone(), rows.getPayload()));
-payloadBytes += page.getLast().payload().length;
+          page.add(
+              new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone(), rows.getPayload()));
+          payloadBytes += page.getLast().payload().length;
         }
       }
       return true;

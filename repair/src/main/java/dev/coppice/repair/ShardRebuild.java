@@ -35,7 +35,9 @@ final class ShardRebuild {
 
   /** Only a shard whose logs have diverged can have assigned one version to two contents. */
   private static final Comparator<Row> OLDEST_FIRST =
-      Comparator.comparingLong(Row::version).thenComparing(Row::vector, Arrays::compare).thenComparing(Row::payload, Arrays::compare);
+      Comparator.comparingLong(Row::version)
+          .thenComparing(Row::vector, Arrays::compare)
+          .thenComparing(Row::payload, Arrays::compare);
 
   private final RepairCaller caller;
   private final int[] shardIndexes;

@@ -1,6 +1,5 @@
 package dev.coppice.repair;
 
-import dev.coppice.server.message.PointChanges.Insertion;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
@@ -11,6 +10,7 @@ import dev.coppice.repair.RowHolder.Kind;
 import dev.coppice.repair.RowHolder.Observation;
 import dev.coppice.repair.RowHolder.Region;
 import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.RecoveryResult.CellSurvivor;
 import dev.coppice.server.message.RecoveryResult.FoundRows;
 import dev.coppice.server.message.RecoveryResult.OpenWrite;
@@ -157,12 +157,7 @@ final class SurvivorMerge {
             holder.source,
             shardIndexes,
             assignment.pathNodes(),
-            page ->
-                mergeRows(
-                    holder,
-                    page.rows().stream()
-                        .map(Insertion::toRow)
-                        .toList()))
+            page -> mergeRows(holder, page.rows().stream().map(Insertion::toRow).toList()))
         .thenCompose(_ -> forEachPage(unappliedRows, rows -> mergeRows(holder, rows)));
   }
 

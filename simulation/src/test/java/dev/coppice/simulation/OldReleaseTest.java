@@ -1,12 +1,12 @@
 package dev.coppice.simulation;
 
-import dev.coppice.index.Row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;

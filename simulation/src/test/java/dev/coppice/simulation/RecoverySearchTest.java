@@ -1,10 +1,10 @@
 package dev.coppice.simulation;
 
-import dev.coppice.index.Row;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
@@ -79,7 +79,9 @@ final class RecoverySearchTest {
     TreeNode newLeaf = findLeaf(NEW_VALUE);
     assertThat(newLeaf.owner()).isNotEqualTo(oldLabel);
 
-    var insertion = new Insertion(MOVED_ID, 2 * POINT_COUNT, newLeaf.id(), new float[] {NEW_VALUE}, Row.NO_PAYLOAD);
+    var insertion =
+        new Insertion(
+            MOVED_ID, 2 * POINT_COUNT, newLeaf.id(), new float[] {NEW_VALUE}, Row.NO_PAYLOAD);
     var changes = new PointChanges(List.of(insertion), List.of());
     callAll(new CellWrite(newLeaf.owner(), List.of(), changes, 0));
     callAll(new RecoveryRequest(0, 0, new UpdateNode(new long[] {oldLabel, SHARD}, List.of())));

@@ -108,7 +108,9 @@ final class ShardRollbackTest {
     long oldVersion = findCellRow().version();
     var overwrite =
         new PointChanges(
-            List.of(new Insertion(POINT_ID, oldVersion + 1, leaf.id(), new float[] {2}, Row.NO_PAYLOAD)),
+            List.of(
+                new Insertion(
+                    POINT_ID, oldVersion + 1, leaf.id(), new float[] {2}, Row.NO_PAYLOAD)),
             List.of(new Removal(POINT_ID, oldVersion, leaf.id(), null)));
     Server leader = ReplicaFinder.findLeader(servers, leaf.owner());
     var reply = new CompletableFuture<Message>();

@@ -1,7 +1,5 @@
 package dev.coppice.client.write;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -12,7 +10,9 @@ import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,7 +42,8 @@ public final class ShardWrite {
   /**
    * What the parts of a write have in common.
    *
-   * @param unmatchedIds null unless the write is conditional; then it receives the ids that the write has left alone
+   * @param unmatchedIds null unless the write is conditional; then it receives the ids that the
+   *     write has left alone
    */
   public record Context(
       Scheduler scheduler,
@@ -51,7 +52,8 @@ public final class ShardWrite {
       WriteCaller caller,
       boolean hasCallerIdentity,
       long deadlineNanos,
-@Nullable LongSet unmatchedIds, Consumer<Result> onDone) {}
+      @Nullable LongSet unmatchedIds,
+      Consumer<Result> onDone) {}
 
   private static final long[] NO_IDS = {};
 

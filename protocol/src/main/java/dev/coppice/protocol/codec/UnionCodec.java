@@ -27,10 +27,17 @@ final class UnionCodec implements ValueCodec {
   /** Adds a record, unless another branch of the hierarchy has already added it. */
   void add(Class<?> type, ValueCodec codec) {
     String extendedName = type.getSimpleName() + EXTENDED_SUFFIX;
-var alternative = new Alternative(type, TagTable.computeTag(type.getSimpleName()), TagTable.computeTag(extendedName), codec);
+    var alternative =
+        new Alternative(
+            type,
+            TagTable.computeTag(type.getSimpleName()),
+            TagTable.computeTag(extendedName),
+            codec);
     if (alternativesByType.putIfAbsent(type, alternative) == null) {
       alternativesByTag.add(type.getSimpleName(), alternative);
-if (Extensible.class.isAssignableFrom(type)) { alternativesByTag.add(extendedName, alternative); }
+      if (Extensible.class.isAssignableFrom(type)) {
+        alternativesByTag.add(extendedName, alternative);
+      }
     }
   }
 
@@ -45,7 +52,10 @@ if (Extensible.class.isAssignableFrom(type)) { alternativesByTag.add(extendedNam
       throw new IllegalArgumentException(
           "%s is not a known %s".formatted(value.getClass().getName(), typeName));
     }
-    output.writeInt(value instanceof Extensible extensible && extensible.isExtended() ? alternative.extendedTag() : alternative.tag());
+    output.writeInt(
+        value instanceof Extensible extensible && extensible.isExtended()
+            ? alternative.extendedTag()
+            : alternative.tag());
     alternative.codec().write(value, output, depth);
   }
 

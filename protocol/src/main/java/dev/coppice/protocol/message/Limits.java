@@ -1,8 +1,9 @@
 package dev.coppice.protocol.message;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.coppice.payload.Payloads;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The limits on requests, and the checks that clients and nodes both apply. */
 public final class Limits {
@@ -98,7 +99,7 @@ public final class Limits {
 
   /** Throws a {@link CoppiceException} unless there is a payload per id, or none, and all fit. */
   public static void checkPayloadSizes(long[] ids, float[] vectors, List<byte[]> payloads) {
-checkPayloadCount(ids, payloads);
+    checkPayloadCount(ids, payloads);
     long byteCount = (long) Float.BYTES * vectors.length + countBytes(payloads);
     if (byteCount > MAX_POINT_BYTES_PER_REQUEST) {
       throw new CoppiceException(
@@ -110,7 +111,8 @@ checkPayloadCount(ids, payloads);
 
   public static void checkPayloadCount(long[] ids, List<byte[]> payloads) {
     if (!payloads.isEmpty() && payloads.size() != ids.length) {
-      throw createInvalidArgument("there are %d payloads for %d ids".formatted(payloads.size(), ids.length));
+      throw createInvalidArgument(
+          "there are %d payloads for %d ids".formatted(payloads.size(), ids.length));
     }
   }
 

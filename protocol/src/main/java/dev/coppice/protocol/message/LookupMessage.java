@@ -1,7 +1,7 @@
 package dev.coppice.protocol.message;
 
-import java.util.List;
 import dev.coppice.protocol.codec.Added;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads of an ID shard: gets and exports. */
@@ -24,12 +24,15 @@ public sealed interface LookupMessage extends ClientMessage {
    * @param action if not null, it replaces the read, and the reply is an {@link OkReply}
    * @param acceptsPayloads false from a client of 0.6.0, which gets no page that has a payload
    */
-  record ExportRequest(int shardIndex, long cursorId, @Added @Nullable CursorAction action, @Added boolean acceptsPayloads)
+  record ExportRequest(
+      int shardIndex,
+      long cursorId,
+      @Added @Nullable CursorAction action,
+      @Added boolean acceptsPayloads)
       implements LookupMessage {
     public ExportRequest(int shardIndex, long cursorId, @Nullable CursorAction action) {
       this(shardIndex, cursorId, action, /* acceptsPayloads= */ true);
     }
-
 
     public ExportRequest(int shardIndex, long cursorId) {
       this(shardIndex, cursorId, null);
@@ -42,7 +45,12 @@ public sealed interface LookupMessage extends ClientMessage {
    * @param acceptsAction whether there is a cursor; read only by clients of 0.6.0
    * @param payloads one per id, or none
    */
-  record ExportReply(long cursorId, long[] ids, float[] vectors, @Added boolean acceptsAction, @Added List<byte[]> payloads)
+  record ExportReply(
+      long cursorId,
+      long[] ids,
+      float[] vectors,
+      @Added boolean acceptsAction,
+      @Added List<byte[]> payloads)
       implements LookupMessage {
     public ExportReply(long cursorId, long[] ids, float[] vectors, List<byte[]> payloads) {
       this(cursorId, ids, vectors, /* acceptsAction= */ cursorId != 0, payloads);

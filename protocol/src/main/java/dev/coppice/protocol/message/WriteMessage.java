@@ -1,18 +1,19 @@
 package dev.coppice.protocol.message;
 
-import dev.coppice.protocol.codec.Extensible;
-import dev.coppice.payload.Payloads;
-import dev.coppice.payload.Condition;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.codec.Extensible;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Upserts and deletes, and their replies. */
 public sealed interface WriteMessage extends ClientMessage {
   /**
-   * Upserts distinct ids of one ID shard, or deletes them if {@code vectors} and {@code payloads} are empty. With only payloads, it merges them into those of the stored points.
+   * Upserts distinct ids of one ID shard, or deletes them if {@code vectors} and {@code payloads}
+   * are empty. With only payloads, it merges them into those of the stored points.
    *
    * @param minOpenSequence the client will never again wait for a lower sequence
    * @param precondition null only from a release before 0.6.0, whose writes are refused
@@ -32,10 +33,27 @@ public sealed interface WriteMessage extends ClientMessage {
       @Added @Nullable Condition deleteCondition)
       implements WriteMessage, Extensible {
     /** Creates an upsert without payloads, or a delete. */
-    public WriteRequest(int shardIndex, String clientId, long sequence, long minOpenSequence, long[] ids, float[] vectors, int timeoutMillis, @Nullable WritePrecondition precondition) {
-      this(shardIndex, clientId, sequence, minOpenSequence, ids, vectors, timeoutMillis, precondition, List.of(), null);
+    public WriteRequest(
+        int shardIndex,
+        String clientId,
+        long sequence,
+        long minOpenSequence,
+        long[] ids,
+        float[] vectors,
+        int timeoutMillis,
+        @Nullable WritePrecondition precondition) {
+      this(
+          shardIndex,
+          clientId,
+          sequence,
+          minOpenSequence,
+          ids,
+          vectors,
+          timeoutMillis,
+          precondition,
+          List.of(),
+          null);
     }
-
 
     /** Creates a request without a token, which is stale if its ids may ever have been written. */
     public WriteRequest(
@@ -58,7 +76,17 @@ public sealed interface WriteMessage extends ClientMessage {
     }
 
     public WriteRequest withTimeoutMillis(int newTimeoutMillis) {
-      return new WriteRequest(shardIndex, clientId, sequence, minOpenSequence, ids, vectors, newTimeoutMillis, precondition, payloads, deleteCondition);
+      return new WriteRequest(
+          shardIndex,
+          clientId,
+          sequence,
+          minOpenSequence,
+          ids,
+          vectors,
+          newTimeoutMillis,
+          precondition,
+          payloads,
+          deleteCondition);
     }
 
     public boolean isDelete() {
@@ -92,8 +120,10 @@ public sealed interface WriteMessage extends ClientMessage {
   /** Asks the receiver to pass {@code write} to a node that the client cannot reach. */
   record RelayedWrite(long nodeId, WriteRequest write) implements WriteMessage, Extensible {
     @Override
-    public boolean isExtended() { return write.isExtended(); }
-}
+    public boolean isExtended() {
+      return write.isExtended();
+    }
+  }
 
   /**
    * The outcome of a write. Ids in neither array are acknowledged.
@@ -112,13 +142,21 @@ public sealed interface WriteMessage extends ClientMessage {
       @Added @Nullable WriteToken token,
       @Added boolean isStale,
       @Added boolean isDeferred,
-      @Added boolean isConflict, @Added long[] unmatchedIds)
+      @Added boolean isConflict,
+      @Added long[] unmatchedIds)
       implements WriteMessage {
     public WriteReply(long[] refusedIds, long[] unknownIds, String reason) {
       this(refusedIds, unknownIds, reason, null, false, false, false);
     }
 
-    public WriteReply(long[] refusedIds, long[] unknownIds, String reason, @Nullable WriteToken token, boolean isStale, boolean isDeferred, boolean isConflict) {
+    public WriteReply(
+        long[] refusedIds,
+        long[] unknownIds,
+        String reason,
+        @Nullable WriteToken token,
+        boolean isStale,
+        boolean isDeferred,
+        boolean isConflict) {
       this(refusedIds, unknownIds, reason, token, isStale, isDeferred, isConflict, new long[0]);
     }
   }

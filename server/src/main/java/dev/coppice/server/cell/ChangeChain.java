@@ -74,7 +74,9 @@ public final class ChangeChain {
   }
 
   void addChanges(long index, PointChanges changes, int dimension) {
-    byteCount += (changes.getCount() + 1L) * (CHANGE_BYTES + (long) Float.BYTES * dimension) + changes.getPayloadBytes();
+    byteCount +=
+        (changes.getCount() + 1L) * (CHANGE_BYTES + (long) Float.BYTES * dimension)
+            + changes.getPayloadBytes();
     if (byteCount > MAX_BYTES) {
       invalidateViews(index);
     } else if (last != null) {

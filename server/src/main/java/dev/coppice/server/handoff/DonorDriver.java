@@ -1,6 +1,5 @@
 package dev.coppice.server.handoff;
 
-import dev.coppice.index.PointStore;
 import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -8,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.Message;
@@ -116,8 +116,7 @@ final class DonorDriver {
     attempt = new HandoffAttempt(cell.getLabel(), handoff.handoffId(), replica.getTerm());
     recipientLabel = handoff.recipient().groupId();
     chunkBytes = Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes());
-maxChangeCount = PointChanges.getMaxCount(chunkBytes,
-            cell.getCollection().dimension());
+    maxChangeCount = PointChanges.getMaxCount(chunkBytes, cell.getCollection().dimension());
     startNanos = context.nanoTime();
     freezeStartNanos = startNanos;
   }
@@ -203,7 +202,7 @@ maxChangeCount = PointChanges.getMaxCount(chunkBytes,
     for (PointChanges.Insertion insertion : changes.insertions()) {
       if (handoff.movesLeaf(insertion.leafId())) {
         getOpenTailChunk().insertions().add(insertion);
-tailPayloadBytes += insertion.payload().length;
+        tailPayloadBytes += insertion.payload().length;
       }
     }
     for (PointChanges.Removal removal : changes.removals()) {
@@ -216,8 +215,10 @@ tailPayloadBytes += insertion.payload().length;
   }
 
   private PointChanges getOpenTailChunk() {
-    if (tail.isEmpty() || tail.getLast().getCount() == maxChangeCount || tailPayloadBytes >= chunkBytes) {
-tailPayloadBytes = 0;
+    if (tail.isEmpty()
+        || tail.getLast().getCount() == maxChangeCount
+        || tailPayloadBytes >= chunkBytes) {
+      tailPayloadBytes = 0;
       tail.add(PointChanges.createMutable());
     }
     context.counters().increment(Counter.HANDOFF_TAIL_CHANGES);
@@ -249,7 +250,9 @@ tailPayloadBytes = 0;
     requireNonNull(stream)
         .readChunks(
             isPaced ? 1 : MAX_PENDING_CHUNK_COUNT,
-maxChangeCount, chunkBytes, chunks -> {
+            maxChangeCount,
+            chunkBytes,
+            chunks -> {
               if (chunks.isEmpty()) {
                 pipeline.whenPendingBelow(1, this::waitForWarmUp);
               } else {
@@ -260,9 +263,11 @@ maxChangeCount, chunkBytes, chunks -> {
 
   private long computeChunkIntervalNanos() {
     PointStore points = cell.getPoints();
-return Math.min(
+    return Math.min(
         PACED_CHUNK_INTERVAL_NANOS,
-        Math.min(MAX_PACED_COPY_NANOS * maxChangeCount / Math.max(1, points.getRowCount()), MAX_PACED_COPY_NANOS * chunkBytes / Math.max(1, points.getPayloadBytes())));
+        Math.min(
+            MAX_PACED_COPY_NANOS * maxChangeCount / Math.max(1, points.getRowCount()),
+            MAX_PACED_COPY_NANOS * chunkBytes / Math.max(1, points.getPayloadBytes())));
   }
 
   /** Keeps the recipient up to date until the warm-up has ended. */
@@ -356,7 +361,8 @@ return Math.min(
         .counters()
         .add(
             Counter.COPIED_BYTES,
-            (long) changes.insertions().size() * Float.BYTES * cell.getCollection().dimension() + changes.getPayloadBytes());
+            (long) changes.insertions().size() * Float.BYTES * cell.getCollection().dimension()
+                + changes.getPayloadBytes());
     return new HandoffChunk(recipientLabel, attempt, chunkCount++, changes);
   }
 

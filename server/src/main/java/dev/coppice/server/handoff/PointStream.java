@@ -41,7 +41,11 @@ final class PointStream {
    * Passes up to {@code maxChunkCount} chunks to {@code onChunks}, and none at the end. One read
    * runs at a time. A damaged row is reported to {@code onCorruptFile} instead.
    */
-  void readChunks(int maxChunkCount, int maxRowCount, int maxPayloadBytes, Consumer<List<PointChanges>> onChunks) {
+  void readChunks(
+      int maxChunkCount,
+      int maxRowCount,
+      int maxPayloadBytes,
+      Consumer<List<PointChanges>> onChunks) {
     isReading = true;
     context
         .workers()
@@ -73,16 +77,17 @@ final class PointStream {
     PointChanges chunk = PointChanges.createMutable();
     float[] vector = new float[dimension];
     long payloadBytes = 0;
-while (chunk.getCount() < maxCount && payloadBytes < maxPayloadBytes && cursor.next()) {
+    while (chunk.getCount() < maxCount && payloadBytes < maxPayloadBytes && cursor.next()) {
       cursor.copyVector(vector, 0);
       if (isMoving.test(vector)) {
         byte[] payload = cursor.getPayload();
- payloadBytes += payload.length;
+        payloadBytes += payload.length;
         // The recipient stages whatever it gets, so it does not read the leaf id.
         chunk
             .insertions()
             .add(
-                new PointChanges.Insertion(cursor.getId(), cursor.getVersion(), 0, vector.clone(), payload));
+                new PointChanges.Insertion(
+                    cursor.getId(), cursor.getVersion(), 0, vector.clone(), payload));
       }
     }
     return chunk;

@@ -27,8 +27,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of an ID shard: {@code id -> (version, vector, payload)}, the open intents and the
- * sessions.
+ * The state machine of an ID shard: {@code id -> (version, vector, payload)}, the open intents and
+ * the sessions.
  */
 public final class IdShard implements StateMachine {
   /**
@@ -170,7 +170,9 @@ public final class IdShard implements StateMachine {
           writePoint(id, null, Row.NO_PAYLOAD);
           deletedIds.add(id);
         } else if (!writePoint(
-            id, Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension), admission.getPayload(row))) {
+            id,
+            Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension),
+            admission.getPayload(row))) {
           unchangedIds.add(id);
         }
       }
@@ -243,7 +245,8 @@ public final class IdShard implements StateMachine {
     if (old != null) {
       rows.remove(id, old.version());
     }
-    if (row != null) { rows.insert(row);
+    if (row != null) {
+      rows.insert(row);
     }
     openIntent(intent);
     intentListener.accept(intent);

@@ -1,7 +1,7 @@
 package dev.coppice.server.idshard;
 
-import dev.coppice.protocol.codec.Added;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.codec.Added;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +15,21 @@ public record Intent(
     long version,
     float @Nullable [] newVector,
     long oldVersion,
-    float @Nullable [] oldVector, @Added byte[] newPayload, @Added byte[] oldPayload) {
+    float @Nullable [] oldVector,
+    @Added byte[] newPayload,
+    @Added byte[] oldPayload) {
   /** The record, its entries in two maps, and the leader's task. */
   private static final int OVERHEAD_BYTES = 200;
 
   static Intent create(long id, long version, @Nullable Row newRow, @Nullable Row oldRow) {
-    return new Intent(id, version, newRow == null ? null : newRow.vector(), oldRow == null ? 0 : oldRow.version(), oldRow == null ? null : oldRow.vector(),
-        newRow == null ? Row.NO_PAYLOAD : newRow.payload(), oldRow == null ? Row.NO_PAYLOAD : oldRow.payload());
+    return new Intent(
+        id,
+        version,
+        newRow == null ? null : newRow.vector(),
+        oldRow == null ? 0 : oldRow.version(),
+        oldRow == null ? null : oldRow.vector(),
+        newRow == null ? Row.NO_PAYLOAD : newRow.payload(),
+        oldRow == null ? Row.NO_PAYLOAD : oldRow.payload());
   }
 
   /** Returns null for a delete. */

@@ -43,7 +43,10 @@ public record ShardBatch(
       float[] vectors,
       long[] refusedIds,
       @Added long contentHash,
-      @Added boolean isSequenceWithoutToken, @Added List<byte[]> payloads) {
-    byte[] getPayload(int row) { return payloads.isEmpty() ? Row.NO_PAYLOAD : payloads.get(row); }
-}
+      @Added boolean isSequenceWithoutToken,
+      @Added List<byte[]> payloads) {
+    byte[] getPayload(int row) {
+      return payloads.isEmpty() ? Row.NO_PAYLOAD : payloads.get(row);
+    }
+  }
 }

@@ -82,11 +82,7 @@ public final class ShardRecovery {
 
   private static OpenWrite createOpenWrite(Intent intent, boolean isCommitted) {
     return new OpenWrite(
-        intent.id(),
-        intent.version(),
-        intent.getOldRow(),
-        intent.getNewRow(),
-        isCommitted);
+        intent.id(), intent.version(), intent.getOldRow(), intent.getNewRow(), isCommitted);
   }
 
   /** Returns the watermark of all versions that the shard has assigned. */

@@ -1,8 +1,8 @@
 package dev.coppice.server.message;
 
-import dev.coppice.protocol.codec.Added;
-import dev.coppice.index.Row;
 import dev.coppice.index.PointStore;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.codec.Added;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
   /** A new row. A leaf id's region never shrinks, so the cell need not route the vector. */
-  public record Insertion(long id, long version, long leafId, float[] vector, @Added byte[] payload) {
+  public record Insertion(
+      long id, long version, long leafId, float[] vector, @Added byte[] payload) {
     public Insertion(Row row, long leafId) {
       this(row.id(), row.version(), leafId, row.vector(), row.payload());
     }
@@ -21,7 +22,7 @@ public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
     public Row toRow() {
       return new Row(id, version, vector, payload);
     }
-}
+  }
 
   /** The removal of a row; {@code departure} is null for a delete or a move within the leaf. */
   public record Removal(long id, long version, long leafId, @Nullable Departure departure) {}
@@ -32,7 +33,8 @@ public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
   }
 
   /**
-   * Returns how many changes fit one message, which is about {@code maxBytes} of vectors. A message also ends once it has that many bytes of payloads.
+   * Returns how many changes fit one message, which is about {@code maxBytes} of vectors. A message
+   * also ends once it has that many bytes of payloads.
    */
   public static int getMaxCount(int maxBytes, int dimension) {
     return Math.max(1, maxBytes / (Float.BYTES * dimension + 32));

@@ -84,7 +84,8 @@ final class CheckpointTracker {
             .mapToLong(
                 store ->
                     NodeStore.computeRowBytes(
-                        store.bufferedIds().length, store.bufferedVectors().length) + store.getBufferedPayloadBytes())
+                            store.bufferedIds().length, store.bufferedVectors().length)
+                        + store.getBufferedPayloadBytes())
             .sum());
   }
 

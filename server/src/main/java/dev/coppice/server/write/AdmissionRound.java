@@ -1,13 +1,12 @@
 package dev.coppice.server.write;
 
-import dev.coppice.server.idshard.Intent;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.idshard.ShardBatch;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -29,6 +28,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides, from the applied state of a shard, which waiting rows go into the next batch. */
 final class AdmissionRound {
@@ -89,7 +89,8 @@ final class AdmissionRound {
 
   /** Returns an upper bound on the heap of the intents that the batch opens. */
   long getMaxIntentBytes() {
-    return rowCount * Intent.getMaxHeapBytes(view.getShard().getCollection().dimension()) + payloadBytes;
+    return rowCount * Intent.getMaxHeapBytes(view.getShard().getCollection().dimension())
+        + payloadBytes;
   }
 
   boolean isFull() {
@@ -116,12 +117,13 @@ final class AdmissionRound {
         || !requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
     }
-    boolean isDone = write.resolveEarlierAttempts()
-        || write.refuseSessionGrowth()
-        || write.refuseIfInvalid()
-        || admitRows(write, isPartialAdmissionDue);
-write.resolver.endRound();
-return isDone;
+    boolean isDone =
+        write.resolveEarlierAttempts()
+            || write.refuseSessionGrowth()
+            || write.refuseIfInvalid()
+            || admitRows(write, isPartialAdmissionDue);
+    write.resolver.endRound();
+    return isDone;
   }
 
   /** Ends the wait of a write for which the round has no room, if it is overdue. */
@@ -145,7 +147,8 @@ return isDone;
         if (write.message.isConditional() && rows.size() >= maxRowCount) {
           health = Health.UNDECIDED;
           isContended = false;
-        } else if (write.message.isConditional() && write.resolver.checkUnmatched(row, findRow(ids[row]))) {
+        } else if (write.message.isConditional()
+            && write.resolver.checkUnmatched(row, findRow(ids[row]))) {
           // It writes nothing, so it cannot replace a later write, and needs neither turn nor cell.
           health = Health.AVAILABLE;
         } else if (!write.awaitsReservedTurn(row) && write.refuseIfStale(row)) {
@@ -168,7 +171,9 @@ return isDone;
           remainingRows.set(row);
           mustWait |= health == Health.UNDECIDED;
         }
-        if ((mustWait || !rows.isEmpty()) && (payloadBytes >= context.tuning().chunkBytes() / 2 || context.nanoTime() > deadlineNanos)) {
+        if ((mustWait || !rows.isEmpty())
+            && (payloadBytes >= context.tuning().chunkBytes() / 2
+                || context.nanoTime() > deadlineNanos)) {
           maxRowCount = rows.size();
         }
       }
@@ -190,7 +195,9 @@ return isDone;
     if (rows.isEmpty()) {
       write.finishAdmission();
     } else {
-      admissions.add(write.resolver.createAdmission(rows, remainingRows, view.getShard().getCollection().dimension(), write.contentHash));
+      admissions.add(
+          write.resolver.createAdmission(
+              rows, remainingRows, view.getShard().getCollection().dimension(), write.contentHash));
       admittedRows.add(
           new AdmittedRows(write, rows, !mustWait, findLatestStartCounter(write, rows)));
       rowCount += rows.size();
@@ -220,7 +227,8 @@ return isDone;
       if (message.isPayloadUpdate() && !write.tryMergePayload(row, requireNonNull(old))) {
         return Health.UNAVAILABLE;
       }
-      TreeNode leaf = message.isPayloadUpdate() ? findLeaf(requireNonNull(old)) : write.cells.findNewLeaf(row);
+      TreeNode leaf =
+          message.isPayloadUpdate() ? findLeaf(requireNonNull(old)) : write.cells.findNewLeaf(row);
       newLeaves.put(id, leaf);
       Health health = write.cells.requireLeaf(leaf);
       if (health != Health.AVAILABLE) {
@@ -238,7 +246,8 @@ return isDone;
     }
     Health health = old == null ? Health.AVAILABLE : checkOldRow(write, row, old);
     if (health == Health.AVAILABLE) {
-      payloadBytes += write.resolver.getNewPayload(row).length + (old == null ? 0 : old.payload().length);
+      payloadBytes +=
+          write.resolver.getNewPayload(row).length + (old == null ? 0 : old.payload().length);
     }
     return health;
   }

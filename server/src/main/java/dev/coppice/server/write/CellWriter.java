@@ -148,7 +148,9 @@ public final class CellWriter {
     var removalIntentVersions = new LongArrayList();
     var maxRemovedVersions = new LinkedHashMap<IntentTask.Owner, Long>();
     long payloadBytes = 0;
-while (tasks.size() < maxChangeCount && payloadBytes < context.tuning().chunkBytes() && !destination.tasks.isEmpty()) {
+    while (tasks.size() < maxChangeCount
+        && payloadBytes < context.tuning().chunkBytes()
+        && !destination.tasks.isEmpty()) {
       IntentTask task = destination.tasks.remove();
       if (!task.owner.isClosed()) {
         tasks.add(task);

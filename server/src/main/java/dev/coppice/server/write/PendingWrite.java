@@ -1,10 +1,10 @@
 package dev.coppice.server.write;
 
-import dev.coppice.protocol.cluster.FeatureLevel;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -30,7 +30,6 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -308,7 +307,8 @@ public final class PendingWrite implements IdReservations.Attempt {
   boolean refuseIfConflicting(int row, Row old) {
     boolean isConflict = precondition.forbidsOverwrite() && resolver.isOverwrite(row, old);
     if (isConflict) {
-      recordConflict("id=%s already has another vector or payload".formatted(Long.toUnsignedString(old.id())));
+      recordConflict(
+          "id=%s already has another vector or payload".formatted(Long.toUnsignedString(old.id())));
     }
     return isConflict;
   }
@@ -514,7 +514,8 @@ public final class PendingWrite implements IdReservations.Attempt {
         (refusals.contains(Refusal.DEFERRAL)
                 || (refusals.contains(Refusal.OVERLOAD) && hasTimeForRetry()))
             && refusedIds.length > 0,
-        refusals.contains(Refusal.CONFLICT) && refusedIds.length > 0, resolver.getUnmatchedIds(admittedRows));
+        refusals.contains(Refusal.CONFLICT) && refusedIds.length > 0,
+        resolver.getUnmatchedIds(admittedRows));
   }
 
   private long[] getUnadmittedIds() {

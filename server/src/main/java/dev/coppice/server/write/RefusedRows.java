@@ -7,7 +7,8 @@ import java.util.BitSet;
 /**
  * The stored form of the rows of a request that are not admitted. With a content hash, which fixes
  * the order of the rows in every attempt, it is the words of a bitmap of rows. Without one it is
- * their ids. Both are empty if all rows are admitted. A second bit per row follows in the bitmap, which is set for the admitted rows that are {@linkplain RowResolver unmatched}.
+ * their ids. Both are empty if all rows are admitted. A second bit per row follows in the bitmap,
+ * which is set for the admitted rows that are {@linkplain RowResolver unmatched}.
  */
 final class RefusedRows {
   private RefusedRows() {}
@@ -30,6 +31,7 @@ final class RefusedRows {
   static LongSet decodeIds(long[] stored, long[] ids, long contentHash) {
     return contentHash == 0
         ? new LongOpenHashSet(stored)
-        : LongOpenHashSet.toSet(BitSet.valueOf(stored).get(0, ids.length).stream().mapToLong(row -> ids[row]));
+        : LongOpenHashSet.toSet(
+            BitSet.valueOf(stored).get(0, ids.length).stream().mapToLong(row -> ids[row]));
   }
 }

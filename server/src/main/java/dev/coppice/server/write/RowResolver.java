@@ -78,7 +78,10 @@ final class RowResolver {
   long[] getUnmatchedIds(BitSet admittedRows) {
     return unmatchedRows.isEmpty()
         ? new long[0]
-        : unmatchedRows.stream().filter(admittedRows::get).mapToLong(row -> message.ids()[row]).toArray();
+        : unmatchedRows.stream()
+            .filter(admittedRows::get)
+            .mapToLong(row -> message.ids()[row])
+            .toArray();
   }
 
   /**

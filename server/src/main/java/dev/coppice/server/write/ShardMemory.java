@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.replica.WriteAdmission;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.write.intent.IntentBacklog;

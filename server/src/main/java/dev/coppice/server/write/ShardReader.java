@@ -1,6 +1,5 @@
 package dev.coppice.server.write;
 
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.CorruptSegmentException;
@@ -28,6 +27,7 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -242,8 +242,7 @@ public final class ShardReader {
             });
   }
 
-  private ExportReply copyRows(
-      RowCursor cursor, int dimension, int maxCount, long nextCursorId) {
+  private ExportReply copyRows(RowCursor cursor, int dimension, int maxCount, long nextCursorId) {
     var ids = new LongArrayList();
     float[] vectors = new float[maxCount * dimension];
     var payloads = new ArrayList<byte[]>();
@@ -259,13 +258,16 @@ public final class ShardReader {
     return new ExportReply(
         isFull ? nextCursorId : 0,
         ids.toLongArray(),
-        Arrays.copyOf(vectors, ids.size() * dimension), payloadBytes == 0 ? List.of() : payloads);
+        Arrays.copyOf(vectors, ids.size() * dimension),
+        payloadBytes == 0 ? List.of() : payloads);
   }
 
   private void sendPage(ExportReply page, Snapshot snapshot, RowCursor cursor, Request request) {
     if (!page.payloads().isEmpty() && !((ExportRequest) request.getMessage()).acceptsPayloads()) {
       snapshot.release();
-      request.replyError(ErrorCode.INVALID_ARGUMENT, "points have payloads, which this client would drop; export with release 0.7.0 or later");
+      request.replyError(
+          ErrorCode.INVALID_ARGUMENT,
+          "points have payloads, which this client would drop; export with release 0.7.0 or later");
       return;
     }
     if (page.cursorId() == 0) {

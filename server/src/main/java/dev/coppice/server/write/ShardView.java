@@ -1,7 +1,7 @@
 package dev.coppice.server.write;
 
-import dev.coppice.payload.Fields;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.payload.Fields;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;

@@ -1,7 +1,7 @@
 package dev.coppice.server.write;
 
-import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.payload.Condition;
+import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -11,11 +11,13 @@ import java.security.NoSuchAlgorithmException;
 /** Tells the retry of a request from another request with the same client id and sequence. */
 final class WriteContent {
   private static final int BUFFER_ELEMENT_COUNT = 1024;
- private static final RecordCodec<Condition> CONDITION_CODEC = RecordCodec.of(Condition.class);
+  private static final RecordCodec<Condition> CONDITION_CODEC = RecordCodec.of(Condition.class);
 
   private WriteContent() {}
 
-  /** Returns 63 bits of the SHA-256 of all that the request writes. It is stored, and is never 0. */
+  /**
+   * Returns 63 bits of the SHA-256 of all that the request writes. It is stored, and is never 0.
+   */
   static long computeHash(WriteRequest request) {
     long[] ids = request.ids();
     float[] vectors = request.vectors();

@@ -1,9 +1,9 @@
 package dev.coppice.server.cell;
 
-import dev.coppice.index.Row;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.InMemorySegmentStorage;
+import dev.coppice.index.Row;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.StoreOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -110,7 +110,10 @@ public final class CellFixture implements Transport {
   static PointChanges createInsertions(long leafId, long firstId, long lastId) {
     return new PointChanges(
         LongStream.rangeClosed(firstId, lastId)
-            .mapToObj(id -> new PointChanges.Insertion(id, 1, leafId, new float[] {id + 0.5f}, Row.NO_PAYLOAD))
+            .mapToObj(
+                id ->
+                    new PointChanges.Insertion(
+                        id, 1, leafId, new float[] {id + 0.5f}, Row.NO_PAYLOAD))
             .toList(),
         List.of());
   }

@@ -1,6 +1,5 @@
 package dev.coppice.server.cell;
 
-import dev.coppice.index.Row;
 import static dev.coppice.server.cell.CellFixture.DONOR;
 import static dev.coppice.server.cell.CellFixture.KEPT_LEAF;
 import static dev.coppice.server.cell.CellFixture.MOVED_LEAF;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.PointStore;
+import dev.coppice.index.Row;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.CellCommand.Abort;
 import dev.coppice.server.cell.CellCommand.Activate;
@@ -213,7 +213,9 @@ final class CellTest {
     long rowCount = donor.getPoints().getRowCount();
     var overwrite =
         new PointChanges(
-            List.of(new PointChanges.Insertion(0, 2, TreeNode.ROOT_ID, new float[] {1}, Row.NO_PAYLOAD)),
+            List.of(
+                new PointChanges.Insertion(
+                    0, 2, TreeNode.ROOT_ID, new float[] {1}, Row.NO_PAYLOAD)),
             List.of(new PointChanges.Removal(0, 1, TreeNode.ROOT_ID, null)));
 
     fixture.apply(donor, new Write(List.of(new Watermark(0, 2, new long[0])), overwrite));

@@ -1,8 +1,8 @@
 package dev.coppice.server.cell;
 
-import dev.coppice.index.Row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.index.Row;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.PointChanges.Removal;

@@ -19,7 +19,8 @@ class SessionTableTest {
             new float[0],
             new long[0],
             sequence,
-            false, List.of()));
+            false,
+            List.of()));
   }
 
   @Test
@@ -62,7 +63,8 @@ class SessionTableTest {
               new float[0],
               /* refusedIds= */ new long[] {2},
               1,
-              false, List.of()));
+              false,
+              List.of()));
     }
     assertThat(table.getHeapBytes()).isPositive();
 

@@ -1,8 +1,8 @@
 package dev.coppice.server.idshard;
 
-import dev.coppice.index.Row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.index.Row;
 import dev.coppice.server.cell.CellFixture;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
@@ -37,7 +37,8 @@ final class ShardRecoveryTest {
   }
 
   private void applyRefill(long maxVersion) {
-    var changes = new PointChanges(List.of(new Insertion(7, 5, 0, new float[1], Row.NO_PAYLOAD)), List.of());
+    var changes =
+        new PointChanges(List.of(new Insertion(7, 5, 0, new float[1], Row.NO_PAYLOAD)), List.of());
     shard.apply(1, ShardRecovery.encodeCommand(new Refill(changes, maxVersion)));
   }
 }

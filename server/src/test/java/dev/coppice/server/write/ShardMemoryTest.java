@@ -1,10 +1,10 @@
 package dev.coppice.server.write;
 
-import dev.coppice.index.Row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
@@ -39,7 +39,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
       new IdShard(fixture.context, fixture.getCollection(), 0, new byte[0], List.of());
   private final IdReservations reservations = new IdReservations(fixture.scheduler, () -> {});
   private final IntentTask stuckTask =
-      new IntentTask(this, new Intent(STUCK_ID, 1, new float[1], 0, null, Row.NO_PAYLOAD, Row.NO_PAYLOAD), 0);
+      new IntentTask(
+          this, new Intent(STUCK_ID, 1, new float[1], 0, null, Row.NO_PAYLOAD, Row.NO_PAYLOAD), 0);
   private final List<Message> replies = new ArrayList<>();
 
   @Test
@@ -80,7 +81,15 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
       long[] refusedIds = new long[SESSION_LIMIT_BYTES / Long.BYTES * 11 / 8];
       sessions.recordAdmission(
           new ShardBatch.Admission(
-              "client", sequence, sequence, new long[] {1}, new float[1], refusedIds, 0, false, List.of()));
+              "client",
+              sequence,
+              sequence,
+              new long[] {1},
+              new float[1],
+              refusedIds,
+              0,
+              false,
+              List.of()));
     }
     assertThat(tryWrite("new", 1)).isFalse();
 
@@ -119,7 +128,15 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
     for (int index = 0; index < 2000; index++) {
       sessions.recordAdmission(
           new ShardBatch.Admission(
-              "client-" + index, 1, 1, new long[] {1}, new float[1], new long[0], 0, false, List.of()));
+              "client-" + index,
+              1,
+              1,
+              new long[] {1},
+              new float[1],
+              new long[0],
+              0,
+              false,
+              List.of()));
     }
     assertThat(sessions.getHeapBytes()).isGreaterThan(2L * SESSION_LIMIT_BYTES);
     boolean isAdmitted = tryWrite("established", 11);

@@ -113,7 +113,9 @@ public final class LogTruncator {
       bytesByGroupId.put(
           replica.getGroupId(),
           NodeStore.computeRowBytes(rowCount, rowCount * context.getSettings().dimension())
-              + replica.getMachine().getStores().stream().mapToLong(PointStore::getBufferedPayloadBytes).sum()
+              + replica.getMachine().getStores().stream()
+                  .mapToLong(PointStore::getBufferedPayloadBytes)
+                  .sum()
               + replica.getMachine().getIntentBytes()
               + replica.getUncommittedBytes());
     }

@@ -212,9 +212,7 @@ public final class SnapshotServer {
     sessions.put(sessionId, session);
     request.reply(new SnapshotOffer(sessionId, metadata, image, fileSizes));
     for (StoreManifest store : image.stores()) {
-      context
-          .counters()
-          .add(Counter.COPIED_BYTES, store.getBufferedContentBytes());
+      context.counters().add(Counter.COPIED_BYTES, store.getBufferedContentBytes());
     }
     if (fileSizes.length == 0) {
       closeSession(new SnapshotRelease(sessionId, false));

@@ -66,8 +66,7 @@ public final class LogBackpressure {
             || replica.isTruncationUrgent()
             || (replica.isBufferFull() && !isDiskFull.getAsBoolean());
     return switch (request) {
-      case WriteRequest write ->
-          mustWait || (!write.isDelete() && isDiskFull.getAsBoolean());
+      case WriteRequest write -> mustWait || (!write.isDelete() && isDiskFull.getAsBoolean());
       case HandoffChunk _ ->
           mustWait
               || isDiskFull.getAsBoolean()

@@ -1,11 +1,11 @@
 package dev.coppice.server.write.admission;
 
-import dev.coppice.protocol.message.Limits;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
@@ -172,7 +172,8 @@ public final class WriteQueue {
       byteCount =
           REQUEST_OVERHEAD_BYTES
               + (long) Long.BYTES * message.ids().length
-              + (long) Float.BYTES * message.vectors().length + Limits.countBytes(message.payloads());
+              + (long) Float.BYTES * message.vectors().length
+              + Limits.countBytes(message.payloads());
     }
 
     boolean isExpired(long nowNanos) {
@@ -182,8 +183,7 @@ public final class WriteQueue {
 
     void deductWaitFromTimeout() {
       long waitMillis = NANOSECONDS.toMillis(scheduler.nanoTime() - arrivalNanos);
-      message =
-          message.withTimeoutMillis((int) Math.max(1, message.timeoutMillis() - waitMillis));
+      message = message.withTimeoutMillis((int) Math.max(1, message.timeoutMillis() - waitMillis));
     }
 
     @Override
