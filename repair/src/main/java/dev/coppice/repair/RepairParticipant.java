@@ -315,7 +315,7 @@ final class RepairParticipant {
     if (!context.map().getRecovery().isRebuilding(replica.getGroupId())) {
       request.replyError(ErrorCode.INVALID_ARGUMENT, "the rebuild of the ID shard has ended");
     } else if (((IdShard) replica.getMachine()).getRows().getBufferedWeight()
-        > MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount()) {
+        > (long) MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount()) {
       request.replyError(ErrorCode.OVERLOADED, "the ID shard has too many rows to flush");
     } else {
       replica.propose(ShardRecovery.encodeCommand(refill), request::reply);

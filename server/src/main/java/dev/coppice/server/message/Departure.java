@@ -1,5 +1,7 @@
 package dev.coppice.server.message;
 
+import dev.coppice.protocol.codec.Added;
+import dev.coppice.index.Row;
 import dev.coppice.geometry.Distance;
 
 /**
@@ -9,10 +11,16 @@ import dev.coppice.geometry.Distance;
  *     contain it
  */
 public record Departure(
-    long id, long newVersion, float[] oldVector, float[] newVector, long newLeafId) {
+    long id, long newVersion, float[] oldVector, float[] newVector, long newLeafId, @Added byte[] newPayload) {
+  /** Creates the departure of a point without a payload. */
+  public Departure(long id, long version, float[] oldVector, float[] newVector, long newLeafId) {
+    this(id, version, oldVector, newVector, newLeafId, Row.NO_PAYLOAD);
+  }
+
+
   /** Returns an upper bound on the encoded size. */
   public int getBytes() {
-    return 4 * Long.BYTES + (oldVector.length + newVector.length) * Float.BYTES;
+    return 4 * Long.BYTES + (oldVector.length + newVector.length) * Float.BYTES + newPayload.length;
   }
 
   /** Returns whether both vectors lie in the closed ball. */

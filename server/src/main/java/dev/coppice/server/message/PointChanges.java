@@ -49,6 +49,9 @@ public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
     for (Insertion insertion : insertions) {
       byteCount += insertion.payload().length;
     }
+    for (Removal removal : removals) {
+      byteCount += removal.departure() == null ? 0 : removal.departure().newPayload().length;
+    }
     return byteCount;
   }
 

@@ -154,7 +154,7 @@ public final class CellWriter {
       IntentTask task = destination.tasks.remove();
       if (!task.owner.isClosed()) {
         tasks.add(task);
-        payloadBytes += task.isInsertionDue ? task.intent.newPayload().length : 0;
+        payloadBytes += task.intent.newPayload().length;
         task.addCurrentStep(changes);
         if (task.isRemovalDue()) {
           removalIntentVersions.add(task.intent.version());
