@@ -31,7 +31,9 @@ final class CellUpdater {
 
   /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */
   static CompletableFuture<Void> removeRow(RepairCaller caller, Row row, Row newRow) {
-    var departure = new Departure(row.id(), newRow.version(), row.vector(), newRow.vector(), 0, newRow.payload());
+    var departure =
+        new Departure(
+            row.id(), newRow.version(), row.vector(), newRow.vector(), 0, newRow.payload());
     return applyRemoval(caller, row, departure);
   }
 

@@ -1,8 +1,8 @@
 package dev.coppice.server.message;
 
-import dev.coppice.protocol.codec.Added;
-import dev.coppice.index.Row;
 import dev.coppice.geometry.Distance;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.codec.Added;
 
 /**
  * A point left a leaf because an upsert gave it a vector in another leaf.
@@ -11,12 +11,16 @@ import dev.coppice.geometry.Distance;
  *     contain it
  */
 public record Departure(
-    long id, long newVersion, float[] oldVector, float[] newVector, long newLeafId, @Added byte[] newPayload) {
+    long id,
+    long newVersion,
+    float[] oldVector,
+    float[] newVector,
+    long newLeafId,
+    @Added byte[] newPayload) {
   /** Creates the departure of a point without a payload. */
   public Departure(long id, long version, float[] oldVector, float[] newVector, long newLeafId) {
     this(id, version, oldVector, newVector, newLeafId, Row.NO_PAYLOAD);
   }
-
 
   /** Returns an upper bound on the encoded size. */
   public int getBytes() {

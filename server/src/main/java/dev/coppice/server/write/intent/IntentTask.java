@@ -119,7 +119,12 @@ public final class IntentTask {
         newVector == null || isCombined
             ? null
             : new Departure(
-                intent.id(), intent.version(), getCurrentVector(), newVector, newLeafId, intent.newPayload());
+                intent.id(),
+                intent.version(),
+                getCurrentVector(),
+                newVector,
+                newLeafId,
+                intent.newPayload());
     changes
         .removals()
         .add(new PointChanges.Removal(intent.id(), intent.oldVersion(), leafId, departure));
