@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -97,7 +98,7 @@ final class ShardComparison {
         () -> {
           var rowsByLabel = new TreeMap<Long, List<Insertion>>();
           for (Insertion row : remainingRows) {
-            TreeNode leaf = map.getTree().findLeaf(row.vector());
+            TreeNode leaf = map.getTreeOf(history.source().groupId()).findLeaf(row.vector());
             rowsByLabel
                 .computeIfAbsent(leaf.owner(), _ -> new ArrayList<>())
                 .add(new Insertion(row.toRow(), leaf.id()));
@@ -148,7 +149,11 @@ final class ShardComparison {
     List<Long> labels =
         map.getActivePlacements().stream()
             .map(Placement::groupId)
-            .filter(groupId -> Ids.isCell(groupId) && shardIndexes.length > 0)
+            .filter(
+                groupId ->
+                    Ids.isCell(groupId)
+                        && Arrays.stream(shardIndexes)
+                            .anyMatch(map.getCollectionOf(groupId)::hasShard))
             .toList();
     return Futures.forEach(
         caller.scheduler,
@@ -160,7 +165,7 @@ final class ShardComparison {
                     RowSource.createAvailable(label),
                     shardIndexes,
                     List.of(),
-                    page -> findInSurvivors(page.rows()))
+                    page -> findInSurvivors(map.getCollectionOf(label), page.rows()))
                 .exceptionallyCompose(
                     failure ->
                         isActive(label)
@@ -168,13 +173,14 @@ final class ShardComparison {
                             : Futures.createCompleted()));
   }
 
-  private CompletableFuture<?> findInSurvivors(List<Insertion> pageRows) {
-    int shardCount = map.getSettings().shardCount();
+  private CompletableFuture<?> findInSurvivors(
+      CollectionSpec collection, List<Insertion> pageRows) {
+
     Map<Long, List<Insertion>> rowsByGroupId =
         pageRows.stream()
             .collect(
                 Collectors.groupingBy(
-                    row -> Ids.getShardGroupId(Ids.findShardIndex(row.id(), shardCount))));
+                    row -> Ids.getShardGroupId(collection.findShardIndex(row.id()))));
     return caller.forEach(
         rowsByGroupId.entrySet(),
         entry ->

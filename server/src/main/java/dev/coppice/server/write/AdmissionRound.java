@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.idshard.ShardBatch;
@@ -72,15 +73,14 @@ final class AdmissionRound {
     this.context = context;
     this.view = view;
     deadlineNanos = context.nanoTime() + MAX_DURATION_NANOS;
-    maxRowCount = getMaxRowCount(context);
+    maxRowCount = getMaxRowCount(context, view.getShard().getCollection());
   }
 
   /** Routing and applying half a chunk stalls the event loops for a few milliseconds. */
-  static int getMaxRowCount(NodeContext context) {
+  static int getMaxRowCount(NodeContext context, CollectionSpec collection) {
     return Math.max(
         MIN_SLICE_ROW_COUNT,
-        PointChanges.getMaxCount(
-            context.tuning().chunkBytes() / 2, context.getSettings().dimension()));
+        PointChanges.getMaxCount(context.tuning().chunkBytes() / 2, collection.dimension()));
   }
 
   int getRowCount() {
@@ -257,7 +257,7 @@ final class AdmissionRound {
   }
 
   private TreeNode findLeaf(Row row) {
-    return context.map().getTree().findLeaf(row.vector());
+    return context.map().getTree(view.getShard().getCollection().id()).findLeaf(row.vector());
   }
 
   private Health checkOldRow(PendingWrite write, int row, Row old) {

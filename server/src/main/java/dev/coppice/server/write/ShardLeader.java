@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -158,6 +159,11 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   }
 
   @Override
+  public CollectionSpec getCollection() {
+    return shard.getCollection();
+  }
+
+  @Override
   public IdShard getShard() {
     return shard;
   }
@@ -254,7 +260,8 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     isCompletionDue |=
         openTasks.isEmpty()
             && (memory.hasWaitingShards()
-                || 2 * completedVersions.size() >= AdmissionRound.getMaxRowCount(context));
+                || 2 * completedVersions.size()
+                    >= AdmissionRound.getMaxRowCount(context, getCollection()));
     if (isCompletionDue || !waitingWrites.isEmpty()) {
       scheduleAdmission();
     }

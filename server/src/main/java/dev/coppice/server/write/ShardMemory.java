@@ -94,7 +94,8 @@ public final class ShardMemory {
     long nodeBytes =
         Math.max(
             MIN_SESSION_LIMIT_BYTES, SESSION_LIMIT_FACTOR * context.tuning().writeMemoryBytes());
-    long minShareBytes = nodeBytes / collection.shardCount();
+    long minShareBytes =
+        nodeBytes / Math.max(collection.shardCount(), context.getSettings().shardCount());
     return usedBytes < minShareBytes
         ? minShareBytes
         : nodeBytes / Math.max(1, admission.countShardReplicas());

@@ -15,10 +15,7 @@ interface ShardView {
 
   IdReservations getReservations();
 
-  /** Returns the declared fields, whose types each admitted payload must have. */
-  default Fields getFields() {
-    return Fields.NONE;
-  }
+
 
   /** See {@link ShardMemory#getSessionLimitBytes}. */
   long getSessionLimitBytes();

@@ -112,10 +112,10 @@ public final class LogTruncator {
               .sum();
       bytesByGroupId.put(
           replica.getGroupId(),
-          NodeStore.computeRowBytes(rowCount, rowCount * context.getSettings().dimension())
-              + replica.getMachine().getStores().stream()
-                  .mapToLong(PointStore::getBufferedPayloadBytes)
-                  .sum()
+          NodeStore.computeRowBytes(
+                  rowCount,
+                  rowCount * context.map().getCollectionOf(replica.getGroupId()).dimension())
+              + replica.getMachine().getStores().stream().mapToLong(PointStore::getBufferedPayloadBytes).sum()
               + replica.getMachine().getIntentBytes()
               + replica.getUncommittedBytes());
     }
