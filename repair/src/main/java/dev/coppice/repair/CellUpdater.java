@@ -35,7 +35,9 @@ final class CellUpdater {
   /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */
   static CompletableFuture<Void> removeRow(
       RepairCaller caller, CollectionSpec collection, Row row, Row newRow) {
-    var departure = new Departure(row.id(), newRow.version(), row.vector(), newRow.vector(), 0, newRow.payload());
+    var departure =
+        new Departure(
+            row.id(), newRow.version(), row.vector(), newRow.vector(), 0, newRow.payload());
     return applyRemoval(caller, collection, row, departure);
   }
 

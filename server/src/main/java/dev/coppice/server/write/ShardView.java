@@ -1,7 +1,6 @@
 package dev.coppice.server.write;
 
 import dev.coppice.geometry.TreeNode;
-import dev.coppice.payload.Fields;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;
@@ -14,8 +13,6 @@ interface ShardView {
   IdShard getShard();
 
   IdReservations getReservations();
-
-
 
   /** See {@link ShardMemory#getSessionLimitBytes}. */
   long getSessionLimitBytes();

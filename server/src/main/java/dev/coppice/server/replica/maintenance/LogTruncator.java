@@ -115,7 +115,9 @@ public final class LogTruncator {
           NodeStore.computeRowBytes(
                   rowCount,
                   rowCount * context.map().getCollectionOf(replica.getGroupId()).dimension())
-              + replica.getMachine().getStores().stream().mapToLong(PointStore::getBufferedPayloadBytes).sum()
+              + replica.getMachine().getStores().stream()
+                  .mapToLong(PointStore::getBufferedPayloadBytes)
+                  .sum()
               + replica.getMachine().getIntentBytes()
               + replica.getUncommittedBytes());
     }
