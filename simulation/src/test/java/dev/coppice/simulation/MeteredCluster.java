@@ -33,8 +33,16 @@ import org.HdrHistogram.Histogram;
  */
 final class MeteredCluster {
   private static final int DIMENSION = 16;
-  private static final int SHARD_COUNT = 16;
-  private static final int CLUSTER_SIZE = 1000;
+
+  /**
+   * The data and the network of a cluster.
+   *
+   * @param clusterSize the points of each data cluster
+   * @param fillBatchSize the data clusters that are written at the same time
+   */
+  record Model(int shardCount, int clusterSize, int fillBatchSize, NetworkCosts costs) {
+    static final Model SMALL = new Model(16, 1000, 1, NetworkCosts.UNLIMITED_TUNNEL);
+  }
 
   /** The requests that ended in one second. */
   record Second(
@@ -48,7 +56,8 @@ final class MeteredCluster {
 
   final EventQueue events;
 
-  private final MeteredHost.Network network = new MeteredHost.Network();
+  private final Model model;
+  private final MeteredHost.Network network;
   private final List<Node> nodes = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
   private final List<Client> otherClients = new ArrayList<>();
@@ -69,8 +78,24 @@ final class MeteredCluster {
       int clusterCount,
       boolean isBalancerEnabled,
       long seed) {
+    this(Model.SMALL, serverCount, coreCount, clientCount, clusterCount, isBalancerEnabled, seed);
+  }
+
+  MeteredCluster(
+      Model model,
+      int serverCount,
+      int coreCount,
+      int clientCount,
+      int clusterCount,
+      boolean isBalancerEnabled,
+      long seed) {
+    this.model = model;
+    network = new MeteredHost.Network(model.costs());
     centers = new float[clusterCount][];
     events = new EventQueue(seed);
+    if (model.costs().isBandwidthLimited()) {
+      events.maxEventCount = Long.MAX_VALUE;
+    }
     var environment =
         new Environment(
             createParameters(serverCount, coreCount, isBalancerEnabled),
@@ -92,8 +117,10 @@ final class MeteredCluster {
     events.runFor(SECONDS.toNanos(1));
     for (int cluster = 0; cluster < centers.length; cluster++) {
       centers[cluster] = drawVector(new float[DIMENSION], 30);
-      upsertPoints(LongStream.range(0, CLUSTER_SIZE).toArray(), cluster);
-      events.runFor(MILLISECONDS.toNanos(700));
+      upsertPoints(LongStream.range(0, model.clusterSize()).toArray(), cluster);
+      if ((cluster + 1) % model.fillBatchSize() == 0) {
+        events.runFor(MILLISECONDS.toNanos(700));
+      }
     }
     events.runFor(SECONDS.toNanos(10));
   }
@@ -139,7 +166,7 @@ final class MeteredCluster {
 
   /** Grows a data cluster to three or four cells, which each of its queries then needs. */
   void enlargeCluster(int cluster) {
-    upsertPoints(LongStream.range(CLUSTER_SIZE, CLUSTER_SIZE * 31 / 10).toArray(), cluster);
+    upsertPoints(LongStream.range(model.clusterSize(), model.clusterSize() * 31 / 10).toArray(), cluster);
     events.runFor(SECONDS.toNanos(20));
   }
 
@@ -175,12 +202,12 @@ final class MeteredCluster {
     return new RunParameters(
         serverCount,
         0,
-        centers.length * CLUSTER_SIZE,
+        centers.length * model.clusterSize(),
         VectorDistribution.DRIFTING,
         Duration.ofSeconds(10),
         0.0005,
         0,
-        new ClusterSettings(DIMENSION, SHARD_COUNT, CLUSTER_SIZE * 3 / 2, isBalancerEnabled),
+        new ClusterSettings(DIMENSION, model.shardCount(), model.clusterSize() * 3 / 2, isBalancerEnabled),
         new NodeTuning(
             defaults.raft(),
             new StoreOptions(512, 4096),
@@ -291,13 +318,13 @@ final class MeteredCluster {
   }
 
   private long[] drawIndexesOfOneShard(int cluster) {
-    int shardIndex = events.getRandom().nextInt(SHARD_COUNT);
+    int shardIndex = events.getRandom().nextInt(model.shardCount());
     return events
         .getRandom()
-        .longs(0, CLUSTER_SIZE)
+        .longs(0, model.clusterSize())
         .filter(
             index ->
-                Ids.findShardIndex(index * centers.length + cluster, SHARD_COUNT) == shardIndex)
+                Ids.findShardIndex(index * centers.length + cluster, model.shardCount()) == shardIndex)
         .distinct()
         .limit(network.costFactor)
         .toArray();
@@ -308,7 +335,8 @@ final class MeteredCluster {
     send(events.chooseElement(clients), request, () -> {}, () -> failedWriteCount++);
   }
 
-  private Function<ClientCore, CompletableFuture<?>> createUpsert(long[] indexes, int cluster) {
+  /** Returns a request that moves the points with {@code indexes} within their data cluster. */
+  Function<ClientCore, CompletableFuture<?>> createUpsert(long[] indexes, int cluster) {
     long[] ids = LongStream.of(indexes).map(index -> index * centers.length + cluster).toArray();
     float[] vectors = new float[ids.length * DIMENSION];
     for (int row = 0; row < ids.length; row++) {

@@ -2,7 +2,6 @@ package dev.coppice.simulation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
@@ -14,6 +13,7 @@ import dev.coppice.protocol.runtime.Workers.Lane;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.loop.QueryThread;
+import dev.coppice.server.message.CellWriteMessage;
 import dev.coppice.server.message.ReplicationMessage.RaftBatch;
 import dev.coppice.server.message.ReplicationMessage.RaftPacket;
 import dev.coppice.server.message.SnapshotMessage.ChunkReply;
@@ -29,18 +29,22 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A machine, or one further core of it, on which messages, handshakes and scans take CPU time. The
- * costs are those of virtual machines with a tunneled network (docs/capacity.md).
+ * A machine, or one further core of it, on which messages, handshakes and scans take CPU time, and
+ * bytes take bandwidth, as the {@link NetworkCosts} of its network say.
  */
 final class MeteredHost implements Transport, Workers {
-  /** Paid once per turn for each connection that is read, and for each that is written. */
-  private static final long SOCKET_CALL_NANOS = MICROSECONDS.toNanos(90);
-
-  private static final long MESSAGE_NANOS = MICROSECONDS.toNanos(6);
   private static final long HANDSHAKE_NANOS = MICROSECONDS.toNanos(2500);
   private static final long CHUNK_NANOS = MICROSECONDS.toNanos(2500);
   private static final long SCAN_TASK_NANOS = MICROSECONDS.toNanos(100);
-  private static final long LATENCY_NANOS = MICROSECONDS.toNanos(1500);
+
+  /** The vectors have 16 components, and stand for vectors of 64. */
+  private static final double MESSAGE_SIZE_FACTOR = 2.5;
+
+  /** The cells have a few thousand such vectors, and stand for cells of 20 MB. */
+  private static final double CHUNK_SIZE_FACTOR = 64;
+
+  /** The CPU time for encoding or decoding, and copying, a byte of anything but a chunk. */
+  private static final long BYTE_NANOS = 2;
 
   /** What the hosts of one run share. */
   static final class Network {
@@ -58,6 +62,12 @@ final class MeteredHost implements Transport, Workers {
 
     /** What sending a byte of a log entry costs. {@link #costFactor} does not apply. */
     long entryByteNanos;
+
+    final NetworkCosts costs;
+
+    Network(NetworkCosts costs) {
+      this.costs = costs;
+    }
   }
 
   final SimulatedProcess process;
@@ -71,6 +81,7 @@ final class MeteredHost implements Transport, Workers {
   private final List<Runnable> output = new ArrayList<>();
   private final Queue<Socket> listenQueue = new ArrayDeque<>();
   private final InputPacer inputPacer;
+  private final MeteredLink link;
 
   /** The cores with query loops. They also run the owner's scans; the owner has a core besides. */
   private final List<MeteredHost> cores = new ArrayList<>();
@@ -80,6 +91,7 @@ final class MeteredHost implements Transport, Workers {
   private Listener listener;
   private long busyUntilNanos;
   private long cpuNanos;
+  private long receivedCellWriteCount;
   private long lastTurnNanos;
   private long isolationEndNanos;
 
@@ -97,6 +109,7 @@ final class MeteredHost implements Transport, Workers {
     events = environment.events();
     threads = new SimulatedWorkers(environment, process);
     inputPacer = new InputPacer(process, process);
+    link = new MeteredLink(events, network.costs.bytesPerSecond());
     process.setTurnListener(this::flushOutput);
   }
 
@@ -113,6 +126,25 @@ final class MeteredHost implements Transport, Workers {
   /** Holds back all messages from and to this host, as TCP does during a partition. */
   void isolateFor(long durationNanos) {
     isolationEndNanos = events.getNowNanos() + durationNanos;
+  }
+
+  long getSentBytes() {
+    return link.getSentBytes();
+  }
+
+  /** Returns the number of requests and replies of {@link CellWriteMessage} that have arrived. */
+  long getReceivedCellWriteCount() {
+    return receivedCellWriteCount;
+  }
+
+  /** Returns the size of {@code envelope} in production, or 0 while bytes are free. */
+  private long countBytes(Envelope envelope) {
+    if (!network.costs.isBandwidthLimited() || network.costFactor == 0) {
+      return 0;
+    }
+    double factor =
+        envelope.message() instanceof ChunkReply ? CHUNK_SIZE_FACTOR : MESSAGE_SIZE_FACTOR;
+    return (long) (factor * SimulatedNetwork.CODEC.encode(envelope).length);
   }
 
   private MeteredHost chooseReader() {
@@ -190,6 +222,9 @@ final class MeteredHost implements Transport, Workers {
 
   @Override
   public <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone) {
+    if (lane == Lane.LOG && network.costs.syncNanos() > 0) {
+      chargeCpu(network.costs.syncNanos());
+    }
     if (lane != Lane.SCAN) {
       threads.submit(lane, work, onDone);
       return;
@@ -240,10 +275,13 @@ final class MeteredHost implements Transport, Workers {
     return scanningCore.cpuNanos;
   }
 
+  private record Packet(Envelope envelope, long byteCount) {}
+
   /** One end of an ordered connection, which opens with its first message. */
   private final class Socket implements Connection, InputPacer.Source {
     Socket peer;
-    final List<Envelope> input = new ArrayList<>();
+    final List<Packet> input = new ArrayList<>();
+    final MeteredLink.Flow flow = link.new Flow();
     boolean isOpen;
     boolean isAccepted;
     boolean isPaused;
@@ -264,29 +302,37 @@ final class MeteredHost implements Transport, Workers {
       long nowNanos = events.getNowNanos();
       boolean isFirst = !isOpen;
       isOpen = true;
+      var packet = new Packet(envelope, countBytes(envelope));
       chargeCpu(
-          getCostNanos(envelope.message())
-              + (lastWriteNanos == nowNanos ? 0 : SOCKET_CALL_NANOS)
+          getCostNanos(packet)
+              + (lastWriteNanos == nowNanos ? 0 : network.costs.socketCallNanos())
               + (isFirst ? HANDSHAKE_NANOS : 0));
       if (network.entryByteNanos > 0 && envelope.message() instanceof RaftBatch batch) {
         chargeUnscaledCpu(network.entryByteNanos * countEntryBytes(batch));
       }
       lastWriteNanos = nowNanos;
-      output.add(() -> transmit(envelope, isFirst));
+      Runnable transmit = () -> transmit(packet, isFirst);
+      boolean usesLink = network.costs.isBandwidthLimited() && role == Role.NODE;
+      output.add(usesLink ? () -> flow.send(packet.byteCount(), transmit) : transmit);
     }
 
-    private void transmit(Envelope envelope, boolean isFirst) {
+    @Override
+    public long getUnsentBytes() {
+      return flow.getUnsentBytes();
+    }
+
+    private void transmit(Packet packet, boolean isFirst) {
       long nowNanos = events.getNowNanos();
       // A handshake adds two round trips.
-      long delayNanos = getBusyNanos() + LATENCY_NANOS * (isFirst ? 5 : 1);
+      long delayNanos = Math.max(getBusyNanos(), link.getBusyNanos()) + network.costs.latencyNanos() * (isFirst ? 5 : 1);
       long departureNanos =
           Math.max(nowNanos, Math.max(isolationEndNanos, peer.getHost().isolationEndNanos));
       lastArrivalNanos = Math.max(lastArrivalNanos, departureNanos + delayNanos);
-      events.schedule(lastArrivalNanos - nowNanos, () -> peer.receive(envelope, isFirst));
+      events.schedule(lastArrivalNanos - nowNanos, () -> peer.receive(packet, isFirst));
     }
 
-    void receive(Envelope envelope, boolean isFirst) {
-      input.add(envelope);
+    void receive(Packet packet, boolean isFirst) {
+      input.add(packet);
       if (isFirst && listenQueue.add(this) && listenQueue.size() == 1) {
         process.execute(MeteredHost.this::acceptConnections);
       } else if (input.size() == 1) {
@@ -298,10 +344,11 @@ final class MeteredHost implements Transport, Workers {
       if (!isAccepted || isPaused || input.isEmpty()) {
         return;
       }
-      chargeCpu(SOCKET_CALL_NANOS);
-      for (Envelope envelope : input) {
-        chargeCpu(getCostNanos(envelope.message()));
-        listener.onEnvelope(this, envelope);
+      chargeCpu(network.costs.socketCallNanos());
+      for (Packet packet : input) {
+        chargeCpu(getCostNanos(packet));
+        receivedCellWriteCount += packet.envelope().message() instanceof CellWriteMessage ? 1 : 0;
+        listener.onEnvelope(this, packet.envelope());
       }
       input.clear();
       if (getRole() != Role.NODE) {
@@ -325,7 +372,9 @@ final class MeteredHost implements Transport, Workers {
         .sum();
   }
 
-  private static long getCostNanos(Message message) {
-    return message instanceof ChunkReply ? CHUNK_NANOS : MESSAGE_NANOS;
+  private long getCostNanos(Packet packet) {
+    return packet.envelope().message() instanceof ChunkReply
+        ? CHUNK_NANOS
+        : network.costs.messageNanos() + BYTE_NANOS * packet.byteCount();
   }
 }

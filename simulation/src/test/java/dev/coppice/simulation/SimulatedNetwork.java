@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries encoded messages with delay, loss and reordering. It never duplicates one. */
 final class SimulatedNetwork {
-  private static final MessageCodec CODEC =
+  static final MessageCodec CODEC =
       MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class));
 
   private static final DurationRange LATENCY = new DurationRange(0.1, 3);

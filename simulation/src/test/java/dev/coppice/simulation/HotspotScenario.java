@@ -1,0 +1,294 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.Query;
+import dev.coppice.node.Node;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.replica.Replica;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.HdrHistogram.Histogram;
+
+/**
+ * A cluster with 256 ID shards and limited bandwidth, in which a hotspot ramps up and jumps, and
+ * then 1% of the nodes die. docs/simulation.md describes the arguments of {@link #main}.
+ */
+final class HotspotScenario {
+  private static final int SHARD_COUNT = 256;
+
+  /** The hot writes overwrite these points in turn, so each id is written every 0.6 s. */
+  private static final int CLUSTER_SIZE = 3000;
+
+  private static final double QUERY_RATE_PER_NODE = 250;
+  private static final double HOT_QUERY_SHARE = 0.4;
+  private static final double HOT_WRITE_RATE = 5000;
+  private static final double UNIFORM_WRITE_RATE = 580;
+
+  /** Such a query needs only its home cell. */
+  private static final double QUERY_DEVIATION = 0.1;
+
+  /** The requests of one kind that have ended in a period. A failure counts with its duration. */
+  static final class Results {
+    private final Histogram latencyNanos = new Histogram(2);
+    int failureCount;
+
+    long getRequestCount() {
+      return latencyNanos.getTotalCount();
+    }
+
+    double getP99Millis() {
+      return latencyNanos.getValueAtPercentile(99) / 1e6;
+    }
+
+    @Override
+    public String toString() {
+      return "%6d failed=%5d p99=%7.1f ms"
+          .formatted(getRequestCount(), failureCount, getP99Millis());
+    }
+  }
+
+  /**
+   * One period of a run. The rates are those of the node that leads the hot cell at its end.
+   *
+   * @param cellWriteRate the probes, cell writes and their replies that the node receives per
+   *     second
+   */
+  record Period(
+      Results queries,
+      Results writes,
+      double leaderCores,
+      double leaderMegabytesPerSecond,
+      double cellWriteRate,
+      long downNodeCount) {
+    @Override
+    public String toString() {
+      return "queries=%s | writes=%s | leader: cpu=%.2f sent=%.1f MB/s cellWrites=%.0f/s | down=%d"
+          .formatted(
+              queries, writes, leaderCores, leaderMegabytesPerSecond, cellWriteRate, downNodeCount);
+    }
+  }
+
+  final MeteredCluster cluster;
+
+  private final float[][] centers;
+  private final double uniformShare;
+  private final Set<Long> killedNodeIds = new HashSet<>();
+  private Results queries = new Results();
+  private Results writes = new Results();
+  private int hotCluster;
+  private double intensity;
+  private int hotWriteCount;
+
+  /**
+   * Forms and fills the cluster, and starts the uniform load.
+   *
+   * @param uniformShare the share of the queries outside the hotspot that are sent; less saves time
+   */
+  HotspotScenario(NetworkCosts costs, int nodeCount, double queryRate, double uniformShare, long seed) {
+    this.uniformShare = uniformShare;
+    int clusterCount = Math.max(4, nodeCount / 8);
+    int clientCount = 2 * nodeCount;
+    var model =
+        new MeteredCluster.Model(SHARD_COUNT, CLUSTER_SIZE, Math.ceilDiv(clusterCount, 30), costs);
+    cluster = new MeteredCluster(model, nodeCount, 1, clientCount, clusterCount, true, seed);
+    centers = new float[clusterCount][];
+    Arrays.setAll(centers, index -> cluster.drawNearVector(index, 0));
+    waitUntilPlaced();
+    cluster.repeat(queryRate / clientCount, this::sendQuery);
+    cluster.repeat(UNIFORM_WRITE_RATE / clientCount, this::sendUniformWrite);
+    cluster.repeat(HOT_WRITE_RATE / clientCount, this::sendHotWrite);
+    // The first connections are free.
+    cluster.events.runFor(SECONDS.toNanos(3));
+    cluster.setCostFactor(1);
+  }
+
+  public static void main(String[] arguments) {
+    NetworkCosts costs =
+        switch (arguments[0].toLowerCase(Locale.ROOT)) {
+          case "ethernet" -> NetworkCosts.ETHERNET;
+          case "tunnel" -> NetworkCosts.TUNNEL;
+          default ->
+              throw new IllegalArgumentException(
+                  "network=%s, expected ethernet or tunnel".formatted(arguments[0]));
+        };
+    int nodeCount = Integer.parseInt(arguments[1]);
+    int phaseSeconds = Integer.parseInt(arguments[3]);
+    var scenario =
+        new HotspotScenario(
+            costs,
+            nodeCount,
+            QUERY_RATE_PER_NODE * nodeCount,
+            Double.parseDouble(arguments[4]),
+            Long.parseLong(arguments[5]));
+    System.out.printf(
+        "cells=%d shardLeaderNodes=%d%n", scenario.countCells(), scenario.countShardLeaderNodes());
+    scenario.printPhase("uniform", 3);
+    int rampSeconds = Integer.parseInt(arguments[2]);
+    for (int second = 1; second <= rampSeconds; second++) {
+      scenario.setHotspot(0, (double) second / rampSeconds);
+      System.out.printf("ramp    %3d %s%n", second, scenario.runPeriod(1));
+    }
+    scenario.setHotspot(1, 1);
+    scenario.printPhase("jump", phaseSeconds);
+    scenario.killNodes(Math.ceilDiv(nodeCount, 100));
+    scenario.printPhase("kill", phaseSeconds);
+  }
+
+  /** Waits until the splits have ended, and the ID shards have spread from the seeds. */
+  private void waitUntilPlaced() {
+    long earlierCount = 0;
+    for (long count; (count = countCells() + countShardLeaderNodes()) > earlierCount; ) {
+      earlierCount = count;
+      cluster.events.runFor(SECONDS.toNanos(10));
+    }
+  }
+
+  private long countCells() {
+    return getMap().getActivePlacements().stream()
+        .filter(placement -> Ids.isCell(placement.groupId()))
+        .count();
+  }
+
+  long countShardLeaderNodes() {
+    return cluster.getNodes().stream()
+        .filter(
+            node ->
+                node.getReplicas().stream()
+                    .anyMatch(
+                        replica ->
+                            Ids.isShard(replica.getGroupId()) && replica.getLeaderRole() != null))
+        .count();
+  }
+
+  private void printPhase(String name, int seconds) {
+    for (int second = 1; second <= seconds; second++) {
+      System.out.printf("%-7s %3d %s%n", name, second, runPeriod(1));
+    }
+  }
+
+  /** Directs {@code newIntensity}, from 0 to 1, of the hot queries and writes to a data cluster. */
+  void setHotspot(int dataCluster, double newIntensity) {
+    hotCluster = dataCluster;
+    intensity = newIntensity;
+  }
+
+  Period runPeriod(int seconds) {
+    queries = new Results();
+    writes = new Results();
+    Map<MeteredHost, Long> cpuNanos = readCounters(MeteredHost::getProcessCpuNanos);
+    Map<MeteredHost, Long> sentBytes = readCounters(MeteredHost::getSentBytes);
+    Map<MeteredHost, Long> messageCounts = readCounters(MeteredHost::getReceivedCellWriteCount);
+    cluster.events.runFor(SECONDS.toNanos(seconds));
+    MeteredHost leader = getHost(findHotLeader());
+    var period =
+        new Period(
+            queries,
+            writes,
+            (leader.getProcessCpuNanos() - cpuNanos.get(leader)) / 1e9 / seconds,
+            (leader.getSentBytes() - sentBytes.get(leader)) / 1e6 / seconds,
+            (double) (leader.getReceivedCellWriteCount() - messageCounts.get(leader)) / seconds,
+            getMap().getNodes().stream().filter(node -> node.state() == NodeState.DOWN).count());
+    queries = new Results();
+    writes = new Results();
+    return period;
+  }
+
+  /** Kills random nodes, but no two voters of one group, and not the node whose map is read. */
+  void killNodes(int count) {
+    var nodes = new ArrayList<>(cluster.getNodes().subList(1, cluster.getNodes().size()));
+    Collections.shuffle(nodes, cluster.events.getRandom());
+    for (Node node : nodes) {
+      if (killedNodeIds.size() < count
+          && node.getReplicas().stream()
+              .flatMapToLong(replica -> Arrays.stream(replica.getVoterNodeIds()))
+              .noneMatch(killedNodeIds::contains)) {
+        killedNodeIds.add(node.getContext().nodeId());
+        getHost(node).process.kill();
+      }
+    }
+  }
+
+  MeteredHost getHost(Node node) {
+    return cluster.getHost(getMap().getAddress(node.getContext().nodeId()));
+  }
+
+  /** Returns the live node whose replica of the hot cell leads it, or else any with a replica. */
+  Node findHotLeader() {
+    Placement placement =
+        getMap().getPlacement(getMap().getTree().findLikelyLeaf(centers[hotCluster]).owner());
+    Node found = cluster.getNodes().getFirst();
+    for (Node node : cluster.getNodes()) {
+      for (Replica replica : node.getReplicas()) {
+        if (replica.getGroupId() == placement.groupId() && getHost(node).process.isAlive()) {
+          if (replica.getLeaderRole() != null) {
+            return node;
+          }
+          found = node;
+        }
+      }
+    }
+    return found;
+  }
+
+  private Map<MeteredHost, Long> readCounters(ToLongFunction<MeteredHost> readCounter) {
+    var values = new HashMap<MeteredHost, Long>();
+    cluster.getNodes().stream()
+        .map(this::getHost)
+        .forEach(host -> values.put(host, readCounter.applyAsLong(host)));
+    return values;
+  }
+
+  private void sendQuery() {
+    boolean isHot = cluster.events.getRandom().nextDouble() < HOT_QUERY_SHARE * intensity;
+    if (!isHot && cluster.events.getRandom().nextDouble() >= uniformShare) {
+      return;
+    }
+    float[] vector =
+        cluster.drawNearVector(isHot ? hotCluster : cluster.chooseCluster(), QUERY_DEVIATION);
+    sendRequest(core -> core.search(Query.create(vector, 20)), /* isWrite= */ false);
+  }
+
+  private void sendUniformWrite() {
+    sendWrite(cluster.chooseCluster(), cluster.events.getRandom().nextInt(CLUSTER_SIZE));
+  }
+
+  private void sendHotWrite() {
+    if (cluster.events.getRandom().nextDouble() < intensity) {
+      sendWrite(hotCluster, hotWriteCount++ % CLUSTER_SIZE);
+    }
+  }
+
+  private void sendWrite(int dataCluster, long index) {
+    sendRequest(cluster.createUpsert(new long[] {index}, dataCluster), /* isWrite= */ true);
+  }
+
+  private void sendRequest(Function<ClientCore, CompletableFuture<?>> request, boolean isWrite) {
+    long startNanos = cluster.events.getNowNanos();
+    cluster.sendUnmeasured(
+        request,
+        isSuccess -> {
+          Results results = isWrite ? writes : queries;
+          results.latencyNanos.recordValue(cluster.events.getNowNanos() - startNanos);
+          results.failureCount += isSuccess ? 0 : 1;
+        });
+  }
+
+  private ClusterMap getMap() {
+    return cluster.getNodes().getFirst().getContext().map();
+  }
+}
