@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -99,7 +98,8 @@ final class HotspotScenario {
    *
    * @param uniformShare the share of the queries outside the hotspot that are sent; less saves time
    */
-  HotspotScenario(NetworkCosts costs, int nodeCount, double queryRate, double uniformShare, long seed) {
+  HotspotScenario(
+      NetworkCosts costs, int nodeCount, double queryRate, double uniformShare, long seed) {
     this.uniformShare = uniformShare;
     int clusterCount = Math.max(4, nodeCount / 8);
     int clientCount = 2 * nodeCount;

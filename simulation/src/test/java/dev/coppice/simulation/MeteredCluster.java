@@ -166,7 +166,8 @@ final class MeteredCluster {
 
   /** Grows a data cluster to three or four cells, which each of its queries then needs. */
   void enlargeCluster(int cluster) {
-    upsertPoints(LongStream.range(model.clusterSize(), model.clusterSize() * 31 / 10).toArray(), cluster);
+    upsertPoints(
+        LongStream.range(model.clusterSize(), model.clusterSize() * 31 / 10).toArray(), cluster);
     events.runFor(SECONDS.toNanos(20));
   }
 
@@ -207,7 +208,8 @@ final class MeteredCluster {
         Duration.ofSeconds(10),
         0.0005,
         0,
-        new ClusterSettings(DIMENSION, model.shardCount(), model.clusterSize() * 3 / 2, isBalancerEnabled),
+        new ClusterSettings(
+            DIMENSION, model.shardCount(), model.clusterSize() * 3 / 2, isBalancerEnabled),
         new NodeTuning(
             defaults.raft(),
             new StoreOptions(512, 4096),
@@ -324,7 +326,8 @@ final class MeteredCluster {
         .longs(0, model.clusterSize())
         .filter(
             index ->
-                Ids.findShardIndex(index * centers.length + cluster, model.shardCount()) == shardIndex)
+                Ids.findShardIndex(index * centers.length + cluster, model.shardCount())
+                    == shardIndex)
         .distinct()
         .limit(network.costFactor)
         .toArray();

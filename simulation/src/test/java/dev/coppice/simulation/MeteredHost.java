@@ -324,7 +324,9 @@ final class MeteredHost implements Transport, Workers {
     private void transmit(Packet packet, boolean isFirst) {
       long nowNanos = events.getNowNanos();
       // A handshake adds two round trips.
-      long delayNanos = Math.max(getBusyNanos(), link.getBusyNanos()) + network.costs.latencyNanos() * (isFirst ? 5 : 1);
+      long delayNanos =
+          Math.max(getBusyNanos(), link.getBusyNanos())
+              + network.costs.latencyNanos() * (isFirst ? 5 : 1);
       long departureNanos =
           Math.max(nowNanos, Math.max(isolationEndNanos, peer.getHost().isolationEndNanos));
       lastArrivalNanos = Math.max(lastArrivalNanos, departureNanos + delayNanos);
