@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.node.Node;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -230,7 +231,7 @@ final class HotspotScenario {
   /** Returns the live node whose replica of the hot cell leads it, or else any with a replica. */
   Node findHotLeader() {
     Placement placement =
-        getMap().getPlacement(getMap().getTree().findLikelyLeaf(centers[hotCluster]).owner());
+        getMap().getPlacement(getMap().getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(centers[hotCluster]).owner());
     Node found = cluster.getNodes().getFirst();
     for (Node node : cluster.getNodes()) {
       for (Replica replica : node.getReplicas()) {
