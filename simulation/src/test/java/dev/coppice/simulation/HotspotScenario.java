@@ -231,7 +231,12 @@ final class HotspotScenario {
   /** Returns the live node whose replica of the hot cell leads it, or else any with a replica. */
   Node findHotLeader() {
     Placement placement =
-        getMap().getPlacement(getMap().getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(centers[hotCluster]).owner());
+        getMap()
+            .getPlacement(
+                getMap()
+                    .getTree(CollectionSpec.DEFAULT_ID)
+                    .findLikelyLeaf(centers[hotCluster])
+                    .owner());
     Node found = cluster.getNodes().getFirst();
     for (Node node : cluster.getNodes()) {
       for (Replica replica : node.getReplicas()) {
