@@ -1,5 +1,6 @@
 package dev.coppice.repair;
 
+import java.util.Arrays;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.geometry.TreeNode;
