@@ -1,6 +1,5 @@
 package dev.coppice.repair;
 
-import java.util.Arrays;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.geometry.TreeNode;
@@ -14,6 +13,7 @@ import dev.coppice.server.message.RecoveryResult.FoundRows;
 import dev.coppice.server.message.RecoveryResult.ShardSurvivor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
