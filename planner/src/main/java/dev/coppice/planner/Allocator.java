@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 
 import java.util.List;
@@ -13,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * node could serve locally, less the <i>pressure</i> of its storage and its load. Pressure is the
  * cube of the deviation from the mean, in units of a tolerance. It is negligible near the mean,
  * where locality decides, and outweighs any affinity beyond the tolerance, where it is a cap.
+ *
+ * <p>In a {@linkplain #isStriped striped} cluster, the affinity of one voter of each cell counts
+ * against its node: that of the voter with the least. Two voters then stay in blocks with the cells
+ * that share their queries, and the third voters of those cells spread over many nodes, as does the
+ * load of a hotspot. Which voter is striped follows from the affinities, and is stored nowhere.
  */
 final class Allocator {
   /** The least rise of the score for which a voter or a leadership moves. */
@@ -20,6 +26,15 @@ final class Allocator {
 
   /** The tolerated deviation, as a share of the mean. It is at least one group. */
   private static final double TOLERANCE = 0.15;
+
+  /** With fewer nodes, the blocks of a hotspot are on a large part of the cluster already. */
+  private static final int MIN_STRIPED_NODE_COUNT = 18;
+
+  /** With fewer cells per node, blocks are short, and a hotspot of many cells spans many. */
+  private static final int MIN_STRIPED_CELLS_PER_NODE = 4;
+
+  /** The score that a striped voter loses per unit of its affinity. */
+  private static final double STRIPE_PENALTY = 2;
 
   /** Bounds the time of a round. */
   private static final int MAX_SCORES_PER_POLICY_AND_ROUND = 48_000;
@@ -29,8 +44,17 @@ final class Allocator {
   /** The affinities of the nodes for one group, by node index. */
   private double[] affinities = new double[0];
 
+  /** {@link #affinities} without the bonus of the group's read replicas; 0 without co-visits. */
+  private double[] coVisitAffinities = new double[0];
+
   Allocator(ClusterModel model) {
     this.model = model;
+  }
+
+  /** Returns whether a cluster of this size stripes one voter of each cell. */
+  static boolean isStriped(int nodeCount, int cellCount) {
+    return nodeCount >= MIN_STRIPED_NODE_COUNT
+        && cellCount >= MIN_STRIPED_CELLS_PER_NODE * nodeCount;
   }
 
   /** Returns the pressure of {@code amount}, which is in cells or groups. */
@@ -72,12 +96,31 @@ final class Allocator {
             addAffinity(other.target.voters(), isSplit ? affinity / 2 : affinity);
           }
         });
+    // Without co-visits, the striped voter of a split's donor looks like the other two.
+    coVisitAffinities =
+        group.coVisits.getShares().isEmpty() ? new double[affinities.length] : affinities.clone();
     // Read replicas need no copy, or would get the new cell as well.
     addAffinity(group.members.learners(), 1);
   }
 
   double getAffinity(NodeModel node) {
     return affinities[node.index];
+  }
+
+  /**
+   * Returns what a voter on {@code node} costs beside {@code otherVoters}, if it completes a cell:
+   * the lowest affinity of the three is taken back, and charged {@link #STRIPE_PENALTY} times.
+   */
+  double computeStripeCost(List<ReplicaModel> otherVoters, NodeModel node) {
+    if (otherVoters.size() != CELL_VOTER_COUNT - 1
+        || !isStriped(model.memberNodeCount, model.cells.size())) {
+      return 0;
+    }
+    double minAffinity = coVisitAffinities[node.index];
+    for (int index = 0; index < otherVoters.size(); index++) {
+      minAffinity = Math.min(minAffinity, coVisitAffinities[otherVoters.get(index).node.index]);
+    }
+    return (1 + STRIPE_PENALTY) * minAffinity;
   }
 
   /**
@@ -132,7 +175,7 @@ final class Allocator {
         best = null;
         bestScore = Double.NEGATIVE_INFINITY;
       }
-      double score = computeScore(group, node);
+      double score = computeScore(group, node) - computeStripeCost(voters, node);
       if (score > bestScore && hasBudget.test(node)) {
         best = node;
         bestScore = score;

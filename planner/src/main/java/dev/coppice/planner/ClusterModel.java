@@ -83,6 +83,9 @@ final class ClusterModel {
   /** The unit, as a share of a node, in which a load counts as above the mean. */
   double loadMargin;
 
+  /** The number of nodes that have not been replaced, whether they are up or down. */
+  int memberNodeCount;
+
   int eligibleZoneCount;
   int eligibleMachineCount;
 
@@ -163,9 +166,9 @@ final class ClusterModel {
     detectImport();
     groups.forEach(this::refreshGroup);
     GroupModel directory = findGroup(Ids.DIRECTORY);
-    if (directory != null
-        && records.stream().filter(record -> record.state() != NodeState.REPLACED).count()
-            >= DEDICATED_DIRECTORY_NODE_COUNT) {
+    memberNodeCount =
+        (int) records.stream().filter(record -> record.state() != NodeState.REPLACED).count();
+    if (directory != null && memberNodeCount >= DEDICATED_DIRECTORY_NODE_COUNT) {
       directory.members.voters().forEach(voter -> voter.node.isDedicatedToDirectory = true);
     }
     summarizeNodes();

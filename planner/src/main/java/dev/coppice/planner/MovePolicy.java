@@ -170,7 +170,9 @@ final class MovePolicy {
           storageGain
               + allocator.computeScore(group, destination)
               + allocator.computeStoragePressure(group, destination, false)
-              - allocator.getAffinity(source.node);
+              - allocator.getAffinity(source.node)
+              + allocator.computeStripeCost(others, source.node)
+              - allocator.computeStripeCost(others, destination);
       if (gain >= (best == null ? Allocator.MIN_GAIN : best.gain())) {
         best = new Move(group, source, destination, gain, storageGain);
       }
@@ -208,7 +210,10 @@ final class MovePolicy {
     if (move.storageGain() < Allocator.MIN_GAIN) {
       return String.format(
           Locale.ROOT,
-          "The cell's affinity is %.2f for %s and %.2f for %s.",
+          "%sThe cell's affinity is %.2f for %s and %.2f for %s.",
+          allocator.getAffinity(destination) < allocator.getAffinity(source)
+              ? "One voter is striped, to spread hotspots. "
+              : "",
           allocator.getAffinity(source),
           source.address,
           allocator.getAffinity(destination),

@@ -66,6 +66,7 @@ final class QueryLoadTest {
   @ValueSource(longs = {1, 2})
   void scalesOutHotspotOfManyCellsThatShareTheirNodes(long seed) {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 60, 1200);
+    cluster.placeAllVotersInBlocks();
     cluster.demandCores = 24;
     cluster.runFor(5);
     cluster.setHotspotOnNode(30, 0.4);
@@ -77,6 +78,7 @@ final class QueryLoadTest {
   @Test
   void scalesOutHotspotOf250CellsThatShareANode() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 60, 5000);
+    cluster.placeAllVotersInBlocks();
     cluster.demandCores = 24;
     cluster.runFor(5);
     cluster.setHotspotOnNode(30, 0.4);

@@ -97,7 +97,11 @@ final class SimulatedCluster implements ClusterView {
    * popularity.
    */
   static SimulatedCluster createLoaded(long seed, int nodeCount, int cellCount) {
-    SimulatedCluster cluster = new SimulatedCluster(seed, nodeCount);
+    return importCells(new SimulatedCluster(seed, nodeCount), cellCount);
+  }
+
+  /** Runs the import of {@link #createLoaded} on an empty {@code cluster}, and returns it. */
+  static SimulatedCluster importCells(SimulatedCluster cluster, int cellCount) {
     cluster.groups.get(Ids.FIRST_LABEL).plannedCellCount = cellCount;
     cluster.runUntilIdle(120);
     for (SimulatedGroup cell : cluster.getCells()) {
@@ -118,6 +122,26 @@ final class SimulatedCluster implements ClusterView {
               .filter(other -> other != cell)
               .map(other -> new CoVisit(other.id, share))
               .toList();
+    }
+  }
+
+  /**
+   * Replaces the cells' placement with that of an import by release 0.6.0: three staggered copies
+   * in blocks. The node count must be a multiple of 3.
+   */
+  void placeAllVotersInBlocks() {
+    List<SimulatedNode> nodeList = List.copyOf(nodes.values());
+    List<SimulatedGroup> cells = getCells();
+    int nodesPerCopy = nodeList.size() / 3;
+    for (SimulatedGroup cell : cells) {
+      List.copyOf(cell.replicas).forEach(cell::removeReplica);
+      for (int copy = 0; copy < 3; copy++) {
+        int block = (cell.planIndex * nodeList.size() / cells.size() + copy) / 3 % nodesPerCopy;
+        cell.addReplica(nodeList.get(copy * nodesPerCopy + block), true, 0);
+      }
+      cell.leader = cell.replicas.get(cell.planIndex % 3).node;
+      cell.term++;
+      publish(cell);
     }
   }
 

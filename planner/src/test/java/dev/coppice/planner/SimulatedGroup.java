@@ -36,6 +36,10 @@ final class SimulatedGroup {
   long placementVersion;
   double pointCount;
   int plannedCellCount = 1;
+
+  /** The cell's index in the plan of the import; the cell of a later split has its donor's. */
+  int planIndex;
+
   long unsplittablePointCount;
   int maxMemberCount;
   boolean hasIdenticalPoints;

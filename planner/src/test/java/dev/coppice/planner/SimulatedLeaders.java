@@ -173,6 +173,8 @@ final class SimulatedLeaders {
       divideLeaves(donor, recipient);
       recipient.plannedCellCount = Math.max(1, donor.plannedCellCount / 2);
       donor.plannedCellCount -= donor.plannedCellCount / 2;
+      recipient.planIndex =
+          donor.planIndex + (split.cause() == SplitCause.PLANNED ? donor.plannedCellCount : 0);
       moveLoad(
           donor,
           recipient,

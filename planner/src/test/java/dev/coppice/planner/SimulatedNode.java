@@ -36,6 +36,10 @@ final class SimulatedNode {
     record = new NodeRecord(id, 1, "node" + id, "", zone, NodeState.UP);
   }
 
+  void setZone(String zone) {
+    record = new NodeRecord(id, record.version() + 1, record.address(), "", zone, record.state());
+  }
+
   void setMachineId(String machineId) {
     record =
         new NodeRecord(
