@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.Stripes;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * cube of the deviation from the mean, in units of a tolerance. It is negligible near the mean,
  * where locality decides, and outweighs any affinity beyond the tolerance, where it is a cap.
  *
- * <p>In a {@linkplain #isStriped striped} cluster, the affinity of one voter of each cell counts
+ * <p>In a {@linkplain Stripes#isStriped striped} cluster, the affinity of one voter of each cell counts
  * against its node: that of the voter with the least. Two voters then stay in blocks with the cells
  * that share their queries, and the third voters of those cells spread over many nodes, as does the
  * load of a hotspot. Which voter is striped follows from the affinities, and is stored nowhere.
@@ -27,11 +28,7 @@ final class Allocator {
   /** The tolerated deviation, as a share of the mean. It is at least one group. */
   private static final double TOLERANCE = 0.15;
 
-  /** With fewer nodes, the blocks of a hotspot are on a large part of the cluster already. */
-  private static final int MIN_STRIPED_NODE_COUNT = 18;
 
-  /** With fewer cells per node, blocks are short, and a hotspot of many cells spans many. */
-  private static final int MIN_STRIPED_CELLS_PER_NODE = 4;
 
   /** The score that a striped voter loses per unit of its affinity. */
   private static final double STRIPE_PENALTY = 2;
@@ -51,11 +48,6 @@ final class Allocator {
     this.model = model;
   }
 
-  /** Returns whether a cluster of this size stripes one voter of each cell. */
-  static boolean isStriped(int nodeCount, int cellCount) {
-    return nodeCount >= MIN_STRIPED_NODE_COUNT
-        && cellCount >= MIN_STRIPED_CELLS_PER_NODE * nodeCount;
-  }
 
   /** Returns the pressure of {@code amount}, which is in cells or groups. */
   static double computePressure(double amount, double mean) {
@@ -113,7 +105,7 @@ final class Allocator {
    */
   double computeStripeCost(List<ReplicaModel> otherVoters, NodeModel node) {
     if (otherVoters.size() != CELL_VOTER_COUNT - 1
-        || !isStriped(model.memberNodeCount, model.cells.size())) {
+        || !Stripes.isStriped(model.memberNodeCount, model.cells.size())) {
       return 0;
     }
     double minAffinity = coVisitAffinities[node.index];

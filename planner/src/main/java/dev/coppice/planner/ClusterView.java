@@ -16,6 +16,9 @@ public interface ClusterView {
   /** Returns the placement of every group that is not retired, the directory's included. */
   Collection<Placement> getPlacements();
 
+  /** Returns the node of the cell's striped voter, as callers derive it, or 0 if it has none. */
+  long findStripedNodeId(long label);
+
   RoutingTree getTree();
 
   /** Returns a cell label that has never been used, or 0 if none is available right now. */

@@ -83,8 +83,11 @@ final class MovePolicy {
     }
   }
 
-  /** Evens out the number of cells, and separately of ID shards, that each node leads. */
-  void planLeaderTransfers() {
+  /**
+   * Evens out the number of cells, and separately of ID shards, that each node leads. A striped
+   * voter does not lead: followers probe the leader, and each would have to probe many nodes.
+   */
+  void planLeaderTransfers(ClusterView view) {
     if (model.isImporting) {
       return; // Saturated nodes lose elections, which would undo the transfers.
     }
@@ -95,9 +98,11 @@ final class MovePolicy {
       if (leader == null || !isChangeable(group) || involvedNodes.contains(leader)) {
         continue;
       }
+      long stripedNodeId = view.findStripedNodeId(group.id);
       NodeModel best = leader;
       for (ReplicaModel voter : group.members.voters()) {
-        if (voter.node.getLeaderCount(group) < best.getLeaderCount(group)
+        if ((best.id == stripedNodeId || voter.node.getLeaderCount(group) < best.getLeaderCount(group))
+            && voter.node.id != stripedNodeId
             && isDestination(voter.node)
             && !involvedNodes.contains(voter.node)) {
           best = voter.node;
@@ -107,9 +112,12 @@ final class MovePolicy {
       double gain =
           Allocator.computePressure(leader.getLeaderCount(group) - 0.5, mean)
               - Allocator.computePressure(best.getLeaderCount(group) + 0.5, mean);
-      if (gain >= Allocator.MIN_GAIN) {
+      boolean isStriped = leader.id == stripedNodeId;
+      if (best.id != leader.id && (isStriped || gain >= Allocator.MIN_GAIN)) {
         involvedNodes.addAll(List.of(leader, best));
-        transferLeadership(group, leader, best);
+        String reason = isStriped ? leader.address + " has the striped voter." : describeTransfer(group, leader, best);
+        tracker.orderReconfiguration(
+            group, group.members, best, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, reason);
       }
     }
   }
@@ -232,8 +240,8 @@ final class MovePolicy {
         getAmount.applyAsDouble(destination));
   }
 
-  private void transferLeadership(GroupModel group, NodeModel leader, NodeModel successor) {
-    String reason =
+  private static String describeTransfer(GroupModel group, NodeModel leader, NodeModel successor) {
+ return
         String.format(
             Locale.ROOT,
             "%s leads %d %s and %s leads %d.",
@@ -242,7 +250,6 @@ final class MovePolicy {
             group.isCell() ? "cells" : "ID shards",
             successor.address,
             successor.getLeaderCount(group));
-    tracker.orderReconfiguration(
-        group, group.members, successor, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, reason);
+    
   }
 }

@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.Stripes;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
 import java.util.ArrayList;
@@ -47,12 +48,12 @@ record PlanPosition(int index, int cellCount) {
    * Returns the node of one voter. Each third of {@code nodes} holds one copy of the plan, in
    * contiguous blocks. The blocks of the three copies are staggered, so that a range that one copy
    * divides is whole in another, and the load of a node can flow to four others. A {@linkplain
-   * Allocator#isStriped striped} cluster stripes a different third of each copy.
+   * Stripes#isStriped striped} cluster stripes a different third of each copy.
    *
    * @param nodes in the order of {@link #sortNodes}
    */
   NodeModel findNode(List<NodeModel> nodes, int voterIndex) {
-    if (Allocator.isStriped(nodes.size(), cellCount)) {
+    if (Stripes.isStriped(nodes.size(), cellCount)) {
       double firstNodeOffset = (double) voterIndex * nodes.size() / CELL_VOTER_COUNT;
       return nodes.get((int) (firstNodeOffset + computeStripedOffset(nodes.size(), voterIndex)));
     }

@@ -144,7 +144,7 @@ public final class Planner {
     mergePolicy.planMerges(view.getTree());
     treePolicy.planTreeChanges(view.getTree());
     movePolicy.planMoves();
-    movePolicy.planLeaderTransfers();
+    movePolicy.planLeaderTransfers(view);
     churnPolicy.planChurn(view);
   }
 

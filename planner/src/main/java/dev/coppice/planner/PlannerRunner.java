@@ -131,6 +131,11 @@ public final class PlannerRunner {
     }
 
     @Override
+    public long findStripedNodeId(long label) {
+      return map.findStripedNodeId(label);
+    }
+
+    @Override
     public RoutingTree getTree() {
       return map.getTree();
     }

@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.Stripes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.RoutingTree;
@@ -73,6 +74,7 @@ final class SimulatedCluster implements ClusterView {
   Runnable stepListener = () -> {};
 
   private final Map<Long, Placement> placements = new LinkedHashMap<>();
+  private final Stripes stripes = new Stripes();
   private final List<Report> reportsInTransit = new ArrayList<>();
   private long nextLabel = Ids.FIRST_LABEL + 1;
 
@@ -175,14 +177,15 @@ final class SimulatedCluster implements ClusterView {
   }
 
   void publish(SimulatedGroup group) {
-    placements.put(group.id, group.createPlacement());
+    Placement placement = group.createPlacement();
+ stripes.replacePlacement(placements.put(group.id, placement), placement);
   }
 
   void retire(SimulatedGroup group) {
     group.reconfiguration = null;
     group.replicas.forEach(replica -> replica.node.groups.remove(group));
     groups.remove(group.id);
-    placements.remove(group.id);
+    stripes.replacePlacement(placements.remove(group.id), null);
   }
 
   List<SimulatedGroup> getCells() {
@@ -251,6 +254,11 @@ final class SimulatedCluster implements ClusterView {
   @Override
   public Collection<Placement> getPlacements() {
     return placements.values();
+  }
+
+  @Override
+  public long findStripedNodeId(long label) {
+    return stripes.findStripedNodeId(placements.get(label));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.coppice.planner;
 
+import java.util.Collections;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.planner.message.ReplicaReport.CoVisit;
@@ -26,6 +28,16 @@ final class StripeTest {
     assertThat(measureHotspotUtilization(cluster)).isLessThan(maxUtilization);
     assertThat(cluster.leaders.copiedPointCount).isZero();
     assertThat(computeLocalShare(cluster)).isGreaterThan(0.9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {18, 20, 24, 25, 134})
+  void callersRecognizeTheStripedVoterAndItDoesNotLead(int nodeCount) {
+    SimulatedCluster cluster = importCells(new SimulatedCluster(1, nodeCount), nodeCount);
+
+    assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9);
+    assertThat(cluster.getCells())
+        .noneMatch(cell -> cell.leader.id == cluster.findStripedNodeId(cell.id));
   }
 
   @Test
@@ -100,6 +112,7 @@ final class StripeTest {
     cluster.runFor(330);
 
     assertThat(cluster.countEvents(EventKind.MOVE)).isZero();
+ assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9);
     assertThat(computeLocalShare(cluster)).isGreaterThan(0.9);
     assertThat(measureHotspotUtilization(cluster)).isLessThan(0.75);
   }
@@ -130,6 +143,23 @@ final class StripeTest {
               .toList();
     }
     cluster.demandCores = 0.3 * cluster.nodes.size();
+  }
+
+  /** Returns the share of the cells whose derived striped voter has the fewest co-visited cells. */
+  private static double computeRecognizedShare(SimulatedCluster cluster) {
+    List<SimulatedGroup> cells = sortCellsByPlan(cluster);
+    int recognizedCount = 0;
+    for (SimulatedGroup cell : cells) {
+      List<SimulatedGroup> neighbors = getNeighborhood(cells, cell.planIndex);
+      SimulatedNode striped =
+          Collections.min(
+              cell.getNodes(true),
+              Comparator.comparingLong(
+                  node -> neighbors.stream().filter(node.groups::contains).count()));
+      recognizedCount += striped.id == cluster.findStripedNodeId(cell.id) ? 1 : 0;
+    }
+    System.out.println("RECOG "+cluster.nodes.size()+" "+(double) recognizedCount / cells.size());
+    return (double) recognizedCount / cells.size();
   }
 
   /** Returns the share of the cells that some node holds together with their co-visited cells. */

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import dev.coppice.protocol.cluster.Stripes;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
@@ -69,6 +70,7 @@ public final class ClusterMap {
   private final Long2ObjectMap<RetiredCells> retiredCellsByBlockIndex =
       new Long2ObjectLinkedOpenHashMap<>();
   private final LongArrayList nodeIds = new LongArrayList();
+  private Stripes stripes = new Stripes();
 
   /** For an unpublished fact, the negated {@link #mergeCount} at which this map learned it. */
   private final Map<Key, Long> publishedVersions = new HashMap<>();
@@ -135,6 +137,7 @@ public final class ClusterMap {
     nodes.clear();
     nodeIds.clear();
     placements.clear();
+    stripes = new Stripes();
     retiredCellsByBlockIndex.clear();
     publishedVersions.clear();
     keysByPublishedVersion.clear();
@@ -220,6 +223,11 @@ public final class ClusterMap {
     }
     RetiredCells block = retiredCellsByBlockIndex.get(groupId / RetiredCells.BLOCK_SIZE);
     return block != null && block.contains(groupId) ? Placement.createRetired(groupId) : null;
+  }
+
+  /** Returns the node of the cell's {@linkplain Stripes striped} voter, or 0 if it has none. */
+  public long findStripedNodeId(long label) {
+    return stripes.findStripedNodeId(placements.get(label));
   }
 
   Collection<RetiredCells> getRetiredCells() {
@@ -427,7 +435,7 @@ public final class ClusterMap {
 
   private void addRetiredCells(RetiredCells block) {
     retiredCellsByBlockIndex.put(block.blockIndex(), block);
-    block.streamLabels().forEach(placements::remove);
+    block.streamLabels().forEach(label -> stripes.replacePlacement(placements.remove(label), null));
     block.streamLabels().forEach(label -> removeKey(new Key(Kind.PLACEMENT, label)));
   }
 
@@ -441,7 +449,7 @@ public final class ClusterMap {
       } else if (isNewer(fact)) {
         changedFacts.add(fact);
         if (fact instanceof Placement placement) {
-          placements.put(placement.groupId(), placement);
+          stripes.replacePlacement(placements.put(placement.groupId(), placement), placement);
         } else if (uniteWithCurrent(fact) instanceof RetiredCells block) {
           addRetiredCells(block);
         } else if (fact instanceof Recovery newRecovery) {

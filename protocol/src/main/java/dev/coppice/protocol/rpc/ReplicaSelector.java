@@ -31,6 +31,12 @@ public final class ReplicaSelector {
    */
   private static final double AFFINITY_WAIT_RATIO = 3;
 
+  /**
+   * A query that starts on a striped voter needs further nodes. That is worth it once the block
+   * voters' mean wait exceeds the striped one's by this much.
+   */
+  private static final double STRIPED_VOTER_WAIT_MICROS = 2500;
+
   private final Rpc rpc;
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
@@ -120,6 +126,7 @@ public final class ReplicaSelector {
         || !queue.readiness.shouldSkipVoters(placement, nowNanos)) {
       collectPeers(queue, placement.voterNodeIds(), triedPeers, nowNanos);
     }
+    preferBlockVoters(queue.groupId, nowNanos);
     boolean isHot = placement.learnerNodeIds().length > 0;
     PeerState best = chooseCandidate(isHot ? 0 : queue.groupId, nowNanos);
     if (unconnected.isEmpty() || !mayConnect) {
@@ -144,6 +151,28 @@ public final class ReplicaSelector {
     return best;
   }
 
+  /** Returns the cell's striped voter, or null if it has none. */
+  public @Nullable PeerState findStripedPeer(long label) {
+    long nodeId = map.findStripedNodeId(label);
+    String address = nodeId == 0 ? null : map.getAddress(nodeId);
+    return address == null ? null : rpc.getPeer(address);
+  }
+
+  /** Removes the striped voter from the candidates, unless the others are loaded. */
+  private void preferBlockVoters(long label, long nowNanos) {
+    PeerState striped = findStripedPeer(label);
+    if (striped == null) {
+      return;
+    }
+    double maxMicros = striped.estimateSustainedWaitMicros(nowNanos) + STRIPED_VOTER_WAIT_MICROS;
+    for (PeerState peer : candidates) {
+      if (!peer.equals(striped) && peer.estimateSustainedWaitMicros(nowNanos) < maxMicros) {
+        candidates.remove(striped);
+        return;
+      }
+    }
+  }
+
   /** Connects to a replica of a group that has just shown, through a proxy, that it has time. */
   void dialReplica(ReadQueue queue, long nowNanos) {
     PeerState replica = chooseReplica(queue, List.of(), true, nowNanos);
@@ -159,9 +188,11 @@ public final class ReplicaSelector {
       return null;
     }
     PeerState affine = null;
+    long stripedNodeId = map.findStripedNodeId(groupId);
     for (long nodeId : placement.voterNodeIds()) {
       PeerState peer = findResponsivePeer(nodeId, nowNanos);
       if (peer != null
+          && nodeId != stripedNodeId
           && peer.hasOpenConnection(nowNanos)
           && (affine == null || computeRank(groupId, peer) > computeRank(groupId, affine))) {
         affine = peer;

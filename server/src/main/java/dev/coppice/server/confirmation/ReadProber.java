@@ -166,21 +166,23 @@ final class ReadProber {
 
   /**
    * Prefers a voter that answers in time; then the leader, because the index of another voter may
-   * be uncommitted, unless {@link #sparesLeader}; then a node that gets a message anyway.
+   * be uncommitted, unless {@link #sparesLeader}; then a block voter, which has many of this node's cells; then a node that gets a message anyway.
    */
   private boolean askBestVoter(CellProbe probe, long nowNanos) {
     long[] voters = probe.reader.configuration().voters();
     Peer best = null;
     int bestIndex = 0;
     int bestRank = 0;
+    long stripedNodeId = context.map().findStripedNodeId(probe.label);
     for (int index = 0; index < voters.length; index++) {
       boolean isOpen =
           (probe.askedMask & 1L << index) == 0 && voters[index] != probe.reader.answer().memberId();
       Peer peer = isOpen ? findResponsivePeer(Ids.getNodeId(voters[index]), nowNanos) : null;
       if (peer != null) {
         int rank =
-            (nowNanos - peer.unansweredSinceNanos < getHedgeDelayNanos(nowNanos) ? 4 : 0)
-                + ((voters[index] == probe.reader.leaderId()) != sparesLeader(probe.reader) ? 2 : 0)
+            (nowNanos - peer.unansweredSinceNanos < getHedgeDelayNanos(nowNanos) ? 8 : 0)
+                + ((voters[index] == probe.reader.leaderId()) != sparesLeader(probe.reader) ? 4 : 0)
+ + (peer.nodeId != stripedNodeId ? 2 : 0)
                 + (peer.unsentProbes.isEmpty() ? 0 : 1);
         if (best == null || rank > bestRank) {
           best = peer;

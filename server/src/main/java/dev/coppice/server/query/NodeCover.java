@@ -185,12 +185,11 @@ final class NodeCover {
   }
 
   /** Returns null for a cell with read replicas, whose load needs all of them. */
-  private static @Nullable Assignment findAffineHost(long label, List<Assignment> hosts) {
+  private @Nullable Assignment findAffineHost(long label, List<Assignment> hosts) {
     Assignment affine = null;
+    PeerState striped = selector.findStripedPeer(label);
     for (Assignment host : hosts.size() > 3 ? List.<Assignment>of() : hosts) {
-      if (affine == null
-          || ReplicaSelector.computeRank(label, host.peer)
-              > ReplicaSelector.computeRank(label, affine.peer)) {
+      if (!host.peer.equals(striped) && (affine == null || ReplicaSelector.computeRank(label, host.peer) > ReplicaSelector.computeRank(label, affine.peer))) {
         affine = host;
       }
     }
