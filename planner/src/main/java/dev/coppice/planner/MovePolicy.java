@@ -98,7 +98,8 @@ final class MovePolicy {
       if (leader == null || !isChangeable(group) || involvedNodes.contains(leader)) {
         continue;
       }
-      long stripedNodeId = view.findStripedNodeId(group.id);
+      // Only queries cause probes, and only they show which voters belong in blocks.
+ long stripedNodeId = group.steadyCores > 0 ? view.findStripedNodeId(group.id) : 0;
       NodeModel best = leader;
       for (ReplicaModel voter : group.members.voters()) {
         if ((best.id == stripedNodeId || voter.node.getLeaderCount(group) < best.getLeaderCount(group))

@@ -31,12 +31,13 @@ final class StripeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {18, 20, 24, 25, 134})
+  @ValueSource(ints = {20, 21, 24, 25, 134})
   void callersRecognizeTheStripedVoterAndItDoesNotLead(int nodeCount) {
     SimulatedCluster cluster = importCells(new SimulatedCluster(1, nodeCount), nodeCount);
 
-    assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9);
-    assertThat(cluster.getCells())
+    cluster.demandCores = 0.3 * nodeCount;
+cluster.runFor(20);
+assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9); assertThat(cluster.getCells())
         .noneMatch(cell -> cell.leader.id == cluster.findStripedNodeId(cell.id));
   }
 
@@ -158,7 +159,6 @@ final class StripeTest {
                   node -> neighbors.stream().filter(node.groups::contains).count()));
       recognizedCount += striped.id == cluster.findStripedNodeId(cell.id) ? 1 : 0;
     }
-    System.out.println("RECOG "+cluster.nodes.size()+" "+(double) recognizedCount / cells.size());
     return (double) recognizedCount / cells.size();
   }
 

@@ -8,6 +8,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterMap {
   private static final long UNPUBLISHED = 0;
+  private static final long[] NO_NODE_IDS = {};
 
   /** The type of a fact. */
   public enum Kind {
@@ -56,7 +58,8 @@ public final class ClusterMap {
     PLACEMENT,
     REGION,
     RECOVERY,
-    RETIRED_CELLS
+    RETIRED_CELLS,
+    CACHE_SET
   }
 
   /** Identifies the subject of a fact. */
@@ -69,6 +72,7 @@ public final class ClusterMap {
   private final Long2ObjectMap<Placement> placements = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RetiredCells> retiredCellsByBlockIndex =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<CacheSet> cacheSets = new Long2ObjectLinkedOpenHashMap<>();
   private final LongArrayList nodeIds = new LongArrayList();
   private Stripes stripes = new Stripes();
 
@@ -138,6 +142,7 @@ public final class ClusterMap {
     nodeIds.clear();
     placements.clear();
     stripes = new Stripes();
+    cacheSets.clear();
     retiredCellsByBlockIndex.clear();
     publishedVersions.clear();
     keysByPublishedVersion.clear();
@@ -228,6 +233,21 @@ public final class ClusterMap {
   /** Returns the node of the cell's {@linkplain Stripes striped} voter, or 0 if it has none. */
   public long findStripedNodeId(long label) {
     return stripes.findStripedNodeId(placements.get(label));
+  }
+
+  /** Returns the nodes that should have a cache of the cell. The caller must not modify them. */
+  public long[] getCacheNodeIds(long label) {
+    CacheSet cacheSet = cacheSets.get(label);
+    return cacheSet == null ? NO_NODE_IDS : cacheSet.nodeIds();
+  }
+
+  public @Nullable CacheSet getCacheSet(long label) {
+    return cacheSets.get(label);
+  }
+
+  /** Returns the cache sets, the emptied ones included. That of a retired cell is removed. */
+  public Collection<CacheSet> getCacheSets() {
+    return Collections.unmodifiableCollection(cacheSets.values());
   }
 
   Collection<RetiredCells> getRetiredCells() {
@@ -345,6 +365,9 @@ public final class ClusterMap {
 
   /** Returns whether {@code fact} is newer than the record that the map holds for its key. */
   public boolean isNewer(Fact fact) {
+    if (fact instanceof CacheSet cacheSet && isRetired(cacheSet.label())) {
+      return false;
+    }
     Fact current = getFact(getKey(fact));
     return current == null || getFactVersion(uniteWithCurrent(fact)) > getFactVersion(current);
   }
@@ -437,6 +460,17 @@ public final class ClusterMap {
     retiredCellsByBlockIndex.put(block.blockIndex(), block);
     block.streamLabels().forEach(label -> stripes.replacePlacement(placements.remove(label), null));
     block.streamLabels().forEach(label -> removeKey(new Key(Kind.PLACEMENT, label)));
+    block.streamLabels().forEach(this::removeCacheSet);
+  }
+
+  private boolean isRetired(long label) {
+    Placement placement = getPlacement(label);
+    return placement != null && placement.isRetired();
+  }
+
+  private void removeCacheSet(long label) {
+    cacheSets.remove(label);
+    removeKey(new Key(Kind.CACHE_SET, label));
   }
 
   private void mergeFacts(List<? extends Fact> facts, IntToLongFunction getPublishedVersion) {
@@ -449,7 +483,12 @@ public final class ClusterMap {
       } else if (isNewer(fact)) {
         changedFacts.add(fact);
         if (fact instanceof Placement placement) {
-          stripes.replacePlacement(placements.put(placement.groupId(), placement), placement);
+ stripes.replacePlacement(placements.put(placement.groupId(), placement), placement);
+          if (placement.isRetired()) {
+            removeCacheSet(placement.groupId());
+          }
+        } else if (fact instanceof CacheSet cacheSet) {
+          cacheSets.put(cacheSet.label(), cacheSet);
         } else if (uniteWithCurrent(fact) instanceof RetiredCells block) {
           addRetiredCells(block);
         } else if (fact instanceof Recovery newRecovery) {
@@ -509,6 +548,7 @@ public final class ClusterMap {
       case PLACEMENT -> getPlacement(key.id());
       case RETIRED_CELLS -> retiredCellsByBlockIndex.get(key.id());
       case RECOVERY -> recovery;
+      case CACHE_SET -> cacheSets.get(key.id());
       case REGION -> {
         TreeNode node = tree.getNode(key.id());
         yield node == null ? null : new Region(node);
@@ -522,6 +562,7 @@ public final class ClusterMap {
       case Placement placement -> new Key(Kind.PLACEMENT, placement.groupId());
       case Region region -> new Key(Kind.REGION, region.node().id());
       case Recovery _ -> new Key(Kind.RECOVERY, 0);
+      case CacheSet cacheSet -> new Key(Kind.CACHE_SET, cacheSet.label());
       case RetiredCells block -> new Key(Kind.RETIRED_CELLS, block.blockIndex());
     };
   }
@@ -532,6 +573,7 @@ public final class ClusterMap {
       case Placement placement -> placement.version();
       case Region region -> region.node().version();
       case Recovery state -> state.version();
+      case CacheSet cacheSet -> cacheSet.version();
       case RetiredCells block -> block.getCount();
     };
   }
