@@ -19,8 +19,8 @@ public interface ClusterView {
   /** Returns the node of the cell's striped voter, as callers derive it, or 0 if it has none. */
   long findStripedNodeId(long label);
 
-  RoutingTree getTree();
+  RoutingTree getTree(int collectionId);
 
-  /** Returns a cell label that has never been used, or 0 if none is available right now. */
+  /** Returns a cell number that has never been used, or 0 if none is available right now. */
   long allocateLabel();
 }
