@@ -1,9 +1,9 @@
 package dev.coppice.planner;
 
-import dev.coppice.protocol.cluster.Stripes;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 
+import dev.coppice.protocol.cluster.Stripes;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * cube of the deviation from the mean, in units of a tolerance. It is negligible near the mean,
  * where locality decides, and outweighs any affinity beyond the tolerance, where it is a cap.
  *
- * <p>In a {@linkplain Stripes#isStriped striped} cluster, the affinity of one voter of each cell counts
- * against its node: that of the voter with the least. Two voters then stay in blocks with the cells
- * that share their queries, and the third voters of those cells spread over many nodes, as does the
- * load of a hotspot. Which voter is striped follows from the affinities, and is stored nowhere.
+ * <p>In a {@linkplain Stripes#isStriped striped} cluster, the affinity of one voter of each cell
+ * counts against its node: that of the voter with the least. Two voters then stay in blocks with
+ * the cells that share their queries, and the third voters of those cells spread over many nodes,
+ * as does the load of a hotspot. Which voter is striped follows from the affinities, and is stored
+ * nowhere.
  */
 final class Allocator {
   /** The least rise of the score for which a voter or a leadership moves. */
@@ -27,8 +28,6 @@ final class Allocator {
 
   /** The tolerated deviation, as a share of the mean. It is at least one group. */
   private static final double TOLERANCE = 0.15;
-
-
 
   /** The score that a striped voter loses per unit of its affinity. */
   private static final double STRIPE_PENALTY = 2;
@@ -47,7 +46,6 @@ final class Allocator {
   Allocator(ClusterModel model) {
     this.model = model;
   }
-
 
   /** Returns the pressure of {@code amount}, which is in cells or groups. */
   static double computePressure(double amount, double mean) {

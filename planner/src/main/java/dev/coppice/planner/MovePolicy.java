@@ -99,10 +99,11 @@ final class MovePolicy {
         continue;
       }
       // Only queries cause probes, and only they show which voters belong in blocks.
- long stripedNodeId = group.steadyCores > 0 ? view.findStripedNodeId(group.id) : 0;
+      long stripedNodeId = group.steadyCores > 0 ? view.findStripedNodeId(group.id) : 0;
       NodeModel best = leader;
       for (ReplicaModel voter : group.members.voters()) {
-        if ((best.id == stripedNodeId || voter.node.getLeaderCount(group) < best.getLeaderCount(group))
+        if ((best.id == stripedNodeId
+                || voter.node.getLeaderCount(group) < best.getLeaderCount(group))
             && voter.node.id != stripedNodeId
             && isDestination(voter.node)
             && !involvedNodes.contains(voter.node)) {
@@ -116,7 +117,10 @@ final class MovePolicy {
       boolean isStriped = leader.id == stripedNodeId;
       if (best.id != leader.id && (isStriped || gain >= Allocator.MIN_GAIN)) {
         involvedNodes.addAll(List.of(leader, best));
-        String reason = isStriped ? leader.address + " has the striped voter." : describeTransfer(group, leader, best);
+        String reason =
+            isStriped
+                ? leader.address + " has the striped voter."
+                : describeTransfer(group, leader, best);
         tracker.orderReconfiguration(
             group, group.members, best, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, reason);
       }
@@ -242,15 +246,13 @@ final class MovePolicy {
   }
 
   private static String describeTransfer(GroupModel group, NodeModel leader, NodeModel successor) {
- return
-        String.format(
-            Locale.ROOT,
-            "%s leads %d %s and %s leads %d.",
-            leader.address,
-            leader.getLeaderCount(group),
-            group.isCell() ? "cells" : "ID shards",
-            successor.address,
-            successor.getLeaderCount(group));
-    
+    return String.format(
+        Locale.ROOT,
+        "%s leads %d %s and %s leads %d.",
+        leader.address,
+        leader.getLeaderCount(group),
+        group.isCell() ? "cells" : "ID shards",
+        successor.address,
+        successor.getLeaderCount(group));
   }
 }

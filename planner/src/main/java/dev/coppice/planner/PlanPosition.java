@@ -1,8 +1,8 @@
 package dev.coppice.planner;
 
-import dev.coppice.protocol.cluster.Stripes;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
+import dev.coppice.protocol.cluster.Stripes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

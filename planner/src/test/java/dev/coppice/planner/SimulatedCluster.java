@@ -1,6 +1,5 @@
 package dev.coppice.planner;
 
-import dev.coppice.protocol.cluster.Stripes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.RoutingTree;
@@ -14,6 +13,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.cluster.Stripes;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.protocol.status.NodeLoad;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -178,7 +178,7 @@ final class SimulatedCluster implements ClusterView {
 
   void publish(SimulatedGroup group) {
     Placement placement = group.createPlacement();
- stripes.replacePlacement(placements.put(group.id, placement), placement);
+    stripes.replacePlacement(placements.put(group.id, placement), placement);
   }
 
   void retire(SimulatedGroup group) {

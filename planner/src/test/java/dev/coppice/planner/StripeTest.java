@@ -1,17 +1,17 @@
 package dev.coppice.planner;
 
-import java.util.Collections;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.planner.message.ReplicaReport.CoVisit;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hotspot of many cells spreads over the striped voters, and the others keep their locality. */
 final class StripeTest {
@@ -36,8 +36,9 @@ final class StripeTest {
     SimulatedCluster cluster = importCells(new SimulatedCluster(1, nodeCount), nodeCount);
 
     cluster.demandCores = 0.3 * nodeCount;
-cluster.runFor(20);
-assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9); assertThat(cluster.getCells())
+    cluster.runFor(20);
+    assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9);
+    assertThat(cluster.getCells())
         .noneMatch(cell -> cell.leader.id == cluster.findStripedNodeId(cell.id));
   }
 
@@ -113,7 +114,7 @@ assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9); assertThat(clust
     cluster.runFor(330);
 
     assertThat(cluster.countEvents(EventKind.MOVE)).isZero();
- assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9);
+    assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9);
     assertThat(computeLocalShare(cluster)).isGreaterThan(0.9);
     assertThat(measureHotspotUtilization(cluster)).isLessThan(0.75);
   }

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * shares few with either. The result only steers requests and leaderships.
  */
 public final class Stripes {
-  /** With fewer nodes, the blocks of a hotspot are on a large part of the cluster already, and a striped voter can share as many cells with a block voter as the other one does. */
+  /**
+   * With fewer nodes, the blocks of a hotspot are on a large part of the cluster already, and a
+   * striped voter can share as many cells with a block voter as the other one does.
+   */
   private static final int MIN_NODE_COUNT = 20;
 
   /** With fewer cells per node, blocks are short, and a hotspot of many cells spans many. */

@@ -1,6 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import dev.coppice.protocol.cluster.Stripes;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
@@ -20,6 +19,7 @@ import dev.coppice.protocol.cluster.Fact.TreeFact;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.cluster.Stripes;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.MapMessage.MapPage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
@@ -547,7 +547,7 @@ public final class ClusterMap {
       } else if (isNewer(fact)) {
         changedFacts.add(fact);
         if (fact instanceof Placement placement) {
- stripes.replacePlacement(placements.put(placement.groupId(), placement), placement);
+          stripes.replacePlacement(placements.put(placement.groupId(), placement), placement);
           if (placement.isRetired()) {
             removeCacheSet(placement.groupId());
           }

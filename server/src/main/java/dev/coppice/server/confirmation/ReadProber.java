@@ -166,7 +166,8 @@ final class ReadProber {
 
   /**
    * Prefers a voter that answers in time; then the leader, because the index of another voter may
-   * be uncommitted, unless {@link #sparesLeader}; then a block voter, which has many of this node's cells; then a node that gets a message anyway.
+   * be uncommitted, unless {@link #sparesLeader}; then a block voter, which has many of this node's
+   * cells; then a node that gets a message anyway.
    */
   private boolean askBestVoter(CellProbe probe, long nowNanos) {
     long[] voters = probe.reader.configuration().voters();
@@ -182,7 +183,7 @@ final class ReadProber {
         int rank =
             (nowNanos - peer.unansweredSinceNanos < getHedgeDelayNanos(nowNanos) ? 8 : 0)
                 + ((voters[index] == probe.reader.leaderId()) != sparesLeader(probe.reader) ? 4 : 0)
- + (peer.nodeId != stripedNodeId ? 2 : 0)
+                + (peer.nodeId != stripedNodeId ? 2 : 0)
                 + (peer.unsentProbes.isEmpty() ? 0 : 1);
         if (best == null || rank > bestRank) {
           best = peer;

@@ -189,7 +189,10 @@ final class NodeCover {
     Assignment affine = null;
     PeerState striped = selector.findStripedPeer(label);
     for (Assignment host : hosts.size() > 3 ? List.<Assignment>of() : hosts) {
-      if (!host.peer.equals(striped) && (affine == null || ReplicaSelector.computeRank(label, host.peer) > ReplicaSelector.computeRank(label, affine.peer))) {
+      if (!host.peer.equals(striped)
+          && (affine == null
+              || ReplicaSelector.computeRank(label, host.peer)
+                  > ReplicaSelector.computeRank(label, affine.peer))) {
         affine = host;
       }
     }
