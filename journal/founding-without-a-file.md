@@ -22,6 +22,9 @@ a cluster. At first only the node deleted it, at its start and every second, and
 then got empty search results that way: `init` on a stopped member, a new disk, a start. So `init` now reads the log of the directory, without locking it, and leaves no
 permission if the node has a cluster. The node's own deletion remains for an `init` that races with its join.
 
+**The permission was first bound to the user.** That silently broke a common installation: `init` as root, `chown`, and a start as the service's user. The node waited
+forever. A file of root now counts too. The node must still delete it, or a later empty disk would found a cluster, so root puts it into a directory that all users may write.
+
 **What it costs.** A reboot between `init --data-dir` and the founding needs a second `init`, as before. An `init` in another container than the
 node's must use `--seeds`. Without a tmpfs at `/dev/shm`, `init --data-dir` fails, and `cluster start` sends the request instead.
 

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,7 @@ import pytest
 
 import coppice
 import rolling_change
-from local_cluster import LAUNCHER, LocalCluster, find_base_port, run_command
+from local_cluster import LAUNCHER, LocalCluster, create_java_command, find_base_port, run_command
 from rolling_cluster import Cluster, wait_until
 
 
@@ -103,6 +104,36 @@ def test_repeated_init_of_a_stopped_member_leaves_no_permission_for_its_next_dis
     assert "already has a cluster" in result.stdout
     shutil.rmtree(data_directory)
     run_node_until("no seed has one")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to start a node as another user")
+def test_init_as_root_permits_one_founding_by_the_user_of_the_node(nodes: Nodes) -> None:
+    port = find_base_port(2)
+    with tempfile.TemporaryDirectory() as directory_name:
+        # The checkout may be private to root.
+        directory = Path(directory_name)
+        shutil.chown(directory, "nobody")
+        java, _, _, jar, _ = create_java_command(directory)
+        if subprocess.run(["test", "-x", java], user="nobody", check=False).returncode != 0:
+            pytest.skip(f"the user nobody cannot run {java}")
+        launcher = shutil.copytree(LAUNCHER.parent, directory / "bin") / LAUNCHER.name
+        environment = {"COPPICE_JAVA_HOME": str(Path(java).parents[1]), "COPPICE_JAR": shutil.copy(jar, directory_name)}
+        options = (f"--data-dir={directory}/data", f"--listen=127.0.0.1:{port}", f"--seeds=127.0.0.1:{port}")
+
+        def run_node_until(expected_text: str) -> None:
+            with open(nodes.directory / "seed.log", "wb") as log:
+                command = [str(launcher), "node", *options, "--id-shards=1"]
+                node = subprocess.Popen(command, stderr=log, env=os.environ | environment, user="nobody", cwd=directory)
+            nodes.processes.append(node)
+            nodes.wait_for_log("seed", expected_text)
+            node.kill()
+            node.wait()
+
+        run_command("init", "--data-dir", directory / "data")
+        shutil.chown(directory / "data", "nobody")
+        run_node_until("The cluster has id")
+        shutil.rmtree(directory / "data")
+        run_node_until("no seed has one")
 
 
 def test_init_asks_running_nodes_and_needs_the_admin_token(nodes: Nodes, credentials: Path) -> None:

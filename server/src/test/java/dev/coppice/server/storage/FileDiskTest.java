@@ -55,6 +55,7 @@ class FileDiskTest {
     var permission = new FoundingPermissionFile(/* memoryDirectory= */ directory, directory);
 
     assertThatThrownBy(permission::grantPermission).hasMessageContaining("init --seeds");
+    Files.createDirectory(permission.getPath().getParent());
     Files.createFile(permission.getPath());
     assertThat(permission.isGranted()).isFalse();
   }
