@@ -138,7 +138,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 ### Elections, restarts and quorums
 
 - [Two running voters each took the other for erased](both-voters-replaced-across-partition.md)
-- [A leader with a cut link demotes a healthy voter (open)](cut-link-demotes-healthy-voter.md)
+- [Demotions that make a group depend on two voters](cut-link-demotes-healthy-voter.md)
 - [A demotion that could not commit blocked a healthy majority](demotion-that-cannot-commit.md)
 - [A disk that was mounted over /dev/shm counted as tmpfs](disk-over-dev-shm-counts-as-tmpfs.md)
 - [One slow disk cost an election several rounds](late-grant-discarded.md)

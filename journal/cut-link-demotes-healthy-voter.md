@@ -1,11 +1,34 @@
-# A leader with a cut link demotes a healthy voter (open)
+# Demotions that make a group depend on two voters
 
-**Found** by a model tester of b719639a. A loses its link to C for over 5 s, and later dies. The groups that A led stop, although B and C never failed.
+**Problem.** After a demotion a group needs both remaining voters, and [the demoted one cannot be promoted without them](returned-voter-cannot-restore-majority.md).
+Model testers met that in two ordinary pairs of faults:
 
-**Cause.** `VoterMonitor` judges absence by the leader's own link. After the demotion A is one of two required voters, and
-[C cannot be promoted without it](returned-voter-cannot-restore-majority.md). The state lasts as long as the cut; `/readyz/cluster` reports it.
+- A loses its link to C for over 5 s, and later dies. The groups that A led stop, although B and C never failed: 37% of the queries failed.
+- C restarts in an orderly way, which takes 5 to 18 s, and B crashes meanwhile: 25% failed until an operator ran `recover`.
 
-**Not tried.** The leader could hand over to B while the directory lists C as up. That needs to know whether B reaches C, or the two would
-alternate and never demote; and the planner would have to stop returning the leadership to A.
+Whether and when to demote is only a policy. The quorum rule is unchanged, so neither fix can affect safety.
 
-**Test.** The expected failure `CutLinkDemotionTest.cellElectsAfterItsLeaderLosesOneLinkAndDies`.
+## A cut link
+
+| Option | Assessment |
+|---|---|
+| Hand over while the directory lists C as up | The directory's leader can be on either side of the cut. If B does not reach C either, A and B alternate and never demote. |
+| **Ask B whether it reaches C** (chosen) | One message per second and pair of nodes, whatever the number of groups, and only while a voter is absent |
+
+The leader transfers only if its own ping fails too. Otherwise the link works, the replica is at fault, and demotion is right. A failed transfer also falls back to it.
+
+The planner evens out the leaders, and can order the leadership back to A or C. B therefore remembers each cut that was reported to it, and declines such an order until
+a new test shows the link up. An expiry time would have caused two elections per group and period for as long as the cut lasts.
+
+## An orderly restart
+
+The stopping node tells the other voters, which then leave it 30 s. The cost is a longer window for the opposite case: if it stays down and another voter *reboots* within
+those 30 s, the group waits, where it would have served after 5 to 10 s.
+
+A node that returns in a new container has lost its proof in `/dev/shm`, so this does not help it. Two designs for a proof elsewhere were examined and not built:
+
+- **Each other voter keeps it.** Unsafe: one copy of the stopped disk can commit with B, and another copy later with A, which has not heard of that.
+- **The directory keeps it, and accepts it once.** A start that trusts `/dev/shm` instead must then void it, or a restored copy could still redeem it.
+  So the node must choose one of the two proofs as it stops, and a cluster of three nodes would lose the one that works without the directory.
+
+**Tests.** `CutLinkDemotionTest` and `OrderlyRestartTest`.

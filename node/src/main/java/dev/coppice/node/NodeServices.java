@@ -59,6 +59,8 @@ import dev.coppice.server.message.MembershipMessage.JoinRequest;
 import dev.coppice.server.message.NodeMessage.RelayRequest;
 import dev.coppice.server.message.ReplicationMessage.CreateGroup;
 import dev.coppice.server.message.ReplicationMessage.DiskStallNotice;
+import dev.coppice.server.message.ReplicationMessage.LinkInquiry;
+import dev.coppice.server.message.ReplicationMessage.StopNotice;
 import dev.coppice.server.message.ReplicationMessage.GroupInquiry;
 import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
 import dev.coppice.server.message.ReplicationMessage.RaftBatch;
@@ -282,6 +284,8 @@ final class NodeServices implements GroupFactory {
         replicas.getErasureRule().recordSender(notice);
         replicas.getContacts().recordReplacement(notice);
       }
+      case StopNotice notice -> replicas.getStoppedNodes().recordStop(notice.nodeId());
+      case LinkInquiry inquiry -> replicas.getLinks().handleInquiry(inquiry, request);
       case DiskStallNotice notice ->
           replicas.getStalledNodes().recordStall(notice.nodeId(), notice.restriction());
       case RecoveryNotice notice -> recoveryMonitor.handleNotice(notice);

@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,12 +7,16 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
+import dev.coppice.planner.message.Operation.Reconfigure;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cell's leader dies, and its two other voters have never failed. */
+/** One voter of a cell dies, and its two other voters have never failed. */
 final class CutLinkDemotionTest {
   private static final List<String> SEEDS = List.of("a:1", "b:1", "c:1");
 
@@ -23,26 +26,59 @@ final class CutLinkDemotionTest {
   @Test
   void cellElectsAfterItsLeaderDies() {
     Server leader = removeLeader();
+    writeForSeconds(15);
+    assertThat(leadsCell(leader)).isTrue();
 
-    killAfterWrites(leader);
+    leader.kill();
+    cluster.runSeconds(30);
 
     assertThat(followers).anyMatch(CutLinkDemotionTest::leadsCell);
   }
 
-  @Test
-  void cellElectsAfterItsLeaderLosesOneLinkAndDies() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cellServesAfterItsLeaderLosesOneLinkAndOneEndDies(boolean isLeaderKilled) {
     Server leader = removeLeader();
-    Set<String> link = Set.of(leader.address, followers.getLast().address);
+    cutLink(leader, followers.getLast(), /* seconds= */ 3600);
+    writeForSeconds(15);
+
+    (isLeaderKilled ? leader : followers.getLast()).kill();
+    cluster.runSeconds(30);
+
+    ClientCore client = cluster.connect(SEEDS);
+    cluster.await(() -> client.upsert(new long[] {1}, new float[] {2}, null));
+  }
+
+  @Test
+  void leadershipReturnsToAnEndOfTheLinkOnlyOnceThatWorks() {
+    Server end = removeLeader();
+    Server middle = followers.getFirst();
+    long[] voterIds = {end.getNodeId(), middle.getNodeId(), followers.getLast().getNodeId()};
+    var order =
+        new OperationOrder(new Reconfigure(Ids.FIRST_LABEL, voterIds, new long[0], end.getNodeId()));
+    cutLink(end, followers.getLast(), /* seconds= */ 30);
+    writeForSeconds(15);
+
+    var _ = cluster.call(middle.address, order);
+    cluster.runSeconds(1);
+    assertThat(leadsCell(middle)).isTrue();
+
+    cluster.runSeconds(20);
+    for (int attempt = 0; attempt < 2; attempt++) { // The first order only tests the link.
+      var _ = cluster.call(middle.address, order);
+      cluster.runSeconds(1);
+    }
+    assertThat(leadsCell(end)).isTrue();
+  }
+
+  private void cutLink(Server first, Server second, int seconds) {
+    Set<String> link = Set.of(first.address, second.address);
     cluster.network.addRule(
         (source, destination, _) ->
             link.containsAll(List.of(source, destination)) && !source.equals(destination)
                 ? Rule.DROP
                 : 0,
-        SECONDS.toNanos(3600));
-
-    killAfterWrites(leader);
-
-    expectFailure(() -> assertThat(followers).anyMatch(CutLinkDemotionTest::leadsCell));
+        SECONDS.toNanos(seconds));
   }
 
   private Server removeLeader() {
@@ -53,16 +89,14 @@ final class CutLinkDemotionTest {
     return leader;
   }
 
-  private void killAfterWrites(Server leader) {
+  private void writeForSeconds(int seconds) {
     ClientCore client = cluster.connect(SEEDS);
-    for (int index = 0; index < 60; index++) {
+    for (int index = 0; index < 4 * seconds; index++) {
       long[] ids = {index};
-      cluster.await(() -> client.upsert(ids, new float[] {1}, null));
+      float[] vector = {(float) cluster.events.getNowNanos()};
+      cluster.await(() -> client.upsert(ids, vector, null));
       cluster.events.runFor(SECONDS.toNanos(1) / 4);
     }
-    assertThat(leadsCell(leader)).isTrue();
-    leader.kill();
-    cluster.runSeconds(30);
   }
 
   private static boolean leadsCell(Server server) {

@@ -24,6 +24,22 @@ public sealed interface ReplicationMessage extends NodeMessage {
   @Added
   record DiskStallNotice(long nodeId, WriteRestriction restriction) implements ReplicationMessage {}
 
+  /** Tells a voter of the sender's groups that the sender is stopping in an orderly way. */
+  @Added
+  record StopNotice(long nodeId) implements ReplicationMessage {}
+
+  /**
+   * Asks whether the recipient reaches {@code nodeId}.
+   *
+   * @param unreachingNodeId the sender, if it does not reach that node; otherwise 0
+   */
+  @Added
+  record LinkInquiry(long nodeId, long unreachingNodeId) implements ReplicationMessage {}
+
+  /** The reply to a {@link LinkInquiry}. */
+  @Added
+  record LinkReply(boolean isUp) implements ReplicationMessage {}
+
   /** One Raft message between two members. */
   record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}
 

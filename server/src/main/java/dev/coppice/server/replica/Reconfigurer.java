@@ -15,6 +15,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.replica.disk.StalledNodes;
+import dev.coppice.server.replica.restart.PeerLinks;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -38,6 +39,7 @@ final class Reconfigurer {
   private final Scheduler scheduler;
   private final ClusterMap map;
   private final PeerContacts contacts;
+  private final PeerLinks links;
   private final StalledNodes stalledNodes;
   private final Replica replica;
   private final Reconfigure target;
@@ -56,6 +58,7 @@ final class Reconfigurer {
   Reconfigurer(ReplicaSet owner, Replica replica, Reconfigure target, Runnable onDone) {
     NodeContext context = owner.context;
     contacts = owner.getContacts();
+    links = owner.getLinks();
     stalledNodes = owner.getStalledNodes();
     scheduler = context.scheduler();
     map = context.map();
@@ -149,7 +152,8 @@ final class Reconfigurer {
       return false;
     }
     if (surplusVoter.isEmpty()) {
-      if (!Arrays.stream(current.getMembers()).allMatch(raft::isResponsive)) {
+      if (!Arrays.stream(current.getMembers()).allMatch(raft::isResponsive)
+          || links.hasReportedCut(preferredLeader, replica.getVoterNodeIds())) {
         return true;
       }
       if (!probeMembers(current)) {

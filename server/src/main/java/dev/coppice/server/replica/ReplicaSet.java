@@ -11,6 +11,11 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.server.message.ReplicationMessage.StopNotice;
+import dev.coppice.server.replica.restart.PeerLinks;
+import dev.coppice.server.replica.restart.StoppedNodes;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.PersistentState;
@@ -80,6 +85,8 @@ public final class ReplicaSet {
   private final ReserveMonitor reserveMonitor;
   private final StalledNodes stalledNodes;
   private final PeerContacts contacts;
+  private final PeerLinks links;
+  private final StoppedNodes stoppedNodes;
   private final GroupFounder founder;
   private final RetainedReplicas retained = new RetainedReplicas(this);
   private final ProbeStates probeStates;
@@ -121,6 +128,8 @@ public final class ReplicaSet {
     contacts = new PeerContacts(context);
     probeStates = new ProbeStates(contacts.instanceCheck);
     stalledNodes = new StalledNodes(context.scheduler());
+    links = new PeerLinks(context);
+    stoppedNodes = new StoppedNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
     membershipLease = new MembershipLease(context.scheduler(), store);
@@ -238,6 +247,14 @@ public final class ReplicaSet {
 
   public PeerContacts getContacts() {
     return contacts;
+  }
+
+  public PeerLinks getLinks() {
+    return links;
+  }
+
+  public StoppedNodes getStoppedNodes() {
+    return stoppedNodes;
   }
 
   public StalledNodes getStalledNodes() {
@@ -456,7 +473,10 @@ public final class ReplicaSet {
       return;
     }
     stalledNodes.recordStall(context.nodeId(), restriction);
-    var notice = new DiskStallNotice(context.nodeId(), restriction);
+    sendToOtherVoters(new DiskStallNotice(context.nodeId(), restriction));
+  }
+
+  private void sendToOtherVoters(Message notice) {
     getAll().stream()
         .map(replica -> replica.getRaft().getConfiguration().voters())
         .flatMapToLong(Arrays::stream)
@@ -486,6 +506,9 @@ public final class ReplicaSet {
    * more.
    */
   public boolean handOverLeadership() {
+    if (!isStopping && context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
+      sendToOtherVoters(new StopNotice(context.nodeId()));
+    }
     isStopping = true;
     onStructureChanged(); // The planner must not order the leaderships back.
     return transferAllLeaderships();

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A restarted voter cannot recover while one of three is absent, because it may have lost what
  * only that one holds. After the demotion, the one remaining voter holds every committed entry.
  *
+ * <p>A demotion also makes the group depend on both remaining voters. So a voter is not demoted
+ * during an orderly restart, or if another voter reaches it and can take the leadership.
+ *
  * <p>A demotion cannot be withdrawn, and until its commit the group needs the remaining voters. So
  * it is proposed only once they have synced a {@link SyncProbe}.
  */
@@ -35,6 +38,9 @@ public final class VoterMonitor {
 
   /** A node has been absent for at least this long when the directory marks it as down. */
   private static final long DOWN_ABSENCE_NANOS = SECONDS.toNanos(3);
+
+  /** Leaves time to test the links before a demotion. */
+  private static final long LINK_TEST_ABSENCE_NANOS = SECONDS.toNanos(2);
 
   private final ReplicaSet owner;
   private final Replica replica;
@@ -75,7 +81,14 @@ public final class VoterMonitor {
         continue;
       }
       absentSinceNanos.putIfAbsent(voter, nowNanos - (isDown ? DOWN_ABSENCE_NANOS : 0));
-      if (nowNanos - absentSinceNanos.get(voter) >= MAX_ABSENCE_NANOS && tryDemote(voter)) {
+      if (owner.getStoppedNodes().isRestarting(Ids.getNodeId(voter))) {
+        continue;
+      }
+      long absenceNanos = nowNanos - absentSinceNanos.get(voter);
+      if (absenceNanos >= LINK_TEST_ABSENCE_NANOS && tryTransferAcrossCut(voter)) {
+        return;
+      }
+      if (absenceNanos >= MAX_ABSENCE_NANOS && tryDemote(voter)) {
         absentSinceNanos.remove(voter);
       }
     }
@@ -147,6 +160,33 @@ public final class VoterMonitor {
         && Arrays.stream(raft.getConfiguration().voters())
             .anyMatch(voter -> hasRestriction(voter, restriction))
         && !hasResponsiveQuorum(voter -> !hasRestriction(voter, restriction));
+  }
+
+  /** Offers the leadership to a voter that reaches all that this node does not. */
+  private boolean tryTransferAcrossCut(long absentVoter) {
+    if (pollLink(raft.getMemberId(), absentVoter) != PeerLinks.State.CUT) {
+      return false;
+    }
+    long[] voters = raft.getConfiguration().voters();
+    for (long successor : MemberIds.remove(voters, raft.getMemberId())) {
+      if (raft.isCaughtUp(successor)
+          && !hasStalledDisk(successor)
+          && raft.getFailedTransferCount(successor) == 0
+          && Arrays.stream(voters)
+              .filter(voter -> !raft.isResponsive(voter))
+              .filter(voter -> pollLink(successor, voter) != PeerLinks.State.UP)
+              .boxed()
+              .toList() // Polls every link, so that the tests run together.
+              .isEmpty()) {
+        replica.updateRaft(node -> node.transferLeadership(successor));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private PeerLinks.State pollLink(long fromMemberId, long toMemberId) {
+    return owner.getLinks().pollState(Ids.getNodeId(fromMemberId), Ids.getNodeId(toMemberId));
   }
 
   /** A full disk is as good as any other in a group that takes only deletes. */
