@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.planner.message.Operation.Reconfigure;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
-import dev.coppice.planner.message.Operation.Reconfigure;
-import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -55,7 +55,8 @@ final class CutLinkDemotionTest {
     Server middle = followers.getFirst();
     long[] voterIds = {end.getNodeId(), middle.getNodeId(), followers.getLast().getNodeId()};
     var order =
-        new OperationOrder(new Reconfigure(Ids.FIRST_LABEL, voterIds, new long[0], end.getNodeId()));
+        new OperationOrder(
+            new Reconfigure(Ids.FIRST_LABEL, voterIds, new long[0], end.getNodeId()));
     cutLink(end, followers.getLast(), /* seconds= */ 30);
     writeForSeconds(15);
 

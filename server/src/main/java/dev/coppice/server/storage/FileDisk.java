@@ -113,7 +113,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     createDirectoryDurably(dataDirectory.toAbsolutePath());
     Path lock = dataDirectory.resolve(LOCK_FILE);
     try {
-      if (Files.exists(lock) && !FoundingPermissionFile.isOwnFile(lock) && !FoundingPermissionFile.isRoot()) {
+      if (Files.exists(lock)
+          && !FoundingPermissionFile.isOwnFile(lock)
+          && !FoundingPermissionFile.isRoot()) {
         throw new IOException(
             "the node of %s runs as the user %s; run init as that user or as root"
                 .formatted(dataDirectory, Files.getOwner(lock)));
