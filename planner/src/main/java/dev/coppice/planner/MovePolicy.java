@@ -83,8 +83,11 @@ final class MovePolicy {
     }
   }
 
-  /** Evens out the number of cells, and separately of ID shards, that each node leads. */
-  void planLeaderTransfers() {
+  /**
+   * Evens out the number of cells, and separately of ID shards, that each node leads. A striped
+   * voter does not lead: followers probe the leader, and each would have to probe many nodes.
+   */
+  void planLeaderTransfers(ClusterView view) {
     if (model.isImporting) {
       return; // Saturated nodes lose elections, which would undo the transfers.
     }
@@ -95,9 +98,13 @@ final class MovePolicy {
       if (leader == null || !isChangeable(group) || involvedNodes.contains(leader)) {
         continue;
       }
+      // Only queries cause probes, and only they show which voters belong in blocks.
+      long stripedNodeId = group.steadyCores > 0 ? view.findStripedNodeId(group.id) : 0;
       NodeModel best = leader;
       for (ReplicaModel voter : group.members.voters()) {
-        if (voter.node.getLeaderCount(group) < best.getLeaderCount(group)
+        if ((best.id == stripedNodeId
+                || voter.node.getLeaderCount(group) < best.getLeaderCount(group))
+            && voter.node.id != stripedNodeId
             && isDestination(voter.node)
             && !involvedNodes.contains(voter.node)) {
           best = voter.node;
@@ -107,9 +114,15 @@ final class MovePolicy {
       double gain =
           Allocator.computePressure(leader.getLeaderCount(group) - 0.5, mean)
               - Allocator.computePressure(best.getLeaderCount(group) + 0.5, mean);
-      if (gain >= Allocator.MIN_GAIN) {
+      boolean isStriped = leader.id == stripedNodeId;
+      if (best.id != leader.id && (isStriped || gain >= Allocator.MIN_GAIN)) {
         involvedNodes.addAll(List.of(leader, best));
-        transferLeadership(group, leader, best);
+        String reason =
+            isStriped
+                ? leader.address + " has the striped voter."
+                : describeTransfer(group, leader, best);
+        tracker.orderReconfiguration(
+            group, group.members, best, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, reason);
       }
     }
   }
@@ -170,7 +183,9 @@ final class MovePolicy {
           storageGain
               + allocator.computeScore(group, destination)
               + allocator.computeStoragePressure(group, destination, false)
-              - allocator.getAffinity(source.node);
+              - allocator.getAffinity(source.node)
+              + allocator.computeStripeCost(others, source.node)
+              - allocator.computeStripeCost(others, destination);
       if (gain >= (best == null ? Allocator.MIN_GAIN : best.gain())) {
         best = new Move(group, source, destination, gain, storageGain);
       }
@@ -208,7 +223,10 @@ final class MovePolicy {
     if (move.storageGain() < Allocator.MIN_GAIN) {
       return String.format(
           Locale.ROOT,
-          "The cell's affinity is %.2f for %s and %.2f for %s.",
+          "%sThe cell's affinity is %.2f for %s and %.2f for %s.",
+          allocator.getAffinity(destination) < allocator.getAffinity(source)
+              ? "One voter is striped, to spread hotspots. "
+              : "",
           allocator.getAffinity(source),
           source.address,
           allocator.getAffinity(destination),
@@ -227,17 +245,14 @@ final class MovePolicy {
         getAmount.applyAsDouble(destination));
   }
 
-  private void transferLeadership(GroupModel group, NodeModel leader, NodeModel successor) {
-    String reason =
-        String.format(
-            Locale.ROOT,
-            "%s leads %d %s and %s leads %d.",
-            leader.address,
-            leader.getLeaderCount(group),
-            group.isCell() ? "cells" : "ID shards",
-            successor.address,
-            successor.getLeaderCount(group));
-    tracker.orderReconfiguration(
-        group, group.members, successor, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, reason);
+  private static String describeTransfer(GroupModel group, NodeModel leader, NodeModel successor) {
+    return String.format(
+        Locale.ROOT,
+        "%s leads %d %s and %s leads %d.",
+        leader.address,
+        leader.getLeaderCount(group),
+        group.isCell() ? "cells" : "ID shards",
+        successor.address,
+        successor.getLeaderCount(group));
   }
 }

@@ -13,6 +13,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.cluster.Stripes;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.protocol.status.NodeLoad;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -73,6 +74,7 @@ final class SimulatedCluster implements ClusterView {
   Runnable stepListener = () -> {};
 
   private final Map<Long, Placement> placements = new LinkedHashMap<>();
+  private final Stripes stripes = new Stripes();
   private final List<Report> reportsInTransit = new ArrayList<>();
   private long nextLabel = Ids.FIRST_LABEL + 1;
 
@@ -97,7 +99,11 @@ final class SimulatedCluster implements ClusterView {
    * popularity.
    */
   static SimulatedCluster createLoaded(long seed, int nodeCount, int cellCount) {
-    SimulatedCluster cluster = new SimulatedCluster(seed, nodeCount);
+    return importCells(new SimulatedCluster(seed, nodeCount), cellCount);
+  }
+
+  /** Runs the import of {@link #createLoaded} on an empty {@code cluster}, and returns it. */
+  static SimulatedCluster importCells(SimulatedCluster cluster, int cellCount) {
     cluster.groups.get(Ids.FIRST_LABEL).plannedCellCount = cellCount;
     cluster.runUntilIdle(120);
     for (SimulatedGroup cell : cluster.getCells()) {
@@ -118,6 +124,26 @@ final class SimulatedCluster implements ClusterView {
               .filter(other -> other != cell)
               .map(other -> new CoVisit(other.id, share))
               .toList();
+    }
+  }
+
+  /**
+   * Replaces the cells' placement with that of an import by release 0.6.0: three staggered copies
+   * in blocks. The node count must be a multiple of 3.
+   */
+  void placeAllVotersInBlocks() {
+    List<SimulatedNode> nodeList = List.copyOf(nodes.values());
+    List<SimulatedGroup> cells = getCells();
+    int nodesPerCopy = nodeList.size() / 3;
+    for (SimulatedGroup cell : cells) {
+      List.copyOf(cell.replicas).forEach(cell::removeReplica);
+      for (int copy = 0; copy < 3; copy++) {
+        int block = (cell.planIndex * nodeList.size() / cells.size() + copy) / 3 % nodesPerCopy;
+        cell.addReplica(nodeList.get(copy * nodesPerCopy + block), true, 0);
+      }
+      cell.leader = cell.replicas.get(cell.planIndex % 3).node;
+      cell.term++;
+      publish(cell);
     }
   }
 
@@ -151,14 +177,15 @@ final class SimulatedCluster implements ClusterView {
   }
 
   void publish(SimulatedGroup group) {
-    placements.put(group.id, group.createPlacement());
+    Placement placement = group.createPlacement();
+    stripes.replacePlacement(placements.put(group.id, placement), placement);
   }
 
   void retire(SimulatedGroup group) {
     group.reconfiguration = null;
     group.replicas.forEach(replica -> replica.node.groups.remove(group));
     groups.remove(group.id);
-    placements.remove(group.id);
+    stripes.replacePlacement(placements.remove(group.id), null);
   }
 
   List<SimulatedGroup> getCells() {
@@ -227,6 +254,11 @@ final class SimulatedCluster implements ClusterView {
   @Override
   public Collection<Placement> getPlacements() {
     return placements.values();
+  }
+
+  @Override
+  public long findStripedNodeId(long label) {
+    return stripes.findStripedNodeId(placements.get(label));
   }
 
   @Override
