@@ -19,6 +19,7 @@ import dev.coppice.protocol.cluster.Fact.TreeFact;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.cluster.Stripes;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.MapMessage.MapPage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
@@ -83,6 +84,7 @@ public final class ClusterMap {
       new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<CacheSet> cacheSets = new Long2ObjectLinkedOpenHashMap<>();
   private final LongArrayList nodeIds = new LongArrayList();
+  private Stripes stripes = new Stripes();
 
   /** For an unpublished fact, the negated {@link #mergeCount} at which this map learned it. */
   private final Map<Key, Long> publishedVersions = new HashMap<>();
@@ -146,6 +148,7 @@ public final class ClusterMap {
     nodes.clear();
     nodeIds.clear();
     placements.clear();
+    stripes = new Stripes();
     cacheSets.clear();
     retiredCellsByBlockIndex.clear();
     publishedVersions.clear();
@@ -253,6 +256,11 @@ public final class ClusterMap {
     }
     RetiredCells block = retiredCellsByBlockIndex.get(groupId / RetiredCells.BLOCK_SIZE);
     return block != null && block.contains(groupId) ? Placement.createRetired(groupId) : null;
+  }
+
+  /** Returns the node of the cell's {@linkplain Stripes striped} voter, or 0 if it has none. */
+  public long findStripedNodeId(long label) {
+    return stripes.findStripedNodeId(placements.get(label));
   }
 
   /** Returns the nodes that should have a cache of the cell. The caller must not modify them. */
@@ -512,7 +520,7 @@ public final class ClusterMap {
 
   private void addRetiredCells(RetiredCells block) {
     retiredCellsByBlockIndex.put(block.blockIndex(), block);
-    block.streamLabels().forEach(placements::remove);
+    block.streamLabels().forEach(label -> stripes.replacePlacement(placements.remove(label), null));
     block.streamLabels().forEach(label -> removeKey(new Key(Kind.PLACEMENT, label)));
     block.streamLabels().forEach(this::removeCacheSet);
   }
@@ -539,7 +547,7 @@ public final class ClusterMap {
       } else if (isNewer(fact)) {
         changedFacts.add(fact);
         if (fact instanceof Placement placement) {
-          placements.put(placement.groupId(), placement);
+          stripes.replacePlacement(placements.put(placement.groupId(), placement), placement);
           if (placement.isRetired()) {
             removeCacheSet(placement.groupId());
           }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.Message;
@@ -79,6 +80,7 @@ final class DonorDriver {
   private final HandoffAttempt attempt;
   private final long recipientLabel;
   private final Runnable onEnded;
+  private final int chunkBytes;
   private final int maxChangeCount;
   private final long startNanos;
 
@@ -96,6 +98,10 @@ final class DonorDriver {
   private long stageDepartureValue;
 
   private int chunkCount;
+
+  /** The size of the payloads in the last chunk of the tail. */
+  private long tailPayloadBytes;
+
   private long freezeStartNanos;
   private boolean isFreezeProposed;
   private boolean isFrozen;
@@ -109,10 +115,8 @@ final class DonorDriver {
     this.onEnded = onEnded;
     attempt = new HandoffAttempt(cell.getLabel(), handoff.handoffId(), replica.getTerm());
     recipientLabel = handoff.recipient().groupId();
-    maxChangeCount =
-        PointChanges.getMaxCount(
-            Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes()),
-            cell.getCollection().dimension());
+    chunkBytes = Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes());
+    maxChangeCount = PointChanges.getMaxCount(chunkBytes, cell.getCollection().dimension());
     startNanos = context.nanoTime();
     freezeStartNanos = startNanos;
   }
@@ -198,6 +202,7 @@ final class DonorDriver {
     for (PointChanges.Insertion insertion : changes.insertions()) {
       if (handoff.movesLeaf(insertion.leafId())) {
         getOpenTailChunk().insertions().add(insertion);
+        tailPayloadBytes += insertion.payload().length;
       }
     }
     for (PointChanges.Removal removal : changes.removals()) {
@@ -210,7 +215,10 @@ final class DonorDriver {
   }
 
   private PointChanges getOpenTailChunk() {
-    if (tail.isEmpty() || tail.getLast().getCount() == maxChangeCount) {
+    if (tail.isEmpty()
+        || tail.getLast().getCount() == maxChangeCount
+        || tailPayloadBytes >= chunkBytes) {
+      tailPayloadBytes = 0;
       tail.add(PointChanges.createMutable());
     }
     context.counters().increment(Counter.HANDOFF_TAIL_CHANGES);
@@ -243,6 +251,7 @@ final class DonorDriver {
         .readChunks(
             isPaced ? 1 : MAX_PENDING_CHUNK_COUNT,
             maxChangeCount,
+            chunkBytes,
             chunks -> {
               if (chunks.isEmpty()) {
                 pipeline.whenPendingBelow(1, this::waitForWarmUp);
@@ -253,9 +262,12 @@ final class DonorDriver {
   }
 
   private long computeChunkIntervalNanos() {
+    PointStore points = cell.getPoints();
     return Math.min(
         PACED_CHUNK_INTERVAL_NANOS,
-        MAX_PACED_COPY_NANOS * maxChangeCount / Math.max(1, cell.getPoints().getRowCount()));
+        Math.min(
+            MAX_PACED_COPY_NANOS * maxChangeCount / Math.max(1, points.getRowCount()),
+            MAX_PACED_COPY_NANOS * chunkBytes / Math.max(1, points.getPayloadBytes())));
   }
 
   /** Keeps the recipient up to date until the warm-up has ended. */
@@ -349,7 +361,8 @@ final class DonorDriver {
         .counters()
         .add(
             Counter.COPIED_BYTES,
-            (long) changes.insertions().size() * Float.BYTES * cell.getCollection().dimension());
+            (long) changes.insertions().size() * Float.BYTES * cell.getCollection().dimension()
+                + changes.getPayloadBytes());
     return new HandoffChunk(recipientLabel, attempt, chunkCount++, changes);
   }
 

@@ -6,10 +6,12 @@ import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.StoreManifest;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Workers;
@@ -22,6 +24,7 @@ import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.ReplicationMessage.DiskStallNotice;
 import dev.coppice.server.message.ReplicationMessage.RaftBatch;
 import dev.coppice.server.message.ReplicationMessage.RaftPacket;
+import dev.coppice.server.message.ReplicationMessage.StopNotice;
 import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
@@ -36,8 +39,10 @@ import dev.coppice.server.replica.restart.DemotedVoterCheck;
 import dev.coppice.server.replica.restart.ErasureRule;
 import dev.coppice.server.replica.restart.GroupFounder;
 import dev.coppice.server.replica.restart.MembershipLease;
+import dev.coppice.server.replica.restart.PeerLinks;
 import dev.coppice.server.replica.restart.ReplicaRecovery;
 import dev.coppice.server.replica.restart.SoleVoterCheck;
+import dev.coppice.server.replica.restart.StoppedNodes;
 import dev.coppice.server.replica.snapshot.SnapshotBudget;
 import dev.coppice.server.replica.snapshot.SnapshotFetch;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -82,6 +87,8 @@ public final class ReplicaSet {
   private final ReserveMonitor reserveMonitor;
   private final StalledNodes stalledNodes;
   private final PeerContacts contacts;
+  private final PeerLinks links;
+  private final StoppedNodes stoppedNodes;
   private final GroupFounder founder;
   private final RetainedReplicas retained = new RetainedReplicas(this);
   private final ProbeStates probeStates;
@@ -125,6 +132,8 @@ public final class ReplicaSet {
     probeStates = new ProbeStates(contacts.instanceCheck);
     cacheRegistry = new CacheRegistry(this);
     stalledNodes = new StalledNodes(context.scheduler());
+    links = new PeerLinks(context);
+    stoppedNodes = new StoppedNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
     membershipLease = new MembershipLease(context.scheduler(), store);
@@ -263,6 +272,14 @@ public final class ReplicaSet {
 
   public PeerContacts getContacts() {
     return contacts;
+  }
+
+  public PeerLinks getLinks() {
+    return links;
+  }
+
+  public StoppedNodes getStoppedNodes() {
+    return stoppedNodes;
   }
 
   public StalledNodes getStalledNodes() {
@@ -481,7 +498,10 @@ public final class ReplicaSet {
       return;
     }
     stalledNodes.recordStall(context.nodeId(), restriction);
-    var notice = new DiskStallNotice(context.nodeId(), restriction);
+    sendToOtherVoters(new DiskStallNotice(context.nodeId(), restriction));
+  }
+
+  private void sendToOtherVoters(Message notice) {
     getAll().stream()
         .map(replica -> replica.getRaft().getConfiguration().voters())
         .flatMapToLong(Arrays::stream)
@@ -511,6 +531,9 @@ public final class ReplicaSet {
    * more.
    */
   public boolean handOverLeadership() {
+    if (!isStopping && context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
+      sendToOtherVoters(new StopNotice(context.nodeId()));
+    }
     isStopping = true;
     onStructureChanged(); // The planner must not order the leaderships back.
     return transferAllLeaderships();

@@ -27,6 +27,7 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -247,21 +248,34 @@ public final class ShardReader {
             });
   }
 
-  private static ExportReply copyRows(
-      RowCursor cursor, int dimension, int maxCount, long nextCursorId) {
+  private ExportReply copyRows(RowCursor cursor, int dimension, int maxCount, long nextCursorId) {
     var ids = new LongArrayList();
     float[] vectors = new float[maxCount * dimension];
-    while (ids.size() < maxCount && cursor.next()) {
+    var payloads = new ArrayList<byte[]>();
+    long payloadBytes = 0;
+    boolean isFull = false;
+    while (!isFull && cursor.next()) {
       cursor.copyVector(vectors, ids.size() * dimension);
       ids.add(cursor.getId());
+      payloads.add(cursor.getPayload());
+      payloadBytes += payloads.getLast().length;
+      isFull = ids.size() == maxCount || payloadBytes >= context.tuning().chunkBytes();
     }
     return new ExportReply(
-        ids.size() < maxCount ? 0 : nextCursorId,
+        isFull ? nextCursorId : 0,
         ids.toLongArray(),
-        Arrays.copyOf(vectors, ids.size() * dimension));
+        Arrays.copyOf(vectors, ids.size() * dimension),
+        payloadBytes == 0 ? List.of() : payloads);
   }
 
   private void sendPage(ExportReply page, Snapshot snapshot, RowCursor cursor, Request request) {
+    if (!page.payloads().isEmpty() && !((ExportRequest) request.getMessage()).acceptsPayloads()) {
+      snapshot.release();
+      request.replyError(
+          ErrorCode.INVALID_ARGUMENT,
+          "points have payloads, which this client would drop; export with release 0.7.0 or later");
+      return;
+    }
     if (page.cursorId() == 0) {
       snapshot.release();
     } else {

@@ -112,7 +112,7 @@ public final class IntentTask {
           .insertions()
           .add(
               new PointChanges.Insertion(
-                  intent.id(), intent.version(), leafId, getCurrentVector()));
+                  intent.id(), intent.version(), leafId, getCurrentVector(), intent.newPayload()));
     }
     if (!isRemovalDue()) {
       return;
@@ -122,7 +122,12 @@ public final class IntentTask {
         newVector == null || isCombined
             ? null
             : new Departure(
-                intent.id(), intent.version(), getCurrentVector(), newVector, newLeafId);
+                intent.id(),
+                intent.version(),
+                getCurrentVector(),
+                newVector,
+                newLeafId,
+                intent.newPayload());
     changes
         .removals()
         .add(new PointChanges.Removal(intent.id(), intent.oldVersion(), leafId, departure));
