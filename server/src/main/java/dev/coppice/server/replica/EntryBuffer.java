@@ -1,6 +1,5 @@
 package dev.coppice.server.replica;
 
-
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.runtime.CacheBudget;
