@@ -27,7 +27,8 @@ final class MemorySegmentStorage implements SegmentStorage {
   private static final Cleaner CLEANER = Cleaner.create();
 
   private record Allocation(Arena arena, MemorySegment contents) {
-    static Allocation create(long byteCount) {
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed when the segment is deleted.
+static Allocation create(long byteCount) {
       Arena arena = Arena.ofShared();
       MemorySegment contents =
           arena.allocate(
