@@ -183,3 +183,8 @@ def test_reports_overload(browser: WebDriver, tmp_path: Path) -> None:
             finally:
                 load.kill()
         wait_until(lambda: "OVERLOADED" not in get_text(browser, "problems"), "the overload has ended")
+
+
+def test_launcher_accepts_a_heap_below_its_initial_size(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("COPPICE_JAVA_OPTIONS", "-Xmx192m")
+    assert "Usage: coppice node" in subprocess.check_output([LAUNCHER, "node", "--help"], text=True)

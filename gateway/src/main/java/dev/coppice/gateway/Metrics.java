@@ -21,6 +21,8 @@ import io.prometheus.metrics.model.snapshots.PrometheusNaming;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -65,6 +67,10 @@ final class Metrics {
             "disk_free_bytes",
             "Free space of the data directory.",
             (double) stats.health().freeDiskBytes()));
+    MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+    snapshots.add(
+        createGauge("heap_used_bytes", "Heap in use, garbage included.", (double) heap.getUsed()));
+    snapshots.add(createGauge("heap_max_bytes", "The heap's limit.", (double) heap.getMax()));
     if (stats.health().certificateExpiryMillis() != 0) {
       snapshots.add(
           createGauge(
@@ -80,7 +86,7 @@ final class Metrics {
             "Bytes sent for snapshots and handoffs.",
             (double) stats.copiedBytes()));
     for (NodeStats.Counter counter : stats.counters()) {
-      String help = "The node's counter %s.".formatted(counter.name());
+      String help = node.describeCounter(counter.name());
       snapshots.add(createCounter(counter.name(), help, (double) counter.value()));
     }
     snapshots.add(createResponseCounter());

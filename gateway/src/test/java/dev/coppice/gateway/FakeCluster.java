@@ -136,6 +136,11 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
+  public String describeCounter(String name) {
+    return "Help for " + name;
+  }
+
+  @Override
   public ClientOptions getClientOptions() {
     throw new UnsupportedOperationException("the fake cluster needs no client");
   }

@@ -394,7 +394,9 @@ class HttpApiTest {
     assertThat(call("GET /metrics", "").getText())
         .contains(
             "coppice_cpu_seconds_total 2.5\n",
+            "# HELP coppice_scans_total Help for scans\n",
             "coppice_scans_total 9.0\n",
+            "coppice_heap_used_bytes ",
             "coppice_write_duration_seconds_bucket{le=\"0.025\"} 2\n",
             "coppice_write_duration_seconds_bucket{le=\"+Inf\"} 3\n",
             "coppice_cluster_problems{kind=\"NODES_DOWN\"} 0.0\n",

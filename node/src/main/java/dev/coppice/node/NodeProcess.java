@@ -40,6 +40,8 @@ import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import dev.coppice.server.runtime.Counters.Counter;
+import java.util.Locale;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -284,6 +286,11 @@ public final class NodeProcess implements AutoCloseable {
         return CompletableFuture.failedFuture(
             new CoppiceException(ErrorCode.UNAVAILABLE, "the node is stopping or rejoining"));
       }
+    }
+
+    @Override
+    public String describeCounter(String name) {
+      return Counter.valueOf(name.toUpperCase(Locale.ROOT)).getDescription();
     }
 
     @Override

@@ -31,6 +31,9 @@ public interface NodeAccess {
 
   CompletableFuture<NodeStats> getStats();
 
+  /** Returns the help text of a counter in {@link #getStats}. */
+  String describeCounter(String name);
+
   /** Returns the options of a client that may read and write through this node. */
   ClientOptions getClientOptions();
 }
