@@ -12,7 +12,8 @@ public final class Counters {
   /** What is counted. */
   public enum Counter {
     QUERIES("Searches that this node has coordinated, retries included."),
-    QUERIES_OFFERED("Searches that clients had for this node, including those that they held back or shed."),
+    QUERIES_OFFERED(
+        "Searches that clients had for this node, including those that they held back or shed."),
     QUERIES_CONGESTED("Searches that met a long queue or were refused."),
     QUERIES_FAILED("Searches that ended in an error other than overload."),
     QUERIES_PARTIAL("Searches that ended in a result flagged as partial."),
@@ -63,7 +64,8 @@ public final class Counters {
     CHECKPOINTS("States of replicas written to the WAL."),
     ELECTIONS_WON("Leaderships that this node has taken up."),
     REPLICAS_REMOVED("Replicas removed from this node."),
-    REPLICAS_HALTED("Replicas that have stopped because their group's history diverged or is being rebuilt."),
+    REPLICAS_HALTED(
+        "Replicas that have stopped because their group's history diverged or is being rebuilt."),
     VOTERS_DEMOTED("Demotions of absent or stalled voters that this node has proposed."),
     VOTERS_PROMOTED("Promotions of returned voters that this node has proposed."),
     CORRUPT_SEGMENTS("Replicas dropped because of a damaged file."),
