@@ -10,7 +10,9 @@ import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,7 +39,12 @@ public final class ShardWrite {
       boolean isStale,
       boolean hasShardReply) {}
 
-  /** What the parts of a write have in common. */
+  /**
+   * What the parts of a write have in common.
+   *
+   * @param unmatchedIds null unless the write is conditional; then it receives the ids that the
+   *     write has left alone
+   */
   public record Context(
       Scheduler scheduler,
       GroupCaller groupCaller,
@@ -45,6 +52,7 @@ public final class ShardWrite {
       WriteCaller caller,
       boolean hasCallerIdentity,
       long deadlineNanos,
+      @Nullable LongSet unmatchedIds,
       Consumer<Result> onDone) {}
 
   private static final long[] NO_IDS = {};
@@ -108,6 +116,9 @@ public final class ShardWrite {
       return;
     }
     hasShardReply = true;
+    if (context.unmatchedIds() != null) {
+      context.unmatchedIds().addAll(LongList.of(retainPendingIds(reply.unmatchedIds())));
+    }
     long[] refusedIds = retainPendingIds(reply.refusedIds());
     long[] unknownIds = retainPendingIds(reply.unknownIds());
     WriteToken token = reply.token();
