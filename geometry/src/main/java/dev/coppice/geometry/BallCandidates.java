@@ -21,6 +21,9 @@ final class BallCandidates {
   private double[][] separationsByBlock = {};
   private final float[] pivotCenter;
   private int count;
+
+  // The first known group with a ball that wholly contains the query, and the limit for that group.
+  private int firstLimitedBall;
   private int endBall;
   private double maxEstimate;
 
@@ -31,6 +34,7 @@ final class BallCandidates {
   /** Starts a new list, to which the balls of {@code chain} are offered in ascending order. */
   void clear(BallChain chain) {
     count = 0;
+    firstLimitedBall = chain.getBallCount();
     endBall = chain.getBallCount();
     maxEstimate = Double.POSITIVE_INFINITY;
   }
@@ -42,17 +46,40 @@ final class BallCandidates {
     return endBall;
   }
 
-  /** Adds the ball unless it is known to have no vector within {@code radius} of the query. */
-  void offer(BallChain chain, int ball, double estimate, double radius) {
-    if (estimate <= maxEstimate && ball < endBall && chain.canReach(ball, estimate, radius)) {
-      add(ball, estimate);
-      if (chain.computeDistanceToExterior(ball, estimate) > radius) {
-        endBall = chain.getGroupEnd(ball);
-        // By the triangle inequality, a farther sibling is beyond its bisector with this ball.
-        double limit = Bounds.roundUp(Math.sqrt(chain.computeUpperBound(estimate)) + 2 * radius);
-        maxEstimate =
-            Math.min(maxEstimate, chain.computeUpperBound(chain.computeUpperBound(limit * limit)));
+  /** Offers {@code blockSize} balls from {@code start} on. */
+  void offerBlock(
+      BallChain chain, int start, double[] blockEstimates, int blockSize, double radius) {
+    for (int index = 0; index < blockSize; index++) {
+      if (blockEstimates[index] <= maxEstimate || start + index < firstLimitedBall) {
+        offer(chain, start + index, blockEstimates[index], radius);
       }
+    }
+  }
+
+  /** Returns false if the ball is known to have no vector within {@code radius} of the query. */
+  boolean accepts(BallChain chain, int ball, double estimate, double radius) {
+    return (ball < firstLimitedBall || (estimate <= maxEstimate && ball < endBall))
+        && chain.canReach(ball, estimate, radius);
+  }
+
+  /** Adds the ball if this list {@link #accepts} it. */
+  void offer(BallChain chain, int ball, double estimate, double radius) {
+    if (accepts(chain, ball, estimate, radius)) {
+      add(ball, estimate);
+      limitIfInside(chain, ball, estimate, radius);
+    }
+  }
+
+  /** Excludes later groups and far siblings if the query lies wholly inside {@code ball}. */
+  void limitIfInside(BallChain chain, int ball, double estimate, double radius) {
+    double margin = chain.getRadius(ball) - radius;
+    if (estimate < margin * margin && chain.computeDistanceToExterior(ball, estimate) > radius) {
+      // By the triangle inequality, a farther sibling is beyond its bisector with this ball.
+      double limit = Bounds.roundUp(Math.sqrt(chain.computeUpperBound(estimate)) + 2 * radius);
+      double siblingLimit = chain.computeUpperBound(chain.computeUpperBound(limit * limit));
+      maxEstimate = ball < firstLimitedBall ? siblingLimit : Math.min(maxEstimate, siblingLimit);
+      firstLimitedBall = chain.getGroupStart(ball);
+      endBall = chain.getGroupEnd(ball);
     }
   }
 
@@ -165,43 +192,65 @@ final class BallCandidates {
   }
 
   /**
-   * A vector of another ball that is nearer to the pivot's center is outside the pivot's ball,
-   * which is impossible unless that other ball is larger.
+   * A vector of another ball that is nearer to the pivot's center is outside the pivot's ball. That
+   * is impossible unless the other ball is larger, and then it is beyond the hyperplane in which the
+   * two spheres meet.
    */
-  private int selectByBisector(BallChain chain, int pivot, int end, double radius) {
+  private int selectByBisector(BallChain chain, int pivot, int candidateEnd, double radius) {
     double pivotRadius = chain.getRadius(balls[pivot]);
     double pivotDistance = chain.computeUpperBound(estimates[pivot]);
     double exteriorDistance = chain.computeDistanceToExterior(balls[pivot], estimates[pivot]);
-    double limit = Bounds.roundUp(Math.sqrt(pivotDistance) + 2 * radius);
+    int end = selectByTriangleInequality(chain, pivot, candidateEnd, radius);
     chain.copyCenter(balls[pivot], pivotCenter);
     boolean usesBlocks = estimateSeparationBlocks(chain, balls[pivot], end - pivot);
     int keptEnd = pivot + 1;
     for (int index = pivot + 1; index < end; index++) {
       int ball = balls[index];
-      double bound = lowerBounds[index];
-      double maxBound =
-          chain.getRadius(ball) <= pivotRadius ? Double.POSITIVE_INFINITY : exteriorDistance;
       double distance = chain.computeLowerBound(estimates[index]);
-      if (maxBound > radius && distance > limit * limit) {
-        continue;
-      }
-      if (maxBound > bound) {
-        double estimate =
-            usesBlocks
-                ? separationsByBlock[ball / BallChain.BLOCK_SIZE][ball % BallChain.BLOCK_SIZE]
-                : chain.estimateSquaredDistance(ball, pivotCenter);
-        double separation = Math.sqrt(chain.computeUpperBound(estimate));
-        double halfSpaceBound =
-            Bounds.computeDistanceToHalfSpace(distance, pivotDistance, separation);
-        bound = Math.max(bound, Math.min(maxBound, halfSpaceBound));
+      double estimate =
+          usesBlocks
+              ? separationsByBlock[ball / BallChain.BLOCK_SIZE][ball % BallChain.BLOCK_SIZE]
+              : chain.estimateSquaredDistance(ball, pivotCenter);
+      double separation = Math.sqrt(chain.computeUpperBound(estimate));
+      double bound = Bounds.computeDistanceToHalfSpace(distance, pivotDistance, separation);
+      if (bound > exteriorDistance && chain.getRadius(ball) > pivotRadius) {
+        double offset = Bounds.computeRadicalOffset(chain.getRadius(ball), pivotRadius);
+        bound =
+            Math.max(
+                exteriorDistance,
+                Bounds.computeDistanceToHalfSpace(distance - offset, pivotDistance, separation));
       }
       if (bound <= radius) {
-        balls[keptEnd] = ball;
-        estimates[keptEnd] = estimates[index];
-        lowerBounds[keptEnd++] = bound;
+        moveCandidate(index, keptEnd);
+        lowerBounds[keptEnd] = Math.max(lowerBounds[keptEnd], bound);
+        keptEnd++;
       }
     }
     return keptEnd;
+  }
+
+  /** Removes the candidates that are beyond their bisector with the pivot at any separation. */
+  private int selectByTriangleInequality(BallChain chain, int pivot, int end, double radius) {
+    double limit =
+        Bounds.roundUp(Math.sqrt(chain.computeUpperBound(estimates[pivot])) + 2 * radius);
+    double maxBoundedRadius =
+        chain.computeDistanceToExterior(balls[pivot], estimates[pivot]) > radius
+            ? Double.POSITIVE_INFINITY
+            : chain.getRadius(balls[pivot]);
+    int keptEnd = pivot + 1;
+    for (int index = pivot + 1; index < end; index++) {
+      if (chain.computeLowerBound(estimates[index]) <= limit * limit
+          || chain.getRadius(balls[index]) > maxBoundedRadius) {
+        moveCandidate(index, keptEnd++);
+      }
+    }
+    return keptEnd;
+  }
+
+  private void moveCandidate(int source, int target) {
+    balls[target] = balls[source];
+    estimates[target] = estimates[source];
+    lowerBounds[target] = lowerBounds[source];
   }
 
   /**

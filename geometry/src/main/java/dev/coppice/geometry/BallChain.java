@@ -1,5 +1,6 @@
 package dev.coppice.geometry;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +27,7 @@ final class BallChain {
   private final List<DistanceEstimator> tables = new ArrayList<>();
   private float[][] centerRows = {};
   private int[] centerOffsets = {};
+  private int[] groupStarts = {};
   private int[] groupEnds = {};
   private double[] radii = {};
   private TreeEntry remainder;
@@ -45,8 +47,10 @@ final class BallChain {
       for (int index = 0, ball = getBallCount(); ball < end; index++, ball++) {
         centerRows[ball] = balls.centers();
         centerOffsets[ball] = index * dimension;
+        groupStarts[ball] = balls.isCover() ? ball - index : ball;
         groupEnds[ball] = balls.isCover() ? end : ball + 1;
         radii[ball] = balls.radii()[index];
+        remainder.children[index].ballIndex = ball;
         children.add(remainder.children[index]);
       }
       remainder = remainder.children[balls.centerCount()];
@@ -70,6 +74,19 @@ final class BallChain {
 
   double getRadius(int ball) {
     return radii[ball];
+  }
+
+  int getGroupStart(int ball) {
+    return groupStarts[ball];
+  }
+
+  /** Returns the ball that is {@code entry} or its ancestor, or -1. */
+  int findBallAbove(@Nullable TreeEntry entry) {
+    while (entry != null
+        && (entry.ballIndex >= getBallCount() || !entry.equals(children.get(entry.ballIndex)))) {
+      entry = entry.parent;
+    }
+    return entry == null ? -1 : entry.ballIndex;
   }
 
   /** Returns the index after the last ball of the group of {@code ball}. */
@@ -176,6 +193,7 @@ final class BallChain {
       int capacity = Math.max(ballCount, 2 * radii.length);
       centerRows = Arrays.copyOf(centerRows, capacity);
       centerOffsets = Arrays.copyOf(centerOffsets, capacity);
+      groupStarts = Arrays.copyOf(groupStarts, capacity);
       groupEnds = Arrays.copyOf(groupEnds, capacity);
       radii = Arrays.copyOf(radii, capacity);
     }

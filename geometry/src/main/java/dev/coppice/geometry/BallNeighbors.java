@@ -65,23 +65,20 @@ final class BallNeighbors {
       return false;
     }
     float[] query = traversal.getQuery();
-    double siblingLimit = Bounds.roundUp(reach + radius);
+    BallCandidates candidates = traversal.getCandidates();
+    candidates.clear(chain);
+    candidates.limitIfInside(chain, anchor, anchorEstimate, radius);
     matches.clear();
     for (long entry : list.entries()) {
       if (getGap(entry) > reach) {
         break;
       }
       int ball = (int) entry;
-      double estimate = chain.estimateSquaredDistance(ball, query);
-      if (chain.canReach(ball, estimate, radius)
-          && (chain.computeLowerBound(estimate) <= siblingLimit * siblingLimit
-              || chain.getGroupEnd(ball) != chain.getGroupEnd(anchor))) {
+      if (candidates.accepts(chain, ball, chain.estimateSquaredDistance(ball, query), radius)) {
         matches.add(ball);
       }
     }
     Arrays.sort(matches.elements(), 0, matches.size());
-    BallCandidates candidates = traversal.getCandidates();
-    candidates.clear(chain);
     for (int index = 0; index < matches.size(); index++) {
       int ball = matches.getInt(index);
       candidates.offer(chain, ball, chain.estimateSquaredDistance(ball, query), radius);

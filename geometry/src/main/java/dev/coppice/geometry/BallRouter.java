@@ -56,6 +56,7 @@ final class BallRouter implements Router {
     startQuery(traversal);
     if (anchor != BallSketches.NOT_FOUND
         && estimatedBlockCount == 0
+        && chain.getBallCount() >= MIN_INDEXED_BALL_COUNT
         && chain.computeDistanceToExterior(anchor, anchorEstimate) > radius) {
       neighbors = neighbors == null ? new BallNeighbors(chain) : neighbors;
       if (neighbors.findCandidates(anchor, anchorEstimate, traversal, radius)) {
@@ -68,13 +69,14 @@ final class BallRouter implements Router {
   private BallCandidates scanChain(Traversal traversal, double radius) {
     BallCandidates candidates = traversal.getCandidates();
     candidates.clear(chain);
+    if (anchor != BallSketches.NOT_FOUND) {
+      candidates.limitIfInside(chain, anchor, anchorEstimate, radius);
+    }
     for (int start = 0; start < candidates.getEndBall(); start += BallChain.BLOCK_SIZE) {
       int blockSize = Math.min(BallChain.BLOCK_SIZE, chain.getBallCount() - start);
       double[] blockEstimates =
           getEstimates(traversal.getQuery(), start / BallChain.BLOCK_SIZE, blockSize);
-      for (int index = 0; index < blockSize; index++) {
-        candidates.offer(chain, start + index, blockEstimates[index], radius);
-      }
+      candidates.offerBlock(chain, start, blockEstimates, blockSize, radius);
     }
     return candidates;
   }
@@ -101,7 +103,10 @@ final class BallRouter implements Router {
     queryNumber = traversal.getQueryNumber();
     estimatedBlockCount = 0;
     anchor = BallSketches.NOT_FOUND;
-    if (chain.getBallCount() >= MIN_INDEXED_BALL_COUNT) {
+    int likelyBall = chain.findBallAbove(traversal.getLikelyLeaf());
+    if (likelyBall >= 0) {
+      anchor = likelyBall;
+    } else if (chain.getBallCount() >= MIN_INDEXED_BALL_COUNT) {
       sketches = sketches == null ? new BallSketches(chain) : sketches;
       anchor = sketches.findContainingBall(traversal.getQuery());
     }

@@ -42,6 +42,14 @@ final class Bounds {
     return difference <= 0 ? 0 : difference / (2 * UP * separation);
   }
 
+  /**
+   * Bounds {@code |x - a|^2 - |x - b|^2} from above for a vector {@code x} that is in the ball
+   * around {@code a} and outside the ball around {@code b}.
+   */
+  static double computeRadicalOffset(double radiusOfA, double radiusOfB) {
+    return radiusOfA * radiusOfA * UP - radiusOfB * radiusOfB * DOWN;
+  }
+
   /** Returns a value that is at least the exact value of the computed {@code distance}. */
   static double roundUp(double distance) {
     return distance * UP;

@@ -159,6 +159,15 @@ public final class RoutingTree {
    * search are reused if it had an equal query. The visitor must not search or change this tree.
    */
   public void findLeaves(float[] query, double squaredRadius, LeafVisitor visitor) {
+    findLeaves(query, squaredRadius, TreeNode.ROOT_ID, visitor);
+  }
+
+  /**
+   * The same, and faster if {@code likelyLeafId} is the leaf that contains {@code query}. Any other
+   * id, even an unknown one, is harmless.
+   */
+  public void findLeaves(
+      float[] query, double squaredRadius, long likelyLeafId, LeafVisitor visitor) {
     checkLength(query);
     checkNotVisiting();
     if (!(squaredRadius >= 0)) {
@@ -167,6 +176,7 @@ public final class RoutingTree {
     }
     double radius = Math.sqrt(squaredRadius);
     traversal.start(query, 0);
+    traversal.setLikelyLeaf(entriesById.get(likelyLeafId));
     traversal.push(root, 0);
     isVisiting = true;
     try {

@@ -1,5 +1,6 @@
 package dev.coppice.geometry;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ final class Traversal {
   private final DoubleArrayList lowerBounds = new DoubleArrayList();
   private final BallCandidates candidates;
   private long queryNumber = 1;
+  private @Nullable TreeEntry likelyLeaf;
 
   Traversal(int dimension) {
     query = new float[dimension];
@@ -23,8 +25,18 @@ final class Traversal {
       System.arraycopy(rows, offset, query, 0, query.length);
       queryNumber++;
     }
+    likelyLeaf = null;
     entries.clear();
     lowerBounds.clear();
+  }
+
+  /** Returns the leaf in which the caller expects the query. It only saves the search for anchors. */
+  @Nullable TreeEntry getLikelyLeaf() {
+    return likelyLeaf;
+  }
+
+  void setLikelyLeaf(@Nullable TreeEntry leaf) {
+    likelyLeaf = leaf;
   }
 
   float[] getQuery() {

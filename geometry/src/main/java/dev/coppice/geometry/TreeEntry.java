@@ -15,6 +15,9 @@ final class TreeEntry {
   /** The first node of the chain of balls whose remainder this is; otherwise this entry. */
   final TreeEntry chainHead;
 
+  /** The index in the {@link BallChain} that has last listed this entry as a ball. */
+  int ballIndex;
+
   TreeNode node;
   TreeEntry[] children = NO_CHILDREN;
 

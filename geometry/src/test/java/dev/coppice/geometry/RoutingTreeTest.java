@@ -419,10 +419,27 @@ class RoutingTreeTest {
         .withMessageContaining(message);
   }
 
+  /** Returns the leaves that a search lists with every likely leaf, and their greatest bounds. */
   private static Map<Long, Double> findLeaves(
       RoutingTree tree, float[] query, double squaredRadius) {
+    long homeId = tree.findLeaf(query).id();
+    Map<Long, Double> bounds = findLeaves(tree, query, squaredRadius, TreeNode.ROOT_ID);
+    float[] otherQuery = query.clone();
+    otherQuery[0] = query[0] == 0 ? 1 : 0;
+    for (long likelyLeafId : new long[] {homeId, homeId + 1, homeId / 2, -1}) {
+      // Another query discards the cached distances.
+      tree.findLeaf(otherQuery);
+      Map<Long, Double> otherBounds = findLeaves(tree, query, squaredRadius, likelyLeafId);
+      bounds.keySet().retainAll(otherBounds.keySet());
+      bounds.replaceAll((id, bound) -> Math.max(bound, otherBounds.getOrDefault(id, 0.0)));
+    }
+    return bounds;
+  }
+
+  private static Map<Long, Double> findLeaves(
+      RoutingTree tree, float[] query, double squaredRadius, long likelyLeafId) {
     Map<Long, Double> lowerBounds = new HashMap<>();
-    tree.findLeaves(query, squaredRadius, (leaf, bound) -> lowerBounds.put(leaf.id(), bound));
+    tree.findLeaves(query, squaredRadius, likelyLeafId, (leaf, bound) -> lowerBounds.put(leaf.id(), bound));
     return lowerBounds;
   }
 }
