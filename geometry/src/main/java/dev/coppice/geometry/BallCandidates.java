@@ -193,8 +193,8 @@ final class BallCandidates {
 
   /**
    * A vector of another ball that is nearer to the pivot's center is outside the pivot's ball. That
-   * is impossible unless the other ball is larger, and then it is beyond the hyperplane in which the
-   * two spheres meet.
+   * is impossible unless the other ball is larger, and then it is beyond the hyperplane in which
+   * the two spheres meet.
    */
   private int selectByBisector(BallChain chain, int pivot, int candidateEnd, double radius) {
     double pivotRadius = chain.getRadius(balls[pivot]);

@@ -1,9 +1,9 @@
 package dev.coppice.geometry;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The balls of a chain of {@link Division.Balls} nodes, each the remainder of the previous one, as

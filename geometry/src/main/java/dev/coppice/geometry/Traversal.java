@@ -1,9 +1,9 @@
 package dev.coppice.geometry;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The current query of a {@link RoutingTree} and the entries that it has yet to expand. */
 final class Traversal {
@@ -30,7 +30,9 @@ final class Traversal {
     lowerBounds.clear();
   }
 
-  /** Returns the leaf in which the caller expects the query. It only saves the search for anchors. */
+  /**
+   * Returns the leaf in which the caller expects the query. It only saves the search for anchors.
+   */
   @Nullable TreeEntry getLikelyLeaf() {
     return likelyLeaf;
   }

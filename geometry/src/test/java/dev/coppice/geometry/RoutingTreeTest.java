@@ -439,7 +439,8 @@ class RoutingTreeTest {
   private static Map<Long, Double> findLeaves(
       RoutingTree tree, float[] query, double squaredRadius, long likelyLeafId) {
     Map<Long, Double> lowerBounds = new HashMap<>();
-    tree.findLeaves(query, squaredRadius, likelyLeafId, (leaf, bound) -> lowerBounds.put(leaf.id(), bound));
+    tree.findLeaves(
+        query, squaredRadius, likelyLeafId, (leaf, bound) -> lowerBounds.put(leaf.id(), bound));
     return lowerBounds;
   }
 }

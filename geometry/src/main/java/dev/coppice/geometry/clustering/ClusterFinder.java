@@ -28,13 +28,15 @@ public final class ClusterFinder {
 
   /**
    * Their centers must be within this multiple of the median distance of its points. The ball of a
-   * cluster with heavy tails also contains other clusters, but its points are not spread among them.
+   * cluster with heavy tails also contains other clusters, but its points are not spread among
+   * them.
    */
   private static final double MAX_SURROUNDED_DISTANCE_RATIO = 1.5;
 
   /**
-   * Background is also a component of at most this many points that is much wider than the typical cluster, such as the
-   * last points of many deleted clusters. Its ball would capture later clusters and never empty.
+   * Background is also a component of at most this many points that is much wider than the typical
+   * cluster, such as the last points of many deleted clusters. Its ball would capture later
+   * clusters and never empty.
    */
   private static final int MAX_SPARSE_SIZE = 64;
 
@@ -143,8 +145,9 @@ public final class ClusterFinder {
     for (int outer = 0; outer < balls.size(); outer++) {
       Enclosure ball = balls.get(outer);
       double[] squaredDistances = matrix.getRow(outer);
-      double radius = Math.min(ball.radius(), MAX_SURROUNDED_DISTANCE_RATIO * ball.medianDistance());
- double squaredRadius = radius * radius;
+      double radius =
+          Math.min(ball.radius(), MAX_SURROUNDED_DISTANCE_RATIO * ball.medianDistance());
+      double squaredRadius = radius * radius;
       int surroundedCount = 0;
       int surroundedSize = 0;
       for (int inner = 0; inner < balls.size(); inner++) {
