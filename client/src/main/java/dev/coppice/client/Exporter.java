@@ -2,8 +2,7 @@ package dev.coppice.client;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.LookupMessage.ExportReply;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,8 +30,7 @@ final class Exporter {
     AdminSender.ExportPage page = null;
     do {
       page = readPage(shardIndex, page);
-      deliverBatch(
-          shardIndex, page, new PointBatch(page.reply().ids(), page.reply().vectors()), consumer);
+      deliverBatch(shardIndex, page, createBatch(page.reply()), consumer);
     } while (page.reply().cursorId() != 0);
   }
 
@@ -90,16 +88,17 @@ final class Exporter {
     }
   }
 
-  private PointBatch collectNewRows(ExportReply reply, LongSet deliveredIds) {
-    int dimension = client.getSettings().dimension();
-    var ids = new LongArrayList(reply.ids().length);
-    var vectors = new FloatArrayList(reply.vectors().length);
+  private static PointBatch createBatch(ExportReply reply) {
+    return new PointBatch(reply.ids(), reply.vectors(), reply.payloads());
+  }
+
+  private static PointBatch collectNewRows(ExportReply reply, LongSet deliveredIds) {
+    var rows = new IntArrayList(reply.ids().length);
     for (int row = 0; row < reply.ids().length; row++) {
       if (deliveredIds.add(reply.ids()[row])) {
-        ids.add(reply.ids()[row]);
-        vectors.addElements(vectors.size(), reply.vectors(), row * dimension, dimension);
+        rows.add(row);
       }
     }
-    return new PointBatch(ids.toLongArray(), vectors.toFloatArray());
+    return createBatch(reply).selectRows(rows);
   }
 }

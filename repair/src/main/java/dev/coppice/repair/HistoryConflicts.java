@@ -7,7 +7,6 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.RecoveryResult.FoundRows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +98,7 @@ final class HistoryConflicts {
         .allMatch(
             row ->
                 rowsById.getOrDefault(row.id(), List.of()).stream()
-                    .anyMatch(other -> Arrays.equals(other.vector(), row.vector())));
+                    .anyMatch(other -> other.hasSameContent(row.toRow())));
   }
 
   private long getLastVersion(RowSource.Halted survivor) {

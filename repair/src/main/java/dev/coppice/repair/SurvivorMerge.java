@@ -11,6 +11,7 @@ import dev.coppice.repair.RowHolder.Kind;
 import dev.coppice.repair.RowHolder.Observation;
 import dev.coppice.repair.RowHolder.Region;
 import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.RecoveryResult.CellSurvivor;
 import dev.coppice.server.message.RecoveryResult.FoundRows;
 import dev.coppice.server.message.RecoveryResult.OpenWrite;
@@ -160,12 +161,7 @@ final class SurvivorMerge {
             holder.source,
             shardIndexes,
             assignment.pathNodes(),
-            page ->
-                mergeRows(
-                    holder,
-                    page.rows().stream()
-                        .map(row -> new Row(row.id(), row.version(), row.vector()))
-                        .toList()))
+            page -> mergeRows(holder, page.rows().stream().map(Insertion::toRow).toList()))
         .thenCompose(_ -> forEachPage(unappliedRows, rows -> mergeRows(holder, rows)));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
@@ -45,7 +46,7 @@ final class OldReleaseTest {
   void requestsGetAnErrorAndHaveNoEffect(boolean isMultiCore) {
     var cluster = new ManualCluster(1, isMultiCore);
     List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
-    var insertion = new Insertion(1, 1, TreeNode.ROOT_ID, new float[] {1});
+    var insertion = new Insertion(1, 1, TreeNode.ROOT_ID, new float[] {1}, Row.NO_PAYLOAD);
     var write =
         new CellWrite(
             Ids.FIRST_LABEL, List.of(), new PointChanges(List.of(insertion), List.of()), 0);
