@@ -28,7 +28,7 @@ final class MemorySegmentStorage implements SegmentStorage {
 
   private record Allocation(Arena arena, MemorySegment contents) {
     @SuppressWarnings("MustBeClosedChecker") // The arena is closed when the segment is deleted.
-static Allocation create(long byteCount) {
+    static Allocation create(long byteCount) {
       Arena arena = Arena.ofShared();
       MemorySegment contents =
           arena.allocate(
