@@ -245,12 +245,8 @@ final class Progress {
     }
   }
 
-  /**
-   * Sends whatever is due.
-   *
-   * @param intervalNanos the minimum time between appends that nothing forces
-   */
-  void poll(long nowNanos, long intervalNanos) {
+  /** Sends whatever is due. */
+void poll(long nowNanos) {
     boolean isCommitAwaited = !isRecovered();
     if (nextIndex <= log.getCompactedIndex()) {
       nextIndex = log.getCompactedIndex() + 1;
@@ -278,7 +274,7 @@ final class Progress {
       boolean isAwaited =
           hasEntries || isCommitAwaited || sentCommitIndex < log.getConfigurationIndex();
       long dueNanos =
-          lastSendNanos + (isAwaited ? intervalNanos : replica.getRetryIntervalNanos() / 2);
+          lastSendNanos + (isAwaited ? 0 : replica.getRetryIntervalNanos() / 2);
       if (isSendForced || nowNanos >= dueNanos) {
         do {
           sendAppend(nowNanos, isCommitAwaited);

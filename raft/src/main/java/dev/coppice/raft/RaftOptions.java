@@ -9,8 +9,7 @@ import java.util.concurrent.TimeUnit;
  * @param minElectionTimeoutNanos lower bound of the randomized election timeout
  * @param maxElectionTimeoutNanos exclusive upper bound of the randomized election timeout
  * @param maxProbeIntervalNanos limit of the exponential backoff towards an unresponsive member
- * @param intervalPerLearnerNanos with many learners, appends to them are this far apart for each
- *     learner, which bounds the share of the leader's CPU that they take
+ 
  * @param maxAppendBytes size limit of one append message, which always holds at least one entry
  * @param maxInflightBytes limit of the unacknowledged entries per member
  * @param maxRetainedBytes limit of the applied entries that are kept for lagging members
@@ -21,7 +20,7 @@ public record RaftOptions(
     long minElectionTimeoutNanos,
     long maxElectionTimeoutNanos,
     long maxProbeIntervalNanos,
-    long intervalPerLearnerNanos,
+    
     long maxAppendBytes,
     long maxInflightBytes,
     long maxRetainedBytes,
@@ -32,7 +31,7 @@ public record RaftOptions(
     requireAtLeast("minElectionTimeoutNanos", minElectionTimeoutNanos, 1_000_000);
     requireAtLeast("maxElectionTimeoutNanos", maxElectionTimeoutNanos, minElectionTimeoutNanos + 1);
     requireAtLeast("maxProbeIntervalNanos", maxProbeIntervalNanos, minElectionTimeoutNanos);
-    requireAtLeast("intervalPerLearnerNanos", intervalPerLearnerNanos, 1);
+    
 
     requireAtLeast("maxAppendBytes", maxAppendBytes, 1);
     requireAtLeast("maxInflightBytes", maxInflightBytes, maxAppendBytes);
@@ -46,7 +45,7 @@ public record RaftOptions(
         Duration.ofMillis(250).toNanos(),
         Duration.ofMillis(400).toNanos(),
         Duration.ofSeconds(2).toNanos(),
-        TimeUnit.MICROSECONDS.toNanos(300),
+        
         1 << 20,
         4 << 20,
         8 << 20,
@@ -59,7 +58,7 @@ public record RaftOptions(
         minNanos,
         maxNanos,
         Math.max(maxProbeIntervalNanos, minNanos),
-        intervalPerLearnerNanos,
+        
         maxAppendBytes,
         maxInflightBytes,
         maxRetainedBytes,
@@ -73,7 +72,7 @@ public record RaftOptions(
         minElectionTimeoutNanos,
         maxElectionTimeoutNanos,
         maxProbeIntervalNanos,
-        intervalPerLearnerNanos,
+        
         appendBytes,
         inflightBytes,
         retainedBytes,

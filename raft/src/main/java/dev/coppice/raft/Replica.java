@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /** The state that all roles of one member share. */
 final class Replica {
-  private static final int LEARNERS_PER_RETRY_INTERVAL = 12;
+  
 
   /** The deadline of a timer that is not running. */
   static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -208,19 +208,10 @@ final class Replica {
   }
 
   /**
-   * Returns the interval at which this member repeats an unanswered request. That of a learner
-   * grows with their number, or they would keep slow voters from answering and from electing a
-   * leader. A member without a configuration may be one of many.
+   * Returns the interval at which this member repeats an unanswered request. One without a configuration waits for the leader to send it one.
    */
   long getRequestIntervalNanos() {
-    Configuration configuration = getConfiguration();
-    if (configuration.voters().length == 0) {
-      return options.minElectionTimeoutNanos();
-    }
-    int learnerCount = configuration.learners().length;
-    return learnerCount > LEARNERS_PER_RETRY_INTERVAL && isLearner()
-        ? getRetryIntervalNanos() * learnerCount / LEARNERS_PER_RETRY_INTERVAL
-        : getRetryIntervalNanos();
+    return getConfiguration().voters().length == 0 ? options.minElectionTimeoutNanos() : getRetryIntervalNanos();
   }
 
   void advanceTerm(long newTerm) {

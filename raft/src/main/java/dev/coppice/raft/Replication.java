@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's streams to all other members, and the quorums over them. Only voters count. */
 final class Replication {
-  /** With more learners than this, appends to them are coalesced. */
-  private static final int MAX_IMMEDIATE_LEARNERS = 2;
+  
 
   /** A leader steps down when a quorum has been unresponsive for this many election timeouts. */
   private static final int QUORUM_TIMEOUT_FACTOR = 2;
@@ -162,17 +161,12 @@ final class Replication {
   }
 
   void sendAppends(long nowNanos) {
-    Configuration configuration = replica.getConfiguration();
-    int learnerCount = configuration.learners().length;
-    long learnerIntervalNanos =
-        learnerCount > MAX_IMMEDIATE_LEARNERS
-            ? learnerCount * replica.options.intervalPerLearnerNanos()
-            : 0;
+    
     for (Progress progress : progressByMemberId.values()) {
       boolean isVoter = replica.isQuorumVoter(progress.memberId);
       // The first message creates a learner, which nothing would remove if its addition were lost.
       if (isVoter || replica.getCommittedConfiguration().contains(progress.memberId)) {
-        progress.poll(nowNanos, isVoter ? 0 : learnerIntervalNanos);
+        progress.poll(nowNanos);
       }
     }
   }

@@ -25,18 +25,7 @@ final class ReplicationTest {
     assertThat(group.getNode(2).getLogBytes()).isZero();
   }
 
-  @Test
-  void appendsToManyLearnersAreCoalesced() {
-    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 50);
-    long messageCount = group.network.messageCount;
-    for (int i = 0; i < 1000; i++) {
-      group.submitWrite(1, 100);
-      group.scheduler.runFor(MILLISECOND / 10);
-    }
-    group.waitUntilIdle();
-    assertThat(group.network.messageCount - messageCount).isLessThan(1000 * 8);
-    assertThat(group.getNode(53).getAppliedIndex()).isEqualTo(group.getNode(1).getLastIndex());
-  }
+  
 
   @Test
   void entriesWaitUntilTheHostCanSendThem() {

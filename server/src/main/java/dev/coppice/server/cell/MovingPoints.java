@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Prepares one replica of a donor for the seal, off the owner thread. It affects only latency.
  *
  * <p>The points are classified when the handoff begins and new ones at intervals, so that applying
- * the seal has almost none left. A cell with read replicas also rewrites its large segments without
+ * the seal has almost none left. A cell with caches also rewrites its large segments without
  * the moving points, because scanning them as deleted rows would add half to its load.
  */
 public final class MovingPoints {
@@ -119,7 +119,7 @@ public final class MovingPoints {
   }
 
   private void startCompaction() {
-    MaintenanceTask task = stagger.hasReadReplicas() ? store.startEarlyCompaction(selection) : null;
+    MaintenanceTask task = stagger.hasCaches() ? store.startEarlyCompaction(selection) : null;
     compaction = task;
     if (task == null) {
       stage = Stage.PREPARED;

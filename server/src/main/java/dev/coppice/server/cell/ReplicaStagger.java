@@ -6,7 +6,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.runtime.NodeContext;
 
 /**
- * Spreads the expensive background work of a cell with read replicas over time. Replicas apply the
+ * Spreads the expensive background work of a cell with caches over time. Its copies apply the
  * same log, so they would otherwise all slow down at once and leave routers no better choice.
  */
 final class ReplicaStagger {
@@ -25,17 +25,16 @@ final class ReplicaStagger {
 
   /** Returns whether this replica may start recurring work now. */
   boolean isInSlot() {
-    return !hasReadReplicas()
+    return !hasCaches()
         || Math.floorMod(context.nanoTime() + phaseNanos, PERIOD_NANOS) < SLOT_NANOS;
   }
 
   /** Returns how long this replica should wait with work that one log entry starts on all. */
   long chooseDelayNanos(long maxDelayNanos) {
-    return hasReadReplicas() ? context.scheduler().getRandom().nextLong(maxDelayNanos) : 0;
+    return hasCaches() ? context.scheduler().getRandom().nextLong(maxDelayNanos) : 0;
   }
 
-  boolean hasReadReplicas() {
-    Placement placement = context.map().getPlacement(label);
-    return placement != null && placement.learnerNodeIds().length > 0;
+  boolean hasCaches() {
+    return context.map().getCacheNodeIds(label).length > 0;
   }
 }

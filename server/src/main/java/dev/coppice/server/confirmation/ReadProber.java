@@ -60,8 +60,7 @@ final class ReadProber {
     @Nullable PeerState state;
     long checkNanos = Long.MIN_VALUE;
     long unansweredSinceNanos = NOT_WAITING;
-    long lastSendNanos;
-    long intervalNanos;
+    
 
     Peer(long nodeId) {
       this.nodeId = nodeId;
@@ -73,8 +72,7 @@ final class ReadProber {
   private final InstanceCheck instanceCheck;
   private final Long2ObjectMap<Peer> peersByNodeId = new Long2ObjectOpenHashMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
-  private long imposedIntervalNanos;
-  private long imposedUntilNanos;
+  
 
   ReadProber(NodeContext context, HedgePolicy hedgePolicy, InstanceCheck instanceCheck) {
     this.instanceCheck = instanceCheck;
@@ -82,38 +80,7 @@ final class ReadProber {
     this.hedgePolicy = hedgePolicy;
   }
 
-  long getImposedIntervalNanos(long nowNanos) {
-    return nowNanos < imposedUntilNanos ? imposedIntervalNanos : 0;
-  }
-
-  /** Returns the age at which a round is overdue. A voter that imposes an interval is slow. */
-  long getHedgeDelayNanos(long nowNanos) {
-    return hedgePolicy.getDelayNanos() + getImposedIntervalNanos(nowNanos);
-  }
-
-  /**
-   * Returns the earliest start of a round. Only read replicas obey the intervals of the voters,
-   * because only their number has no bound. A message after {@code dueNanos}, when the round got
-   * its first read, does not postpone it: the probes of the node's other cells could do so forever.
-   */
-  long getNextProbeNanos(ProbeState reader, long dueNanos, long nowNanos) {
-    long nextNanos = 0;
-    if (isReadReplica(reader)) {
-      for (long voterId : reader.configuration().voters()) {
-        Peer peer = peersByNodeId.get(Ids.getNodeId(voterId));
-        long allowedNanos =
-            peer == null ? 0 : Math.min(peer.lastSendNanos, dueNanos) + peer.intervalNanos;
-        if (peer != null && nowNanos < allowedNanos) {
-          nextNanos = Math.max(nextNanos, allowedNanos);
-          if (peer.intervalNanos >= getImposedIntervalNanos(nowNanos)) {
-            imposedIntervalNanos = peer.intervalNanos;
-            imposedUntilNanos = nowNanos + 3 * imposedIntervalNanos;
-          }
-        }
-      }
-    }
-    return nextNanos;
-  }
+  
 
   /** Queues probes for as few voters as complete a majority. */
   void askMajority(CellProbe probe, long nowNanos) {
@@ -144,18 +111,18 @@ final class ReadProber {
       List<CellProbe> probes = peer.unsentProbes;
       peer.unsentProbes = new ArrayList<>(probes.size());
       peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
-      peer.lastSendNanos = nowNanos;
+      
       long[] labels = new long[probes.size()];
-      boolean isPaced = true;
+      
       for (int index = 0; index < labels.length; index++) {
         labels[index] = probes.get(index).label;
-        isPaced &= isReadReplica(probes.get(index).reader);
+        
       }
       context
           .rpc()
           .call(
               requireNonNull(peer.state).getAddress(),
-              new ReadProbe(labels, instanceCheck.createProbeStamp(peer.nodeId), isPaced),
+              new ReadProbe(labels, instanceCheck.createProbeStamp(peer.nodeId)),
               Limits.MAX_CELL_WAIT_NANOS,
               reply -> handleReply(peer, probes, reply));
     }
@@ -166,7 +133,7 @@ final class ReadProber {
 
   /**
    * Prefers a voter that answers in time; then the leader, because the index of another voter may
-   * be uncommitted, unless {@link #sparesLeader}; then a block voter, which has many of this node's
+   * be uncommitted; then a block voter, which has many of this node's
    * cells; then a node that gets a message anyway.
    */
   private boolean askBestVoter(CellProbe probe, long nowNanos) {
@@ -181,8 +148,8 @@ final class ReadProber {
       Peer peer = isOpen ? findResponsivePeer(Ids.getNodeId(voters[index]), nowNanos) : null;
       if (peer != null) {
         int rank =
-            (nowNanos - peer.unansweredSinceNanos < getHedgeDelayNanos(nowNanos) ? 8 : 0)
-                + ((voters[index] == probe.reader.leaderId()) != sparesLeader(probe.reader) ? 4 : 0)
+            (nowNanos - peer.unansweredSinceNanos < hedgePolicy.getDelayNanos() ? 8 : 0)
+                + (voters[index] == probe.reader.leaderId() ? 4 : 0)
                 + (peer.nodeId != stripedNodeId ? 2 : 0)
                 + (peer.unsentProbes.isEmpty() ? 0 : 1);
         if (best == null || rank > bestRank) {
@@ -203,15 +170,7 @@ final class ReadProber {
     return true;
   }
 
-  /** The leader of many read replicas needs its time to send them its entries. */
-  static boolean sparesLeader(ProbeState reader) {
-    return reader.configuration().learners().length >= Placement.MIN_LEARNERS_FOR_IDLE_VOTERS
-        && isReadReplica(reader);
-  }
-
-  private static boolean isReadReplica(ProbeState reader) {
-    return !reader.configuration().isVoter(reader.answer().memberId());
-  }
+  
 
   private @Nullable Peer findResponsivePeer(long nodeId, long nowNanos) {
     Peer peer = peersByNodeId.computeIfAbsent(nodeId, Peer::new);
@@ -229,7 +188,7 @@ final class ReadProber {
     if (answers != null) {
       instanceCheck.checkStamp(answers.stamp());
     }
-    peer.intervalNanos = answers == null ? 0 : answers.intervalNanos();
+    
     for (int index = 0; index < probes.size(); index++) {
       CellProbe probe = probes.get(index);
       ProbeAnswer answer = answers == null ? ProbeAnswer.NONE : answers.answers().get(index);

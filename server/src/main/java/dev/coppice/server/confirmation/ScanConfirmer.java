@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The reads of a cell share a <em>round</em>, which starts only after they have all arrived. A
  * round therefore also confirms the reads of the cell's earlier rounds. It probes a majority of the
- * voters, and falls back to ReadIndex. The clock only decides when to send, hedge and redirect.
+ * voters, and falls back to ReadIndex; on a cache, a pull takes the place of both. The clock only decides when to send, hedge and redirect.
  */
 public final class ScanConfirmer {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
@@ -86,18 +86,14 @@ public final class ScanConfirmer {
         || (states.findState(label) == null && !states.isCached(label));
   }
 
-  /** Returns the longest time that a voter has lately asked to leave between two rounds. */
-  public long getImposedIntervalNanos(long nowNanos) {
-    return prober.getImposedIntervalNanos(nowNanos);
-  }
+  
 
   /** Confirms {@code read} by a round that starts after this call. */
   public void addRead(long label, PendingRead read) {
     CellRounds cell = cellsByLabel.computeIfAbsent(label, CellRounds::new);
     if (cell.nextRound == null) {
       cell.nextRound = new Round(cell);
-      dueRounds.add(cell.nextRound);
-      scheduleTick(0);
+      scheduleRound(cell.nextRound);
     }
     cell.nextRound.reads.add(read);
   }
@@ -107,11 +103,21 @@ public final class ScanConfirmer {
     return new RedirectReply(0, context.map().getPlacement(label));
   }
 
-  private void scheduleTick(long minNanos) {
+  /** A cache paces its pulls itself, so its rounds wait for no tick. */
+private void scheduleRound(Round round) {
+  if (barriers.getProbeStates().isCached(round.cell.label)) {
+    context.scheduler().defer(() -> { round.start(null, context.nanoTime()); scheduleCheck(); });
+  } else {
+    dueRounds.add(round);
+    scheduleTick();
+  }
+}
+
+private void scheduleTick() {
     if (isTickDeferred) {
       return;
     }
-    long tickNanos = Math.max(minNanos, tick.getNextTickNanos());
+    long tickNanos = tick.getNextTickNanos();
     if (tickNanos <= context.nanoTime()) {
       deferTick();
     } else {
@@ -132,22 +138,13 @@ public final class ScanConfirmer {
     isTickDeferred = false;
     long nowNanos = context.nanoTime();
     boolean mayProbe = context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
-    long nextStartNanos = Long.MAX_VALUE;
+    
     for (Round round : dueRounds) {
       ProbeState state = mayProbe ? barriers.getProbeStates().findState(round.cell.label) : null;
-      long startNanos =
-          state == null ? 0 : prober.getNextProbeNanos(state, round.dueNanos, nowNanos);
-      if (startNanos <= nowNanos) {
-        round.start(state, nowNanos);
-      } else {
-        nextStartNanos = Math.min(nextStartNanos, startNanos);
-      }
-    }
-    dueRounds.removeIf(round -> !round.equals(round.cell.nextRound));
+      round.start(state, nowNanos); }
+dueRounds.clear();
     tick.recordTick(prober.sendProbes(nowNanos), nowNanos);
-    if (!dueRounds.isEmpty()) {
-      scheduleTick(nextStartNanos);
-    }
+    
     scheduleCheck();
   }
 
@@ -174,11 +171,11 @@ public final class ScanConfirmer {
   private final class Round implements ReadProber.Listener {
     final CellRounds cell;
     final List<PendingRead> reads = new ArrayList<>();
-    final long dueNanos = context.nanoTime();
+    
 
     private long startNanos;
     private @Nullable CellProbe probe;
-    private boolean sparesLeader;
+    
     private boolean hasReadIndex;
     private boolean isDone;
 
@@ -194,7 +191,7 @@ public final class ScanConfirmer {
       if (state == null || answers == null) {
         startReadIndex();
       } else {
-        sparesLeader = ReadProber.sparesLeader(state);
+        
         probe = new CellProbe(cell.label, state, answers, this);
         prober.askMajority(probe, nowNanos);
       }
@@ -209,8 +206,7 @@ public final class ScanConfirmer {
       // If the reads have different replicas, all but the last are closed and their reads fail.
       if (!reads.isEmpty() && reads.getLast().getAppliedIndex() >= answers.getTargetIndex()) {
         confirmReads(answers.getTargetIndex());
-      } else if (answers.getCommitTerm() != 0 || sparesLeader) {
-        // An index that is never committed leads to ReadIndex when the round is overdue.
+      } else if (answers.getCommitTerm() != 0 ) {
         barriers.awaitAppliedIndex(
             cell.label,
             answers.getCommitTerm(),
@@ -227,7 +223,7 @@ public final class ScanConfirmer {
     }
 
     void checkAge(long nowNanos) {
-      long delayCount = (nowNanos - startNanos) / prober.getHedgeDelayNanos(nowNanos);
+      long delayCount = (nowNanos - startNanos) / hedgePolicy.getDelayNanos();
       if (delayCount >= 1 && probe != null) {
         prober.askRemainingVoters(probe, nowNanos);
       }

@@ -125,11 +125,8 @@ final class DonorDriver {
     return reply instanceof HandoffReply handoffReply && handoffReply.status() == status;
   }
 
-  /**
-   * Runs a handoff that this leader began, and gives a new cell at least {@code learnerNodeIds},
-   * which is null for any other recipient.
-   */
-  void start(long @Nullable [] learnerNodeIds) {
+  /** Runs a handoff that this leader began. */
+void start() {
     if (handoff.recipient().version() == 1) {
       for (long nodeId : handoff.recipient().voterNodeIds()) {
         context.sendToNode(nodeId, new CreateGroup(handoff.recipient()));
@@ -142,7 +139,7 @@ final class DonorDriver {
             requireNonNull(cell.getMovingPoints()).getPredicate(),
             this::handleCorruptFile);
     cell.setChangeListener(this::recordChanges);
-    warmUp = new HandoffWarmUp(context, cell, handoff.recipient(), learnerNodeIds);
+    warmUp = new HandoffWarmUp(context, cell, handoff.recipient());
     sendStage();
   }
 

@@ -55,8 +55,7 @@ public final class HandoffLeader implements CellLeader.Operations {
   private final OperationStarter starter;
   private @Nullable DonorDriver driver;
 
-  /** The read replicas that the last order asked for in its new cell; null if it was no split. */
-  private long @Nullable [] newLearnerNodeIds;
+  
 
   private long lastStagingNanos;
   private boolean isInquiring;
@@ -106,8 +105,7 @@ public final class HandoffLeader implements CellLeader.Operations {
           startTransfer(request, transfer.collectorLabel(), planTransfer(transfer));
       case OperationOrder order -> {
         if (!isBusy()) {
-          newLearnerNodeIds =
-              order.operation() instanceof Split split ? split.learnerNodeIds() : null;
+          
           starter.start(order.operation());
         }
       }
@@ -152,7 +150,7 @@ public final class HandoffLeader implements CellLeader.Operations {
 
   private void startTransfer(Request request, long collectorLabel, SplitPlan plan) {
     if (!isBusy()) {
-      newLearnerNodeIds = null;
+      
       starter.startTransfer(plan, collectorLabel);
     }
     request.reply(new OkReply());
@@ -259,7 +257,7 @@ public final class HandoffLeader implements CellLeader.Operations {
     if (outgoing != null && driver == null && !isClosed) {
       context.counters().increment(Counter.HANDOFFS_BEGUN);
       driver = new DonorDriver(context, replica, outgoing, this::onHandoffEnded);
-      driver.start(newLearnerNodeIds);
+      driver.start();
     } else {
       continueOperation();
     }

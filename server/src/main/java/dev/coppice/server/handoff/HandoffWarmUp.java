@@ -1,5 +1,6 @@
 package dev.coppice.server.handoff;
 
+import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.planner.message.Operation.Reconfigure;
@@ -17,14 +18,9 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the freeze on a node that serves queries, until every replica of the recipient can answer
- * at full speed and none of the donor would stall at the seal.
+ * Delays the freeze on a node that serves queries, until the recipient's voters and caches can answer at full speed and no copy of the donor would stall at the seal. The donor's copies are asked last: each must apply the seal before it scans again.
  *
- * <p>The recipient's voters first index the staged points. Its read replicas are added only then,
- * so that they copy finished segments from each other instead of receiving every point from the
- * leader. The donor's replicas are asked last: each must apply the seal before it scans again.
- *
- * <p>It affects only latency, so each of its two stages has a timeout.
+ * <p>It affects only latency, so it has a timeout.
  */
 public final class HandoffWarmUp {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
@@ -32,25 +28,27 @@ public final class HandoffWarmUp {
   /** A donor of this many times the maximum size needs its split more than a low latency. */
   private static final double MAX_DONOR_SIZE = 2.5;
 
-  private final NodeContext context;
+  /** A sample of this many caches stands for all, so that the leader's work is bounded. */
+private static final int MAX_POLLED_CACHE_COUNT = 8;
+
+private final NodeContext context;
   private final Cell donor;
   private final Placement recipient;
 
-  /** The read replicas that the planner chose for a new cell; null for any other recipient. */
-  private final long @Nullable [] learnerNodeIds;
+  
 
   private final long startScanNanos;
   private final ReadinessPoll recipientPoll;
   private final ReadinessPoll donorPoll;
   private long deadlineNanos = Long.MAX_VALUE;
-  private boolean areLearnersOrdered;
+  
 
   HandoffWarmUp(
-      NodeContext context, Cell donor, Placement recipient, long @Nullable [] learnerNodeIds) {
+      NodeContext context, Cell donor, Placement recipient) {
     this.context = context;
     this.donor = donor;
     this.recipient = recipient;
-    this.learnerNodeIds = learnerNodeIds;
+    
     startScanNanos = context.counters().get(Counter.SCAN_NANOS);
     recipientPoll = new ReadinessPoll(context);
     recipientPoll.addNodes(recipient.voterNodeIds());
@@ -68,8 +66,7 @@ public final class HandoffWarmUp {
 
   /** Returns whether the handoff should take longer to protect the queries of the donor's node. */
   boolean isNeeded() {
-    return (selectLearners().length > 0
-            || context.counters().get(Counter.SCAN_NANOS) > startScanNanos)
+    return (context.map().getCacheNodeIds(donor.getLabel()).length > 0 || context.counters().get(Counter.SCAN_NANOS) > startScanNanos)
         && donor.getPoints().getRowCount() < MAX_DONOR_SIZE * context.getSettings().maxCellSize();
   }
 
@@ -81,53 +78,29 @@ public final class HandoffWarmUp {
   boolean advanceWarmUp(int minChunkCount) {
     deadlineNanos = Math.min(deadlineNanos, context.nanoTime() + TIMEOUT_NANOS);
     boolean isOver = context.nanoTime() >= deadlineNanos || !isNeeded();
-    var probe = new HandoffReadiness(recipient.groupId(), minChunkCount);
-    if (!areLearnersOrdered && (isOver || recipientPoll.sendProbe(probe))) {
-      areLearnersOrdered = true;
-      deadlineNanos = isOver ? deadlineNanos : context.nanoTime() + TIMEOUT_NANOS;
-      orderLearners();
-    }
-    return isOver || (areLearnersOrdered && recipientPoll.sendProbe(probe) && isDonorReady());
-  }
+    return isOver || (isRecipientReady(minChunkCount) && isDonorReady());
+}
 
-  private boolean isDonorReady() {
-    Placement placement = context.map().getPlacement(donor.getLabel());
-    if (placement != null) {
-      donorPoll.addNodes(placement.voterNodeIds());
-      donorPoll.addNodes(placement.learnerNodeIds());
-    }
-    return donorPoll.sendProbe(new HandoffReadiness(donor.getLabel(), 0));
-  }
+private boolean isRecipientReady(int minChunkCount) {
+ var probe = new HandoffReadiness(recipient.groupId(), minChunkCount);
+// The caches get the chunks from the voters, so they cannot be ready earlier.
+if (!recipientPoll.sendProbe(probe)) { return false; }
+recipientPoll.addNodes(sampleCaches(recipient.groupId()));
+return recipientPoll.sendProbe(probe);
+}
 
-  /**
-   * The queries of a hot cell mostly need both halves, so the new cell goes to every node of a
-   * donor with read replicas, including those that were added after the split was ordered.
-   */
-  private long[] selectLearners() {
-    if (learnerNodeIds == null) {
-      return new long[0];
-    }
-    var nodeIds = new LongLinkedOpenHashSet(learnerNodeIds);
-    Placement placement = context.map().getPlacement(donor.getLabel());
-    if (placement != null && placement.learnerNodeIds().length > 0) {
-      nodeIds.addAll(LongArrayList.wrap(placement.voterNodeIds()));
-      nodeIds.addAll(LongArrayList.wrap(placement.learnerNodeIds()));
-    }
-    nodeIds.removeAll(LongArrayList.wrap(recipient.voterNodeIds()));
-    return nodeIds.toLongArray();
-  }
+private boolean isDonorReady() {
+ Placement placement = context.map().getPlacement(donor.getLabel());
+ if (placement != null) {
+   donorPoll.addNodes(placement.voterNodeIds());
+ }
+ donorPoll.addNodes(sampleCaches(donor.getLabel()));
+ return donorPoll.sendProbe(new HandoffReadiness(donor.getLabel(), 0));
+}
 
-  private void orderLearners() {
-    long[] nodeIds = selectLearners();
-    if (nodeIds.length == 0) {
-      return;
-    }
-    recipientPoll.addNodes(nodeIds);
-    var order =
-        new OperationOrder(
-            new Reconfigure(recipient.groupId(), recipient.voterNodeIds(), nodeIds, 0));
-    for (long nodeId : recipient.voterNodeIds()) {
-      context.sendToNode(nodeId, order); // Only the leader acts on it.
-    }
-  }
+/** Returns the last caches of the cell's set, which are the last to get each entry. */
+private long[] sampleCaches(long label) {
+ long[] nodeIds = context.map().getCacheNodeIds(label);
+ return Arrays.copyOfRange(nodeIds, Math.max(0, nodeIds.length - MAX_POLLED_CACHE_COUNT), nodeIds.length);
+}
 }

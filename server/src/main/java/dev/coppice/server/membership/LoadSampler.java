@@ -1,7 +1,5 @@
 package dev.coppice.server.membership;
 
-import static dev.coppice.server.membership.LeaderCapacity.REPLICATION_NANOS;
-import static dev.coppice.server.membership.LeaderCapacity.WRITE_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
@@ -70,7 +68,16 @@ final class LoadSampler {
   /** The busiest cells whose queries are examined during a surge. */
   private static final int SURGE_CELL_COUNT = 4;
 
-  /** The rates of one replica in the last interval. */
+  /** What one written point costs a replica, its segment builds included. */
+private static final double WRITE_NANOS = 35_000;
+
+/** What sending it to one more member costs the leader. */
+private static final double REPLICATION_NANOS = 2_000;
+
+/** Bounds the learners that a planner of 0.6.0 adds to a hot cell as read replicas. */
+private static final int MAX_MEMBER_COUNT = 16;
+
+/** The rates of one replica in the last interval. */
   private record Rates(double scanRate, double meanScanNanos, double writeRate, double writeCores) {
     static final Rates ZERO = new Rates(0, 0, 0, 0);
   }
@@ -319,10 +326,7 @@ final class LoadSampler {
           Math.max(1, cell.getRegions().plannedGroups().size()),
           cell.getLoad().getEmptyScanRatio(),
           role.getOperations().getUnsplittablePointCount(),
-          LeaderCapacity.estimateMaxMemberCount(
-              getSteadyMessageNanos(),
-              getRates(cell.getLabel()).writeRate(),
-              cell.getCollection().dimension()));
+          MAX_MEMBER_COUNT);
     }
     return replica.getLeaderRole() == null
         ? null

@@ -70,18 +70,16 @@ public sealed interface ScanMessage extends NodeMessage {
   /**
    * Asks a node for the state of its voters of some cells. It needs {@code
    * FeatureLevel.CLOCK_FREE}.
-   *
-   * @param isPaced the sender votes in none of the cells, and so obeys the interval of the reply
+   
    */
   @Added
-  record ReadProbe(long[] labels, BatchStamp stamp, boolean isPaced) implements ScanMessage {}
+  record ReadProbe(long[] labels, BatchStamp stamp) implements ScanMessage {}
 
   /**
    * One answer for each label of a {@link ReadProbe}, in the same order.
-   *
-   * @param intervalNanos the time that a read replica should leave between two probes of this node
+   
    */
   @Added
-  record ReadProbeReply(List<ProbeAnswer> answers, long intervalNanos, BatchStamp stamp)
+  record ReadProbeReply(List<ProbeAnswer> answers,  BatchStamp stamp)
       implements ScanMessage {}
 }

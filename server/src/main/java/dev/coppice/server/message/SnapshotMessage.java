@@ -11,7 +11,7 @@ public sealed interface SnapshotMessage extends NodeMessage {
   /**
    * The reply to a {@link SnapshotSourceRequest}.
    *
-   * @param isPaced the copy is for a new voter and yields to queries, unlike that of a read replica
+   * @param isPaced the copy is for a new voter and yields to queries
    */
   record SnapshotSourceReply(long nodeId, @Added boolean isPaced) implements SnapshotMessage {}
 

@@ -77,7 +77,7 @@ public final class ScanScheduler implements Admission.Delays {
   @Override
   public long getWaitNanos(long nowNanos) {
     return Math.max(context.rpc().getInputDelayNanos(), context.rpc().getLastTurnNanos())
-        + getExcessDelayNanos(queues.getFirst(), nowNanos);
+        + queues.getFirst().getDelayNanos(parallelism, nowNanos);
   }
 
   @Override
@@ -86,25 +86,17 @@ public final class ScanScheduler implements Admission.Delays {
     // A query waits for the messages of three turns: in its socket, and before its scan and reply.
     long turnNanos = context.rpc().getLastTurnNanos();
     long delayNanos =
-        turnNanos + 2 * Math.max(0, turnNanos - TASK_NANOS) + getExcessDelayNanos(queue, nowNanos);
+        turnNanos + 2 * Math.max(0, turnNanos - TASK_NANOS) + queue.getDelayNanos(parallelism, nowNanos);
     return context.rpc().getInputDelayNanos() + limitToBacklog(delayNanos, queue);
   }
 
   @Override
   public long getQueueDelayNanos(int costClass, long nowNanos) {
     ScanQueue<ScanTarget> queue = queues.get(costClass);
-    return limitToBacklog(getExcessDelayNanos(queue, nowNanos), queue);
+    return limitToBacklog(queue.getDelayNanos(parallelism, nowNanos), queue);
   }
 
-  /**
-   * Replies that wait for a slow tick leave together, so the next queries arrive together too.
-   * Their queue is no overload as long as it drains before the next tick.
-   */
-  private long getExcessDelayNanos(ScanQueue<ScanTarget> queue, long nowNanos) {
-    return Math.max(
-        0,
-        queue.getDelayNanos(parallelism, nowNanos) - confirmer.getImposedIntervalNanos(nowNanos));
-  }
+  
 
   /**
    * Fewer queries would not shorten a delay that compilation, writes or another process cause. The

@@ -1,5 +1,6 @@
 package dev.coppice.server.cell;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.InMemorySegmentStorage;
@@ -95,10 +96,10 @@ public final class CellFixture implements Transport {
   }
 
   /** Places the donor on the nodes 1 to 3, with read replicas on {@code learnerNodeIds}. */
-  public void placeDonor(long... learnerNodeIds) {
+  public void placeDonor(long... cacheNodeIds) {
     context
         .map()
-        .publishFacts(List.of(new Placement(DONOR, 2, new long[] {1, 2, 3}, learnerNodeIds)));
+        .publishFacts(List.of(new Placement(DONOR, 2, new long[] {1, 2, 3}, new long[0]), new CacheSet(DONOR, 1, cacheNodeIds)));
   }
 
   /** Inserts the points {@code firstId} to {@code lastId} into the donor's undivided leaf. */

@@ -133,7 +133,7 @@ final class CellTest {
   }
 
   @Test
-  void compactsDonorWithReadReplicasAheadOfSeal() {
+  void compactsDonorWithCachesAheadOfSeal() {
     long handoffId = prepareEarlyCompaction();
     long byteCount = donor.getPoints().getByteCount();
     var removal = new PointChanges.Removal(-1, 1, KEPT_LEAF, null);

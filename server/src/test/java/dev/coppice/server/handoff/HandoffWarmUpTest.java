@@ -1,5 +1,6 @@
 package dev.coppice.server.handoff;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static dev.coppice.server.cell.CellFixture.DONOR;
 import static dev.coppice.server.cell.CellFixture.RECIPIENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,53 +28,47 @@ final class HandoffWarmUpTest {
 
   private final CellFixture fixture = new CellFixture();
   private final Set<ReplicaId> unreadyReplicas = new HashSet<>();
-  private final List<Reconfigure> orders = new ArrayList<>();
+  
   private int probeCount;
 
   @Test
-  void waitsForVotersThenReadReplicasThenDonor() {
-    fixture.placeDonor(7, 8);
-    HandoffWarmUp warmUp = createWarmUp(1, 7);
-    var voter = new ReplicaId(RECIPIENT.groupId(), 5);
-    var learner = new ReplicaId(RECIPIENT.groupId(), 8);
-    var donorLearner = new ReplicaId(DONOR, 7);
-    unreadyReplicas.addAll(List.of(voter, learner, donorLearner));
+  void waitsForEachVoterAndCacheOfRecipientAndDonor() {
+ setCaches(RECIPIENT.groupId(), 7, 8);
+ HandoffWarmUp warmUp = createWarmUp(7, 8);
+ var copies = List.of(new ReplicaId(RECIPIENT.groupId(), 5), new ReplicaId(RECIPIENT.groupId(), 8), new ReplicaId(DONOR, 2), new ReplicaId(DONOR, 7));
+ unreadyReplicas.addAll(copies);
 
-    assertThat(runFor(warmUp, 1000)).isFalse();
-    assertThat(orders).isEmpty();
-    unreadyReplicas.remove(voter);
-    assertThat(runFor(warmUp, 1000)).isFalse();
-    assertThat(orders.getFirst().learnerNodeIds()).containsExactlyInAnyOrder(1, 2, 3, 7, 8);
-    unreadyReplicas.remove(learner);
-    assertThat(runFor(warmUp, 1000)).isFalse();
-    unreadyReplicas.remove(donorLearner);
-    assertThat(runFor(warmUp, 1000)).isTrue();
-  }
+ for (ReplicaId copy : copies) {
+  assertThat(runFor(warmUp, 1000)).as("ended without %s", copy).isFalse();
+  unreadyReplicas.remove(copy);
+ }
+ assertThat(runFor(warmUp, 1000)).isTrue();
+}
 
-  @Test
-  void followsReadReplicasThatTheDonorGotAfterTheOrder() {
-    HandoffWarmUp warmUp = createWarmUp();
-    fixture.placeDonor(7);
+@Test
+void waitsForCachesThatTheRecipientGotAfterTheOrder() {
+ HandoffWarmUp warmUp = createWarmUp(7);
+ setCaches(RECIPIENT.groupId(), 7);
+ unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 7));
 
-    assertThat(runFor(warmUp, 1000)).isTrue();
-    assertThat(orders.getFirst().learnerNodeIds()).containsExactly(1, 2, 3, 7);
-  }
+ assertThat(runFor(warmUp, 1000)).isFalse();
+}
 
-  @Test
-  void boundsProbesAndEndsAfterTimeout() {
-    long[] learnerNodeIds = LongStream.rangeClosed(7, 20).toArray();
-    HandoffWarmUp warmUp = createWarmUp(learnerNodeIds);
-    for (long nodeId : learnerNodeIds) {
-      unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), nodeId));
-    }
+@Test
+void boundsProbesAndEndsAfterTimeout() {
+ long[] cacheNodeIds = LongStream.rangeClosed(7, 20).toArray();
+ setCaches(RECIPIENT.groupId(), cacheNodeIds);
+ HandoffWarmUp warmUp = createWarmUp(cacheNodeIds);
+ for (long nodeId : cacheNodeIds) {
+  unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), nodeId));
+ }
 
-    assertThat(runFor(warmUp, 9000)).isFalse();
-    assertThat(probeCount).isLessThanOrEqualTo(3 * 9000 / STEP_MILLIS);
-    assertThat(runFor(warmUp, 1100)).isTrue();
-  }
+ assertThat(runFor(warmUp, 9000)).isFalse();
+ assertThat(probeCount).isLessThanOrEqualTo(3 * 9000 / STEP_MILLIS);
+ assertThat(runFor(warmUp, 1100)).isTrue();
+}
 
-  @Test
-  void waitsOnlyIfNodeIsQueried() {
+@Test void waitsOnlyIfNodeIsQueried() {
     unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
     assertThat(createWarmUp().advanceWarmUp(0)).isTrue();
 
@@ -84,11 +79,11 @@ final class HandoffWarmUpTest {
   }
 
   @Test
-  void ordersReadReplicasWithoutWaitingIfDonorIsFarOversized() {
+  void doesNotWaitIfDonorIsFarOversized() {
     fixture.insertPoints(1, 3 * CellFixture.MAX_CELL_SIZE);
 
     assertThat(createWarmUp(7).advanceWarmUp(0)).isTrue();
-    assertThat(orders).isNotEmpty();
+    
   }
 
   /** An expected failure, of speed only; see journal/weakened-checks.md. */
@@ -100,15 +95,17 @@ final class HandoffWarmUpTest {
     assertThatThrownBy(() -> assertThat(isDone).isTrue()).hasMessageContaining("to be true");
   }
 
-  private HandoffWarmUp createWarmUp(long... learnerNodeIds) {
-    fixture.responder = this::createAnswer;
-    return new HandoffWarmUp(fixture.context, fixture.donor, RECIPIENT, learnerNodeIds);
-  }
+  private HandoffWarmUp createWarmUp(long... donorCacheNodeIds) {
+ fixture.responder = this::createAnswer;
+ fixture.placeDonor(donorCacheNodeIds);
+ return new HandoffWarmUp(fixture.context, fixture.donor, RECIPIENT);
+}
 
-  private Message createAnswer(long nodeId, Message message) {
-    if (message instanceof OperationOrder(Reconfigure order)) {
-      orders.add(order);
-    } else if (message instanceof HandoffReadiness probe) {
+private void setCaches(long label, long... nodeIds) {
+ fixture.context.map().publishFacts(List.of(new CacheSet(label, 1, nodeIds)));
+}
+
+private Message createAnswer(long nodeId, Message message) { if (message instanceof HandoffReadiness probe) {
       probeCount++;
       if (unreadyReplicas.contains(new ReplicaId(probe.label(), nodeId))) {
         return new HandoffReply(HandoffStatus.REFUSED);
