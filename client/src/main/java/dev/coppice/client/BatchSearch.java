@@ -1,5 +1,10 @@
 package dev.coppice.client;
 
+import java.util.function.LongSupplier;
+import java.util.Comparator;
+import java.util.Objects;
+import java.time.Duration;
+import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.protocol.message.CoppiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * at the first failure. Confined to the client's I/O thread.
  */
 final class BatchSearch {
-  static final int MAX_IN_FLIGHT_COUNT = 128;
-
   private final List<Query> queries;
   private final Function<Query, CompletableFuture<SearchResult>> search;
+  private final SearchWindow window;
+  private final LongSupplier clock;
   private final SearchResult[] results;
   private final CompletableFuture<List<SearchResult>> future = new CompletableFuture<>();
   private int startedCount;
@@ -23,9 +28,16 @@ final class BatchSearch {
   /** Prevents recursion when a search completes before it returns. */
   private boolean isStarting;
 
-  BatchSearch(List<Query> queries, Function<Query, CompletableFuture<SearchResult>> search) {
+  BatchSearch(List<Query> queries, Function<Query, CompletableFuture<SearchResult>> search, Duration clientTimeout, LongSupplier clock) {
     this.queries = List.copyOf(queries);
     this.search = search;
+    this.clock = clock;
+    window =
+        SearchWindow.createForTimeout(
+            this.queries.stream()
+                .map(query -> Objects.requireNonNullElse(query.timeout(), clientTimeout))
+                .min(Comparator.naturalOrder())
+                .orElse(clientTimeout));
     results = new SearchResult[this.queries.size()];
   }
 
@@ -41,13 +53,17 @@ final class BatchSearch {
     isStarting = true;
     while (!future.isDone()
         && startedCount < results.length
-        && startedCount - completedCount < MAX_IN_FLIGHT_COUNT) {
+        && startedCount - completedCount < window.getSize()) {
       int index = startedCount++;
+      long searchNumber = window.recordStart();
+      long startNanos = clock.getAsLong();
       try {
         var _ =
             search
                 .apply(queries.get(index))
-                .whenComplete((result, failure) -> recordOutcome(index, result, failure));
+                .whenComplete((result, failure) -> {
+window.recordAnswer(searchNumber, clock.getAsLong() - startNanos);
+recordOutcome(index, result, failure);});
       } catch (RuntimeException e) {
         failBatch(index, e);
       }

@@ -154,6 +154,10 @@ public final class ClientCore {
     return searchSender.search(query, computeDeadline(startNanos, query.timeout()));
   }
 
+  Duration getTimeout() {
+    return timeout;
+  }
+
   private long computeDeadline(long startNanos, @Nullable Duration requestTimeout) {
     Duration effectiveTimeout = Objects.requireNonNullElse(requestTimeout, timeout);
     Limits.checkTimeout(effectiveTimeout.toMillis());

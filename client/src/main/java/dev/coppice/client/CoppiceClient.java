@@ -115,6 +115,11 @@ public final class CoppiceClient implements AutoCloseable {
     return core.getClusterId();
   }
 
+  /** Returns the timeout of a request that has none of its own. */
+  public Duration getTimeout() {
+    return core.getTimeout();
+  }
+
   /** Returns the exact {@code k} nearest points, or all points if there are fewer. */
   public List<SearchResult.Neighbor> search(float[] vector, int k) {
     return search(Query.create(vector, k)).neighbors();
@@ -137,7 +142,7 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   public CompletableFuture<List<SearchResult>> searchBatchAsync(List<Query> queries) {
-    return submit(new BatchSearch(queries, core::search)::start);
+    return submit(new BatchSearch(queries, core::search, getTimeout(), eventLoop::nanoTime)::start);
   }
 
   /** Searches around a stored point, which is then one of its own neighbors. */

@@ -1,5 +1,7 @@
 package dev.coppice.client;
 
+import java.util.function.Function;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.message.CoppiceException;
@@ -15,12 +17,15 @@ class BatchSearchTest {
       IntStream.range(0, 10_000).mapToObj(k -> Query.create(new float[1], k)).toList();
   private static final List<SearchResult> RESULTS =
       QUERIES.stream().map(BatchSearchTest::createResult).toList();
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private long nowNanos;
 
   @Test
   void boundsSearchesInFlightAndKeepsOrder() {
     var completions = new ArrayDeque<Runnable>();
     var batch =
-        new BatchSearch(
+        createBatch(
             QUERIES,
             query -> {
               var result = new CompletableFuture<SearchResult>();
@@ -29,7 +34,7 @@ class BatchSearchTest {
             });
     var results = batch.start();
     while (!completions.isEmpty()) {
-      assertThat(completions).hasSizeLessThanOrEqualTo(BatchSearch.MAX_IN_FLIGHT_COUNT);
+      assertThat(completions).hasSizeLessThanOrEqualTo(256);
       completions.pop().run();
     }
     assertThat(results).isCompletedWithValue(RESULTS);
@@ -37,9 +42,9 @@ class BatchSearchTest {
 
   @Test
   void acceptsImmediateResultsAndNoQueries() {
-    assertThat(new BatchSearch(QUERIES, BatchSearchTest::searchImmediately).start())
+    assertThat(createBatch(QUERIES, BatchSearchTest::searchImmediately).start())
         .isCompletedWithValue(RESULTS);
-    assertThat(new BatchSearch(List.of(), BatchSearchTest::searchImmediately).start())
+    assertThat(createBatch(List.of(), BatchSearchTest::searchImmediately).start())
         .isCompletedWithValue(List.of());
   }
 
@@ -47,13 +52,42 @@ class BatchSearchTest {
   void failureNamesTheQuery() {
     var failure = new CoppiceException(ErrorCode.UNAVAILABLE, "no majority");
     var batch =
-        new BatchSearch(
+        createBatch(
             QUERIES,
             query ->
                 query.k() == 300
                     ? CompletableFuture.failedFuture(failure)
                     : searchImmediately(query));
     assertThat(batch.start().exceptionNow()).hasMessage("queries[300]: no majority");
+  }
+
+  /** One server answers in order, and takes a twelfth of the timeout for each search. */
+  @Test
+  void slowSearchesDoNotWaitForHalfOfTheirTimeout() {
+    var completions = new ArrayDeque<Runnable>();
+    var batch =
+        createBatch(
+            QUERIES,
+            query -> {
+              var result = new CompletableFuture<SearchResult>();
+              long startNanos = nowNanos;
+              completions.add(
+                  () -> {
+                    assertThat(nowNanos - startNanos).isLessThan(TIMEOUT.toNanos() / 2);
+                    result.complete(createResult(query));
+                  });
+              return result;
+            });
+    var results = batch.start();
+    while (!completions.isEmpty()) {
+      nowNanos += TIMEOUT.toNanos() / 12;
+      completions.remove().run();
+    }
+    assertThat(results).isCompletedWithValue(RESULTS);
+  }
+
+  private BatchSearch createBatch(List<Query> queries, Function<Query, CompletableFuture<SearchResult>> search) {
+    return new BatchSearch(queries, search, TIMEOUT, () -> nowNanos);
   }
 
   private static CompletableFuture<SearchResult> searchImmediately(Query query) {

@@ -1,5 +1,7 @@
 package dev.coppice.gateway;
 
+import java.time.Duration;
+import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.client.SearchResult;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.Search;
@@ -23,9 +25,7 @@ import java.util.function.LongSupplier;
  */
 final class SearchBatch {
   private static final int MIN_WINDOW_SIZE = 4;
-  private static final int INITIAL_WINDOW_SIZE = 8;
-  private static final int MAX_WINDOW_SIZE = 256;
-  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final Duration TARGET_LATENCY = Duration.ofMillis(25);
 
   /** A result that takes this long has waited for a credit. */
   private static final long CONGESTED_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -44,13 +44,10 @@ final class SearchBatch {
   private final LongSupplier clock;
   private final long startNanos;
   private final CompletableFuture<List<SearchOutcome>> completion = new CompletableFuture<>();
-  private int windowSize = INITIAL_WINDOW_SIZE;
+  private final SearchWindow window = new SearchWindow(MIN_WINDOW_SIZE, TARGET_LATENCY);
   private int outageAllowance;
   private int startedCount;
   private int finishedCount;
-
-  /** Earlier searches started before the window last shrank, and do not shrink it again. */
-  private int firstIndexOfWindow;
 
   private SearchBatch(
       Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
@@ -94,10 +91,11 @@ final class SearchBatch {
 
   /** Returns the index of the search to start now, or -1. */
   private synchronized int takeNextIndex() {
-    return startedCount < searches.size()
-            && startedCount - finishedCount < windowSize + outageAllowance
-        ? startedCount++
-        : -1;
+    if (startedCount == searches.size() || startedCount - finishedCount >= window.getSize() + outageAllowance) {
+      return -1;
+    }
+    window.recordStart();
+    return startedCount++;
   }
 
   private CompletableFuture<SearchOutcome> startSearch(Search search) {
@@ -138,11 +136,8 @@ final class SearchBatch {
     } else if (latencyNanos > CONGESTED_LATENCY_NANOS) {
       outageAllowance /= 2;
     }
-    if (latencyNanos < TARGET_LATENCY_NANOS) {
-      windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + 1);
-    } else if (!isUnavailable && index >= firstIndexOfWindow) {
-      windowSize = Math.max(MIN_WINDOW_SIZE, windowSize / 2);
-      firstIndexOfWindow = startedCount;
+    if (!isUnavailable || latencyNanos < TARGET_LATENCY.toNanos()) {
+      window.recordAnswer(index, latencyNanos);
     }
     return ++finishedCount;
   }

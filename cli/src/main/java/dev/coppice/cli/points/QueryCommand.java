@@ -1,5 +1,6 @@
 package dev.coppice.cli.points;
 
+import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.cli.common.Arguments;
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.cli.common.StandardOutput;
@@ -39,8 +40,6 @@ import picocli.CommandLine.Spec;
       "  coppice query queries.npy --json > neighbors.jsonl"
     })
 public final class QueryCommand implements Callable<Integer> {
-  private static final int MAX_QUERIES_IN_FLIGHT = 16;
-
   static final class Source {
     @Option(names = "--vector", paramLabel = "X,Y,...", description = "The query's components.")
     private @Nullable String vector;
@@ -113,17 +112,20 @@ public final class QueryCommand implements Callable<Integer> {
 
   private void searchFile(CoppiceClient client, Path file) throws IOException {
     int dimension = client.getSettings().dimension();
+    SearchWindow window = SearchWindow.createForTimeout(client.getTimeout());
     Deque<CompletableFuture<SearchResult>> results = new ArrayDeque<>();
     try (var reader = new PointReader(file, fileOptions.toQueryOptions(dimension))) {
       reader.forEachBatch(
           0,
           batch -> {
             for (int offset = 0; offset < batch.vectors().length; offset += dimension) {
-              if (results.size() == MAX_QUERIES_IN_FLIGHT) {
+              while (results.size() >= window.getSize()) {
                 printResult(results.remove().join());
               }
               float[] vector = Arrays.copyOfRange(batch.vectors(), offset, offset + dimension);
-              results.add(client.searchAsync(createQuery(vector)));
+long searchNumber = window.recordStart();
+long startNanos = System.nanoTime();
+results.add(client.searchAsync(createQuery(vector)).whenComplete((_, _) -> window.recordAnswer(searchNumber, System.nanoTime() - startNanos)));
             }
           });
     }

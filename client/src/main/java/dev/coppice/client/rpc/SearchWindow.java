@@ -1,0 +1,52 @@
+package dev.coppice.client.rpc;
+
+import java.time.Duration;
+
+/**
+ * The number of searches of one batch that may be in flight. It grows with each answer within the
+ * target latency, and halves after a slower one. Thread-safe.
+ */
+public final class SearchWindow {
+  private static final int MAX_SIZE = 256;
+
+  /** A search fails after waiting for half of its timeout, and a growing window doubles the wait. */
+  private static final int TIMEOUT_TO_TARGET_RATIO = 8;
+
+  private final int minSize;
+  private final long targetLatencyNanos;
+  private int size;
+  private long startedCount;
+
+  /** Earlier searches started before the window last shrank, and do not shrink it again. */
+  private long firstNumberOfSize;
+
+  /** Starts with twice {@code minSize}. */
+  public SearchWindow(int minSize, Duration targetLatency) {
+    this.minSize = minSize;
+    targetLatencyNanos = targetLatency.toNanos();
+    size = 2 * minSize;
+  }
+
+  /** Returns a window in which searches do not wait for each other until they fail. */
+  public static SearchWindow createForTimeout(Duration timeout) {
+    return new SearchWindow(1, timeout.dividedBy(TIMEOUT_TO_TARGET_RATIO));
+  }
+
+  public synchronized int getSize() {
+    return size;
+  }
+
+  /** Returns the number of a new search, for {@link #recordAnswer}. */
+  public synchronized long recordStart() {
+    return startedCount++;
+  }
+
+  public synchronized void recordAnswer(long searchNumber, long latencyNanos) {
+    if (latencyNanos < targetLatencyNanos) {
+      size = Math.min(MAX_SIZE, size + 1);
+    } else if (searchNumber >= firstNumberOfSize) {
+      size = Math.max(minSize, size / 2);
+      firstNumberOfSize = startedCount;
+    }
+  }
+}
