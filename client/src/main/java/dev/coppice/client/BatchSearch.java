@@ -1,14 +1,14 @@
 package dev.coppice.client;
 
-import java.util.function.LongSupplier;
-import java.util.Comparator;
-import java.util.Objects;
-import java.time.Duration;
 import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.protocol.message.CoppiceException;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,11 @@ final class BatchSearch {
   /** Prevents recursion when a search completes before it returns. */
   private boolean isStarting;
 
-  BatchSearch(List<Query> queries, Function<Query, CompletableFuture<SearchResult>> search, Duration clientTimeout, LongSupplier clock) {
+  BatchSearch(
+      List<Query> queries,
+      Function<Query, CompletableFuture<SearchResult>> search,
+      Duration clientTimeout,
+      LongSupplier clock) {
     this.queries = List.copyOf(queries);
     this.search = search;
     this.clock = clock;
@@ -61,9 +65,11 @@ final class BatchSearch {
         var _ =
             search
                 .apply(queries.get(index))
-                .whenComplete((result, failure) -> {
-window.recordAnswer(searchNumber, clock.getAsLong() - startNanos);
-recordOutcome(index, result, failure);});
+                .whenComplete(
+                    (result, failure) -> {
+                      window.recordAnswer(searchNumber, clock.getAsLong() - startNanos);
+                      recordOutcome(index, result, failure);
+                    });
       } catch (RuntimeException e) {
         failBatch(index, e);
       }

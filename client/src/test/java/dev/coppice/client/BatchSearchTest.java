@@ -1,14 +1,14 @@
 package dev.coppice.client;
 
-import java.util.function.Function;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -86,7 +86,8 @@ class BatchSearchTest {
     assertThat(results).isCompletedWithValue(RESULTS);
   }
 
-  private BatchSearch createBatch(List<Query> queries, Function<Query, CompletableFuture<SearchResult>> search) {
+  private BatchSearch createBatch(
+      List<Query> queries, Function<Query, CompletableFuture<SearchResult>> search) {
     return new BatchSearch(queries, search, TIMEOUT, () -> nowNanos);
   }
 

@@ -1,14 +1,14 @@
 package dev.coppice.gateway;
 
-import java.time.Duration;
-import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.Search;
 import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.SearchOutcome;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -91,7 +91,8 @@ final class SearchBatch {
 
   /** Returns the index of the search to start now, or -1. */
   private synchronized int takeNextIndex() {
-    if (startedCount == searches.size() || startedCount - finishedCount >= window.getSize() + outageAllowance) {
+    if (startedCount == searches.size()
+        || startedCount - finishedCount >= window.getSize() + outageAllowance) {
       return -1;
     }
     window.recordStart();

@@ -1,12 +1,12 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.cli.common.Arguments;
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.cli.common.StandardOutput;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.formats.Table;
 import dev.coppice.formats.input.TextValues;
 import dev.coppice.formats.reader.PointReader;
@@ -123,9 +123,14 @@ public final class QueryCommand implements Callable<Integer> {
                 printResult(results.remove().join());
               }
               float[] vector = Arrays.copyOfRange(batch.vectors(), offset, offset + dimension);
-long searchNumber = window.recordStart();
-long startNanos = System.nanoTime();
-results.add(client.searchAsync(createQuery(vector)).whenComplete((_, _) -> window.recordAnswer(searchNumber, System.nanoTime() - startNanos)));
+              long searchNumber = window.recordStart();
+              long startNanos = System.nanoTime();
+              results.add(
+                  client
+                      .searchAsync(createQuery(vector))
+                      .whenComplete(
+                          (_, _) ->
+                              window.recordAnswer(searchNumber, System.nanoTime() - startNanos)));
             }
           });
     }

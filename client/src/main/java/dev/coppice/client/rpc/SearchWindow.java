@@ -9,7 +9,9 @@ import java.time.Duration;
 public final class SearchWindow {
   private static final int MAX_SIZE = 256;
 
-  /** A search fails after waiting for half of its timeout, and a growing window doubles the wait. */
+  /**
+   * A search fails after waiting for half of its timeout, and a growing window doubles the wait.
+   */
   private static final int TIMEOUT_TO_TARGET_RATIO = 8;
 
   private final int minSize;
