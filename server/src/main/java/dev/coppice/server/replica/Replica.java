@@ -4,6 +4,7 @@ import static dev.coppice.protocol.runtime.Invariants.checkState;
 
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentStorage;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -27,6 +28,7 @@ import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.replica.maintenance.Scrubber;
 import dev.coppice.server.replica.snapshot.PinnedImage;
+import dev.coppice.server.replica.snapshot.ReplicaFetch;
 import dev.coppice.server.replica.snapshot.SnapshotFetch;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
@@ -42,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * One member of one group: joins a Raft node to the WAL, the network, the clock and a state
  * machine.
  */
-public final class Replica {
+public final class Replica implements GroupCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private final ReplicaSet owner;
@@ -86,10 +88,12 @@ public final class Replica {
     publishPlacement(state.snapshot().configuration());
   }
 
+  @Override
   public long getGroupId() {
     return groupId;
   }
 
+  @Override
   public StateMachine getMachine() {
     return machine;
   }
@@ -98,8 +102,19 @@ public final class Replica {
     return raft.getTerm();
   }
 
+  @Override
   public long getAppliedIndex() {
     return raft.getAppliedIndex();
+  }
+
+  @Override
+  public SnapshotMetadata getSnapshotMetadata() {
+    return raft.getPersistentState().snapshot();
+  }
+
+  @Override
+  public SegmentStorage getSegmentStorage() {
+    return owner.store.getSegments();
   }
 
   public long getCommitIndex() {
@@ -110,6 +125,7 @@ public final class Replica {
     return leadership.getRole();
   }
 
+  @Override
   public boolean isClosed() {
     return isClosed;
   }
@@ -118,6 +134,7 @@ public final class Replica {
    * Returns whether the replica has the group's state, so that a read would not wait for a copy,
    * and its node is not stopping.
    */
+  @Override
   public boolean isServing() {
     return !isClosed
         && !owner.isStopping()
@@ -209,10 +226,7 @@ public final class Replica {
     scheduleFlush();
   }
 
-  /**
-   * Passes true to {@code onDone} once the state machine reflects every write that was acknowledged
-   * before this call; or false if the group seems to lack a majority.
-   */
+  @Override
   public void read(Consumer<Boolean> onDone) {
     readBarrier.awaitReadIndex(onDone);
   }
@@ -240,7 +254,7 @@ public final class Replica {
         });
   }
 
-  /** Returns the reply to a request whose {@link #read} has failed. */
+  @Override
   public Message createReadFailure() {
     return isClosed ? owner.createRedirect(groupId) : createUnavailableError();
   }
@@ -335,6 +349,7 @@ public final class Replica {
       stores.forEach(PointStore::close);
       return;
     }
+    owner.getCacheRegistry().dropBuffer(groupId);
     StateMachine previous = machine;
     machine = owner.factory.createMachine(groupId, machineMetadata, stores);
     long sequence = writeCheckpoint();
@@ -361,14 +376,16 @@ public final class Replica {
     snapshotFetch = null;
   }
 
+  @Override
   public void close() {
     isClosed = true;
     owner.getProbeStates().storeState(groupId, null);
     timer.cancel();
     leadership.close();
     readBarrier.failAll();
+    owner.getCacheRegistry().dropBuffer(groupId);
     machine.close();
-    owner.onReplicaChanged(this);
+    owner.onCopyChanged(this);
   }
 
   private void scheduleFlush() {
@@ -400,7 +417,7 @@ public final class Replica {
     if (Ids.isCell(groupId) && !isClosed) {
       owner.getProbeStates().storeState(groupId, raft.getProbeState());
     }
-    owner.onReplicaChanged(this);
+    owner.onCopyChanged(this);
     readBarrier.completeAppliedIndexes();
     reportHalt();
     leadership.updateRole();
@@ -499,6 +516,7 @@ public final class Replica {
 
     @Override
     public void apply(Entry entry) {
+      owner.getCacheRegistry().recordEntry(groupId, entry);
       if (entry.configuration() != null) {
         publishPlacement(entry.configuration());
         owner.onStructureChanged();
@@ -516,7 +534,7 @@ public final class Replica {
     @Override
     public void onSnapshotRequired(long leaderId, long minIndex) {
       if (snapshotFetch == null) {
-        snapshotFetch = new SnapshotFetch(owner, Replica.this, Ids.getNodeId(leaderId), minIndex);
+        snapshotFetch = new ReplicaFetch(owner, Replica.this, Ids.getNodeId(leaderId), minIndex);
         snapshotFetch.start();
       }
     }

@@ -2,6 +2,7 @@ package dev.coppice.server.replica;
 
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.StoreManifest;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -58,6 +59,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +92,7 @@ public final class ReplicaSet {
   private final GroupFounder founder;
   private final RetainedReplicas retained = new RetainedReplicas(this);
   private final ProbeStates probeStates;
+  private final CacheRegistry cacheRegistry;
   private final SoleVoterCheck soleVoterCheck;
   private final ErasureRule erasureRule;
   private final MembershipLease membershipLease;
@@ -99,7 +102,7 @@ public final class ReplicaSet {
   private final LongSet uncreatedGroupIds = new LongLinkedOpenHashSet();
 
   private Runnable structureListener = () -> {};
-  private Consumer<Replica> changeListener = _ -> {};
+  private Consumer<GroupCopy> changeListener = _ -> {};
   private long nextTransferNanos;
   private boolean isReserveCheckScheduled;
   private boolean isStopping;
@@ -127,6 +130,7 @@ public final class ReplicaSet {
             store.getWal(), context.tuning().getMaxPendingWalBytes(), store::isDiskFull);
     contacts = new PeerContacts(context);
     probeStates = new ProbeStates(contacts.instanceCheck);
+    cacheRegistry = new CacheRegistry(this);
     stalledNodes = new StalledNodes(context.scheduler());
     links = new PeerLinks(context);
     stoppedNodes = new StoppedNodes(context.scheduler());
@@ -162,10 +166,10 @@ public final class ReplicaSet {
   }
 
   /**
-   * Sets the listener that receives a replica before the end of each turn in which it may have
-   * applied an entry, installed a snapshot, or closed.
+   * Sets the listener that receives a copy before the end of each turn in which it may have applied
+   * an entry, installed a snapshot, or closed.
    */
-  public void setChangeListener(Consumer<Replica> changeListener) {
+  public void setChangeListener(Consumer<GroupCopy> changeListener) {
     this.changeListener = changeListener;
   }
 
@@ -219,6 +223,27 @@ public final class ReplicaSet {
     // A follower that cannot write its log falls behind, and each read would wait for its timeout.
     boolean isFallingBehind = store.getWal().isStalled() || isDiskStalled();
     return isFallingBehind && replica.getLeaderRole() == null ? null : replica;
+  }
+
+  /** Returns the replicas and the caches. */
+  public List<GroupCopy> getCopies() {
+    return Stream.concat(replicas.values().stream(), cacheRegistry.getCaches().stream()).toList();
+  }
+
+  /** Returns the local replica or cache, whatever its state. */
+  public @Nullable GroupCopy findCopy(long groupId) {
+    Replica replica = replicas.get(groupId);
+    return replica != null ? replica : cacheRegistry.findCache(groupId);
+  }
+
+  /** Returns the local replica or cache if it can serve reads. */
+  public @Nullable GroupCopy getServingCopy(long groupId) {
+    GroupCopy cache = cacheRegistry.findCache(groupId);
+    return cache != null && cache.isServing() && !isStopping ? cache : getServing(groupId);
+  }
+
+  public CacheRegistry getCacheRegistry() {
+    return cacheRegistry;
   }
 
   /** See {@link DiskMonitor}. */
@@ -541,7 +566,7 @@ public final class ReplicaSet {
     return isDone;
   }
 
-  boolean isStopping() {
+  public boolean isStopping() {
     return isStopping;
   }
 
@@ -556,8 +581,8 @@ public final class ReplicaSet {
     scheduleReserveCheck();
   }
 
-  void onReplicaChanged(Replica replica) {
-    changeListener.accept(replica);
+  void onCopyChanged(GroupCopy copy) {
+    changeListener.accept(copy);
   }
 
   void onStructureChanged() {
@@ -573,7 +598,7 @@ public final class ReplicaSet {
       replicas.remove(replica.getGroupId());
       store.removeReplica(replica.getGroupId(), replica.getRaft().getMemberId());
       replica.close();
-      memory.updateReplica(replica);
+      memory.updateCopy(replica);
       context.counters().increment(Counter.REPLICAS_REMOVED);
       onStructureChanged();
     }
@@ -582,6 +607,16 @@ public final class ReplicaSet {
   /** Verifies and opens the stores of {@code image} off the owner thread. */
   public void openStores(
       long groupId, MachineImage image, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
+    openStores(groupId, image, context.catalog(), onOpened, onCorrupt);
+  }
+
+  /** The same for files of {@code catalog}. */
+  public void openStores(
+      long groupId,
+      MachineImage image,
+      SegmentCatalog catalog,
+      Consumer<List<PointStore>> onOpened,
+      Runnable onCorrupt) {
     int dimension = context.map().getCollectionOf(groupId).dimension();
     var stores = new ArrayList<PointStore>();
     context
@@ -595,7 +630,7 @@ public final class ReplicaSet {
                       PointStore.open(
                           dimension,
                           Ids.isCell(groupId),
-                          context.catalog(),
+                          catalog,
                           context.tuning().store(),
                           manifest));
                 }
@@ -679,6 +714,7 @@ public final class ReplicaSet {
       PersistentState state,
       byte[] metadata,
       List<PointStore> stores) {
+    cacheRegistry.dropCopyState(groupId);
     var replica =
         new Replica(
             this, groupId, memberId, state, factory.createMachine(groupId, metadata, stores));

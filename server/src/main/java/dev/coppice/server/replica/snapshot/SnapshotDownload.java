@@ -11,7 +11,7 @@ import dev.coppice.server.message.SnapshotMessage.ChunkReply;
 import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.runtime.NodeContext;
-import dev.coppice.server.storage.DiskSegmentStorage;
+import dev.coppice.server.storage.IncomingSegment;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.io.UncheckedIOException;
@@ -20,12 +20,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies the files of one snapshot offer to the local disk. Several chunks are requested ahead, so
+ * Copies the files of one snapshot offer to a local storage. Several chunks are requested ahead, so
  * that neither the round trips to a busy source nor the local syncs leave the link idle.
  */
 final class SnapshotDownload {
@@ -62,12 +63,12 @@ final class SnapshotDownload {
 
   /** One range of a file. {@code bytes} is null until it has arrived. */
   private static final class Chunk {
-    final DiskSegmentStorage.Incoming file;
+    final IncomingSegment file;
     final long sourceFileId;
     final boolean isLast;
     byte @Nullable [] bytes;
 
-    Chunk(DiskSegmentStorage.Incoming file, long sourceFileId, boolean isLast) {
+    Chunk(IncomingSegment file, long sourceFileId, boolean isLast) {
       this.file = file;
       this.sourceFileId = sourceFileId;
       this.isLast = isLast;
@@ -75,7 +76,7 @@ final class SnapshotDownload {
   }
 
   private final NodeContext context;
-  private final DiskSegmentStorage segments;
+  private final LongFunction<IncomingSegment> createSegment;
   private final SnapshotBudget budget;
   private final String source;
   private final SnapshotOffer offer;
@@ -83,7 +84,7 @@ final class SnapshotDownload {
   private final BooleanSupplier isCancelled;
   private final Listener listener;
   private final long[] sourceFileIds;
-  private final List<DiskSegmentStorage.Incoming> files = new ArrayList<>();
+  private final List<IncomingSegment> files = new ArrayList<>();
   private final Deque<Chunk> pendingChunks = new ArrayDeque<>();
 
   /** Only the running write task touches it, or the owner thread while there is none. */
@@ -102,7 +103,7 @@ final class SnapshotDownload {
 
   SnapshotDownload(
       NodeContext context,
-      DiskSegmentStorage segments,
+      LongFunction<IncomingSegment> createSegment,
       SnapshotBudget budget,
       String source,
       SnapshotOffer offer,
@@ -110,7 +111,7 @@ final class SnapshotDownload {
       BooleanSupplier isCancelled,
       Listener listener) {
     this.context = context;
-    this.segments = segments;
+    this.createSegment = createSegment;
     this.budget = budget;
     this.source = source;
     this.offer = offer;
@@ -167,7 +168,7 @@ final class SnapshotDownload {
       return;
     }
     if (isCancelled.getAsBoolean()) {
-      failure = "the replica was removed";
+      failure = "the copy is no longer needed";
     }
     if (failure == null) {
       writeReceivedChunks();
@@ -185,7 +186,7 @@ final class SnapshotDownload {
       if (stallTimer != null) {
         stallTimer.cancel();
       }
-      files.forEach(DiskSegmentStorage.Incoming::abort); // A finished file is not affected.
+      files.forEach(IncomingSegment::abort); // A finished file is not affected.
       budget.releaseChunks(
           pendingChunks.size(),
           (int) pendingChunks.stream().filter(chunk -> chunk.bytes == null).count());
@@ -199,7 +200,7 @@ final class SnapshotDownload {
 
   private void requestNextChunk() {
     if (nextOffset == 0) {
-      files.add(segments.createIncoming());
+      files.add(createSegment.apply(offer.fileSizes()[nextFileIndex]));
     }
     long remainingBytes = offer.fileSizes()[nextFileIndex] - nextOffset;
     int byteCount = (int) Math.min(context.tuning().chunkBytes(), remainingBytes);
