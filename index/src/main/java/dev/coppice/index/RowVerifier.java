@@ -30,6 +30,11 @@ final class RowVerifier {
    */
   void copyVector(RowSource source, int row, float[] target, int offset) {
     source.copyVector(row, target, offset);
+    checkRow(source, row);
+  }
+
+  /** Throws a {@link CorruptSegmentException} if the row's vector, id or version is damaged. */
+  void checkRow(RowSource source, int row) {
     if (source instanceof Segment segment && !segment.isRowIntact(row, checksum)) {
       throw new CorruptSegmentException(
           segment.getFileId(), "row=%d fails its checksum".formatted(row));

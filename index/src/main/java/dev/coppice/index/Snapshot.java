@@ -73,6 +73,11 @@ public final class Snapshot {
     return new RowCursor(views);
   }
 
+  /** Returns a cursor positioned before the lowest unsigned id that is at least {@code firstId}. */
+  public IdOrderCursor openIdOrderCursor(long firstId) {
+    return new IdOrderCursor(views, firstId);
+  }
+
   /** Describes this view. The files it names exist at least until {@link #release}. */
   public StoreManifest createManifest() {
     List<StoreManifest.SegmentEntry> entries = new ArrayList<>();

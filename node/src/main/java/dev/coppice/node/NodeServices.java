@@ -1,5 +1,6 @@
 package dev.coppice.node;
 
+import dev.coppice.protocol.message.LookupMessage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
@@ -93,7 +94,7 @@ import dev.coppice.server.storage.Disk;
 import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
 import dev.coppice.server.write.ShardMemory;
-import dev.coppice.server.write.ShardReader;
+import dev.coppice.server.lookup.ShardReader;
 import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -303,8 +304,7 @@ final class NodeServices implements GroupFactory {
       case RelayedWrite relayed ->
           context.caller().relayRequest(relayed.nodeId(), relayed.write(), request);
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
-      case GetRequest get -> shardReader.getPoint(get, request);
-      case ExportRequest export -> shardReader.exportPage(export, request);
+      case LookupMessage lookup -> shardReader.handleRequest(lookup, request);
       // It follows the eviction check, because an evicted seed's map names groups that are gone.
       case JoinRequest join ->
           request.reply(new JoinReply(self, MapServer.createJoinDelta(context.map())));

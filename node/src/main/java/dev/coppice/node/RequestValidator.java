@@ -1,5 +1,7 @@
 package dev.coppice.node;
 
+import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
+import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -71,10 +73,11 @@ final class RequestValidator {
       }
       case WriteRequest write -> checkWrite(write, settings);
       case RelayedWrite relayed -> checkWrite(relayed.write(), settings);
-      case ExportRequest export
-          when export.shardIndex() < 0 || export.shardIndex() >= settings.shardCount() ->
+      case GetPointsRequest get when get.ids().length > Limits.MAX_IDS_PER_SHARD_GET ->
+          throw Limits.createInvalidArgument("the request has %d ids; the limit is %d".formatted(get.ids().length, Limits.MAX_IDS_PER_SHARD_GET));
+      case ShardLookup lookup when lookup.shardIndex() < 0 || lookup.shardIndex() >= settings.shardCount() ->
           throw Limits.createInvalidArgument(
-              "shardIndex=%d does not exist".formatted(export.shardIndex()));
+              "shardIndex=%d does not exist".formatted(lookup.shardIndex()));
       case PartitionRequest partition -> checkPartition(partition, settings);
       default -> {}
     }

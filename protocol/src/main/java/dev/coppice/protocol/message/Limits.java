@@ -15,6 +15,10 @@ public final class Limits {
   /** For the vectors and payloads together. With the ids, such a request fits a frame. */
   public static final int MAX_POINT_BYTES_PER_REQUEST = Float.BYTES * MAX_COMPONENTS_PER_REQUEST;
 
+  /** A node looks these up in one turn of its event loop. A client divides a larger get. */
+  public static final int MAX_IDS_PER_SHARD_GET = 1024;
+
+  public static final int MAX_SCROLL_LIMIT = 10_000;
   public static final int MAX_TIMEOUT_MILLIS = 60_000;
 
   /** The most queries that one request may report as demand. */

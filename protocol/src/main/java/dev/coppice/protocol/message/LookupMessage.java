@@ -1,16 +1,44 @@
 package dev.coppice.protocol.message;
 
+import dev.coppice.payload.Payloads;
+import dev.coppice.payload.Condition;
 import dev.coppice.protocol.codec.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads of an ID shard: gets and exports. */
+/** Reads of an ID shard: gets, scrolls and exports. */
 public sealed interface LookupMessage extends ClientMessage {
+  /** A request that names its ID shard. */
+  sealed interface ShardLookup extends LookupMessage {
+    int shardIndex();
+  }
+
   /** Reads one point from its ID shard. */
   record GetRequest(long id) implements LookupMessage {}
 
-  /** The vector, or null if the id is absent. */
-  record GetReply(float @Nullable [] vector) implements LookupMessage {}
+  /** The vector, or null if the id is absent, and the payload of the same version. */
+  record GetReply(float @Nullable [] vector, @Added byte[] payload) implements LookupMessage {
+public GetReply(float @Nullable [] vector) { this(vector, Payloads.NONE); } }
+
+  /** Points, with those of their vectors and payloads that a {@link Projection} asks for. */
+  record PointRows(long[] ids, float[] vectors, List<byte[]> payloads) {}
+
+  /** Reads points of one ID shard. */
+  record GetPointsRequest(int shardIndex, long[] ids, Projection projection) implements ShardLookup {}
+
+  /** The points among the first {@code readCount} ids, in their order. The others did not fit. */
+  record GetPointsReply(PointRows points, int readCount) implements LookupMessage {}
+
+  /**
+   * Reads up to {@code limit} matching points in the order of their unsigned ids, from {@code firstId} on.
+   *
+   * @param condition null matches every point
+   * @param projection null if the points are only counted
+   */
+  record ScrollRequest(int shardIndex, @Nullable Condition condition, long firstId, int limit, @Nullable Projection projection) implements ShardLookup {}
+
+  /** All matches below {@code nextId}, or all that remain unless {@code hasMore}. There may be none. */
+  record ScrollReply(PointRows points, long matchCount, boolean hasMore, long nextId) implements LookupMessage {}
 
   /** Restarts the timeout of an export cursor, or closes the cursor. */
   enum CursorAction {
@@ -28,8 +56,7 @@ public sealed interface LookupMessage extends ClientMessage {
       int shardIndex,
       long cursorId,
       @Added @Nullable CursorAction action,
-      @Added boolean acceptsPayloads)
-      implements LookupMessage {
+      @Added boolean acceptsPayloads) implements ShardLookup {
     public ExportRequest(int shardIndex, long cursorId, @Nullable CursorAction action) {
       this(shardIndex, cursorId, action, /* acceptsPayloads= */ true);
     }

@@ -1,5 +1,6 @@
 package dev.coppice.repair.eviction;
 
+import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -104,7 +105,7 @@ public final class RepairFence {
       case GetRequest get ->
           checkReadable(
               map.getCollections().getRecord(collectionId).spec().findShardIndex(get.id()));
-      case ExportRequest export -> checkReadable(export.shardIndex());
+      case ShardLookup lookup -> checkReadable(lookup.shardIndex());
       case WriteRequest write -> checkWritable(write);
       default -> null;
     };

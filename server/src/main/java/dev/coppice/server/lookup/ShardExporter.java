@@ -1,4 +1,4 @@
-package dev.coppice.server.write;
+package dev.coppice.server.lookup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -32,15 +32,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Serves gets and exports from the local replicas of ID shards. */
-public final class ShardReader {
+/** Serves the pages of exports, each of which reads one snapshot of an ID shard. */
+final class ShardExporter {
   private static final long CURSOR_TIMEOUT_NANOS = SECONDS.toNanos(60);
   private static final int MAX_CURSOR_COUNT = 64;
 
   private record Export(Snapshot snapshot, RowCursor cursor, long lastUseNanos) {}
 
   private final NodeContext context;
-  private final ReplicaSet replicas;
+  private final ShardAccess access;
 
   /** Each page gets a new cursor id, so a request whose reply was lost cannot skip a page. */
   private final Long2ObjectMap<Export> exports = new Long2ObjectLinkedOpenHashMap<>();
@@ -51,81 +51,12 @@ public final class ShardReader {
    */
   private int openPageCount;
 
-  public ShardReader(NodeContext context, ReplicaSet replicas) {
+  ShardExporter(NodeContext context, ShardAccess access) {
     this.context = context;
-    this.replicas = replicas;
+    this.access = access;
   }
 
-  public void getPoint(GetRequest message, Request request) {
-    int shardIndex =
-        context
-            .map()
-            .getCollections()
-            .getRecord(request.getCollectionId())
-            .spec()
-            .findShardIndex(message.id());
-    replicas.runAfterPrefetch(
-        Ids.getShardGroupId(shardIndex),
-        () -> new long[] {message.id()},
-        () -> readShard(shardIndex, request, replica -> readPoint(replica, message, request)));
-  }
-
-  private void readPoint(Replica replica, GetRequest message, Request request) {
-    var shard = (IdShard) replica.getMachine();
-    Intent intent = shard.findOpenIntent(message.id());
-    if (intent == null) {
-      Row row = shard.getRows().find(message.id());
-      request.reply(new GetReply(row == null ? null : row.vector()));
-      return;
-    }
-    var barrier =
-        new IntentBarrier(
-            context.scheduler(),
-            replica,
-            List.of(intent),
-            isApplied ->
-                request.reply(
-                    isApplied ? new GetReply(intent.newVector()) : createFailure(replica, intent)));
-    // Deferred, because a read may complete inside a call of the Raft node.
-    context.scheduler().defer(barrier::start);
-    forwardToLeader(replica, message, request, barrier);
-  }
-
-  private static Message createFailure(Replica replica, Intent intent) {
-    return replica.isClosed()
-        ? replica.createReadFailure()
-        : new ErrorReply(
-            ErrorCode.UNAVAILABLE,
-            "id=%s has an unfinished write, whose cell is unavailable or has not answered in time"
-                .formatted(Long.toUnsignedString(intent.id())));
-  }
-
-  /** A follower learns of a completion up to 500 ms after the write's acknowledgment. */
-  private void forwardToLeader(
-      Replica replica, GetRequest message, Request request, IntentBarrier barrier) {
-    long leaderNodeId = replicas.createRedirect(replica.getGroupId()).leaderNodeId();
-    String address = context.map().getAddress(leaderNodeId);
-    if (address == null || leaderNodeId == context.nodeId()) {
-      return;
-    }
-    context
-        .rpc()
-        .call(
-            address,
-            message,
-            IntentBarrier.TIMEOUT_NANOS,
-            reply -> {
-              boolean isFinal =
-                  reply instanceof GetReply
-                      || (reply instanceof ErrorReply error
-                          && error.code() == ErrorCode.UNAVAILABLE);
-              if (isFinal && barrier.tryCancel()) {
-                request.reply(reply);
-              }
-            });
-  }
-
-  public void exportPage(ExportRequest message, Request request) {
+  void exportPage(ExportRequest message, Request request) {
     if (message.cursorId() != 0 || message.action() != null) {
       Export export = exports.remove(message.cursorId());
       if (export == null) {
@@ -141,7 +72,7 @@ public final class ShardReader {
         readPage(export.snapshot(), export.cursor(), request);
       }
     } else {
-      readShard(message.shardIndex(), request, replica -> startExport(replica, request));
+      access.readShard(message.shardIndex(), request, replica -> startExport(replica, request));
     }
   }
 
@@ -151,75 +82,26 @@ public final class ShardReader {
       request.replyError(
           ErrorCode.OVERLOADED, "the node already serves %d exports".formatted(exportCount));
     } else {
-      var shard = (IdShard) replica.getMachine();
-      Snapshot snapshot = shard.getRows().acquireSnapshot();
       openPageCount++;
-      var barrier =
-          new IntentBarrier(
-              context.scheduler(),
-              replica,
-              shard.getOpenIntents(),
-              isApplied -> {
-                if (isApplied) {
-                  openPageCount--;
-                  readPage(snapshot, snapshot.openCursor(), request);
-                } else {
-                  replica.read(
-                      hasMajority -> refuseExport(hasMajority, replica, snapshot, request));
-                }
-              });
-      context.scheduler().defer(barrier::start);
+      access.acquireSnapshot(
+          replica,
+          snapshot -> {
+            openPageCount--;
+            readPage(snapshot, snapshot.openCursor(), request);
+          },
+          refusal -> {
+            openPageCount--;
+            request.reply(refusal);
+          });
     }
   }
 
-  /**
-   * Clients retry {@code OVERLOADED} and keep its message, whereas they report a repeated {@code
-   * UNAVAILABLE} as the loss of the shard's majority.
-   */
-  private void refuseExport(
-      boolean hasMajority, Replica replica, Snapshot snapshot, Request request) {
-    openPageCount--;
-    snapshot.release();
-    if (hasMajority) {
-      request.replyError(
-          ErrorCode.OVERLOADED,
-          "%s has an unfinished write, whose cell is unavailable or has not answered in time"
-              .formatted(Ids.formatGroup(replica.getGroupId())));
-    } else {
-      request.reply(replica.createReadFailure());
-    }
-  }
-
-  public void expireCursors() {
+  void expireCursors() {
     for (long cursorId : exports.keySet().toLongArray()) {
       if (context.nanoTime() - exports.get(cursorId).lastUseNanos() > CURSOR_TIMEOUT_NANOS) {
         exports.remove(cursorId).snapshot().release();
       }
     }
-  }
-
-  private void readShard(int shardIndex, Request request, Consumer<Replica> onReady) {
-    long groupId = Ids.getShardGroupId(shardIndex);
-    Replica replica = replicas.getServing(groupId);
-    if (replica == null) {
-      request.reply(replicas.createRedirect(groupId));
-    } else {
-      replica.read(
-          request,
-          () -> {
-            try {
-              onReady.accept(replica);
-            } catch (CorruptSegmentException corruption) {
-              reportCorruption(corruption, request);
-            }
-          });
-    }
-  }
-
-  private void reportCorruption(CorruptSegmentException corruption, Request request) {
-    // Deferred, because a read may complete inside a call of the Raft node.
-    context.scheduler().defer(() -> replicas.getScrubber().removeUsers(corruption.getFileId()));
-    request.replyError(ErrorCode.UNAVAILABLE, "a replica is damaged: " + corruption.getMessage());
   }
 
   private void readPage(Snapshot snapshot, RowCursor cursor, Request request) {
@@ -238,7 +120,7 @@ public final class ShardReader {
               } catch (CorruptSegmentException corruption) {
                 return () -> {
                   snapshot.release();
-                  reportCorruption(corruption, request);
+                  access.reportCorruption(corruption, request);
                 };
               }
             },

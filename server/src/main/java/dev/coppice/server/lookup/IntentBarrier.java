@@ -1,5 +1,6 @@
-package dev.coppice.server.write;
+package dev.coppice.server.lookup;
 
+import dev.coppice.server.write.ShardLeader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 

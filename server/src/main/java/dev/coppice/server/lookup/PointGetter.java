@@ -1,0 +1,125 @@
+package dev.coppice.server.lookup;
+
+import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.LookupMessage;
+import dev.coppice.protocol.message.LookupMessage.GetPointsReply;
+import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
+import dev.coppice.protocol.message.LookupMessage.GetReply;
+import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.idshard.Intent;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Reads points by id, on any replica of their ID shard. */
+final class PointGetter {
+  private final NodeContext context;
+  private final ReplicaSet replicas;
+  private final ShardAccess access;
+
+  PointGetter(NodeContext context, ReplicaSet replicas, ShardAccess access) {
+    this.context = context;
+    this.replicas = replicas;
+    this.access = access;
+  }
+
+  void getPoint(GetRequest message, Request request) {
+    int shardIndex =
+        context.map().getCollections().getRecord(request.getCollectionId()).spec().findShardIndex(message.id());
+    long[] ids = {message.id()};
+    readShard(
+        shardIndex,
+        ids,
+        request,
+        replica -> {
+          Row row = ((IdShard) replica.getMachine()).getRows().find(message.id());
+          var reply = row == null ? new GetReply(null) : new GetReply(row.vector(), row.payload());
+          sendReply(replica, ids, reply, request);
+        });
+  }
+
+  void getPoints(GetPointsRequest message, Request request) {
+    readShard(message.shardIndex(), message.ids(), request, replica -> readPoints(replica, message, request));
+  }
+
+  private void readShard(int shardIndex, long[] ids, Request request, Consumer<Replica> onReady) {
+    replicas.runAfterPrefetch(
+        Ids.getShardGroupId(shardIndex), () -> ids, () -> access.readShard(shardIndex, request, onReady));
+  }
+
+  private void readPoints(Replica replica, GetPointsRequest message, Request request) {
+    var rows = new PointRowsBuilder(message.projection(), context.tuning().chunkBytes());
+    int readCount = 0;
+    while (readCount < message.ids().length && !rows.isFull()) {
+      Row row = ((IdShard) replica.getMachine()).getRows().find(message.ids()[readCount++]);
+      if (row != null) {
+        rows.addPoint(row.id(), row.vector(), row.payload());
+      }
+    }
+    sendReply(replica, Arrays.copyOf(message.ids(), readCount), new GetPointsReply(rows.build(), readCount), request);
+  }
+
+  /** Sends {@code reply}, which has just been read, once the cells have the writes of {@code ids}. */
+  private void sendReply(Replica replica, long[] ids, Message reply, Request request) {
+    var shard = (IdShard) replica.getMachine();
+    List<Intent> intents = Arrays.stream(ids).mapToObj(shard::findOpenIntent).filter(Objects::nonNull).toList();
+    if (intents.isEmpty()) {
+      request.reply(reply);
+      return;
+    }
+    var barrier =
+        new IntentBarrier(
+            context.scheduler(),
+            replica,
+            intents,
+            isApplied -> request.reply(isApplied ? reply : createFailure(replica, intents)));
+    // Deferred, because a read may complete inside a call of the Raft node.
+    context.scheduler().defer(barrier::start);
+    forwardToLeader(replica, request, barrier);
+  }
+
+  private static Message createFailure(Replica replica, List<Intent> intents) {
+    var shard = (IdShard) replica.getMachine();
+    Intent intent = intents.stream().filter(shard::isOpen).findFirst().orElse(intents.getFirst());
+    return replica.isClosed()
+        ? replica.createReadFailure()
+        : new ErrorReply(
+            ErrorCode.UNAVAILABLE,
+            "id=%s has an unfinished write, whose cell is unavailable or has not answered in time"
+                .formatted(Long.toUnsignedString(intent.id())));
+  }
+
+  /** A follower learns of a completion up to 500 ms after the write's acknowledgment. */
+  private void forwardToLeader(Replica replica, Request request, IntentBarrier barrier) {
+    long leaderNodeId = replicas.createRedirect(replica.getGroupId()).leaderNodeId();
+    String address = context.map().getAddress(leaderNodeId);
+    if (address == null || leaderNodeId == context.nodeId()) {
+      return;
+    }
+    context
+        .rpc()
+        .call(
+            address,
+            request.getMessage(),
+            IntentBarrier.TIMEOUT_NANOS,
+            reply -> {
+              boolean isFinal =
+                  reply instanceof LookupMessage
+                      || (reply instanceof ErrorReply error
+                          && error.code() == ErrorCode.UNAVAILABLE);
+              if (isFinal && barrier.tryCancel()) {
+                request.reply(reply);
+              }
+            });
+  }
+}

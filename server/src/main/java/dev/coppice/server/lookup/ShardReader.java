@@ -1,0 +1,41 @@
+package dev.coppice.server.lookup;
+
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.LookupMessage;
+import dev.coppice.protocol.message.LookupMessage.ExportRequest;
+import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
+import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.LookupMessage.ScrollRequest;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.NodeContext;
+
+/** Serves lookups from the local replicas of ID shards. */
+public final class ShardReader {
+  private final PointGetter getter;
+  private final ShardScroller scroller;
+  private final ShardExporter exporter;
+
+  public ShardReader(NodeContext context, ReplicaSet replicas) {
+    var access = new ShardAccess(context, replicas);
+    getter = new PointGetter(context, replicas, access);
+    scroller = new ShardScroller(context, access);
+    exporter = new ShardExporter(context, access);
+  }
+
+  public void handleRequest(LookupMessage message, Request request) {
+    switch (message) {
+      case GetRequest get -> getter.getPoint(get, request);
+      case GetPointsRequest get -> getter.getPoints(get, request);
+      case ScrollRequest scroll -> scroller.readPage(scroll, request);
+      case ExportRequest export -> exporter.exportPage(export, request);
+      default ->
+          request.replyError(
+              ErrorCode.INVALID_ARGUMENT, message.getClass().getSimpleName() + " is not a request");
+    }
+  }
+
+  public void expireCursors() {
+    exporter.expireCursors();
+  }
+}
