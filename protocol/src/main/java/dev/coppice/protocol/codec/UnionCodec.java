@@ -1,5 +1,6 @@
 package dev.coppice.protocol.codec;
 
+import dev.coppice.protocol.message.Extensible;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
