@@ -24,9 +24,11 @@ public GetReply(float @Nullable [] vector) { this(vector, Payloads.NONE); } }
   record PointRows(long[] ids, float[] vectors, List<byte[]> payloads) {}
 
   /** Reads points of one ID shard. */
+  @Added
   record GetPointsRequest(int shardIndex, long[] ids, Projection projection) implements ShardLookup {}
 
   /** The points among the first {@code readCount} ids, in their order. The others did not fit. */
+  @Added
   record GetPointsReply(PointRows points, int readCount) implements LookupMessage {}
 
   /**
@@ -35,9 +37,11 @@ public GetReply(float @Nullable [] vector) { this(vector, Payloads.NONE); } }
    * @param condition null matches every point
    * @param projection null if the points are only counted
    */
+  @Added
   record ScrollRequest(int shardIndex, @Nullable Condition condition, long firstId, int limit, @Nullable Projection projection) implements ShardLookup {}
 
   /** All matches below {@code nextId}, or all that remain unless {@code hasMore}. There may be none. */
+  @Added
   record ScrollReply(PointRows points, long matchCount, boolean hasMore, long nextId) implements LookupMessage {}
 
   /** Restarts the timeout of an export cursor, or closes the cursor. */
