@@ -1,6 +1,5 @@
 package dev.coppice.node;
 
-import dev.coppice.protocol.message.LookupMessage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
@@ -20,8 +19,7 @@ import dev.coppice.protocol.message.AdminMessage.StatusReply;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.LookupMessage.ExportRequest;
-import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.LookupMessage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
@@ -48,6 +46,7 @@ import dev.coppice.server.health.MeasuredWrite;
 import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.health.StatusSurvey;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.lookup.ShardReader;
 import dev.coppice.server.loop.OwnerServices;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
@@ -94,7 +93,6 @@ import dev.coppice.server.storage.Disk;
 import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
 import dev.coppice.server.write.ShardMemory;
-import dev.coppice.server.lookup.ShardReader;
 import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
 import java.util.function.Consumer;

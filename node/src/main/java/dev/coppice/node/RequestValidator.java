@@ -1,7 +1,5 @@
 package dev.coppice.node;
 
-import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
-import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -16,7 +14,8 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
-import dev.coppice.protocol.message.LookupMessage.ExportRequest;
+import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
+import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
@@ -74,8 +73,11 @@ final class RequestValidator {
       case WriteRequest write -> checkWrite(write, settings);
       case RelayedWrite relayed -> checkWrite(relayed.write(), settings);
       case GetPointsRequest get when get.ids().length > Limits.MAX_IDS_PER_SHARD_GET ->
-          throw Limits.createInvalidArgument("the request has %d ids; the limit is %d".formatted(get.ids().length, Limits.MAX_IDS_PER_SHARD_GET));
-      case ShardLookup lookup when lookup.shardIndex() < 0 || lookup.shardIndex() >= settings.shardCount() ->
+          throw Limits.createInvalidArgument(
+              "the request has %d ids; the limit is %d"
+                  .formatted(get.ids().length, Limits.MAX_IDS_PER_SHARD_GET));
+      case ShardLookup lookup
+          when lookup.shardIndex() < 0 || lookup.shardIndex() >= settings.shardCount() ->
           throw Limits.createInvalidArgument(
               "shardIndex=%d does not exist".formatted(lookup.shardIndex()));
       case PartitionRequest partition -> checkPartition(partition, settings);

@@ -1,7 +1,7 @@
 package dev.coppice.protocol.message;
 
-import dev.coppice.payload.Payloads;
 import dev.coppice.payload.Condition;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.codec.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,31 +18,45 @@ public sealed interface LookupMessage extends ClientMessage {
 
   /** The vector, or null if the id is absent, and the payload of the same version. */
   record GetReply(float @Nullable [] vector, @Added byte[] payload) implements LookupMessage {
-public GetReply(float @Nullable [] vector) { this(vector, Payloads.NONE); } }
+    public GetReply(float @Nullable [] vector) {
+      this(vector, Payloads.NONE);
+    }
+  }
 
   /** Points, with those of their vectors and payloads that a {@link Projection} asks for. */
   record PointRows(long[] ids, float[] vectors, List<byte[]> payloads) {}
 
   /** Reads points of one ID shard. */
   @Added
-  record GetPointsRequest(int shardIndex, long[] ids, Projection projection) implements ShardLookup {}
+  record GetPointsRequest(int shardIndex, long[] ids, Projection projection)
+      implements ShardLookup {}
 
   /** The points among the first {@code readCount} ids, in their order. The others did not fit. */
   @Added
   record GetPointsReply(PointRows points, int readCount) implements LookupMessage {}
 
   /**
-   * Reads up to {@code limit} matching points in the order of their unsigned ids, from {@code firstId} on.
+   * Reads up to {@code limit} matching points in the order of their unsigned ids, from {@code
+   * firstId} on.
    *
    * @param condition null matches every point
    * @param projection null if the points are only counted
    */
   @Added
-  record ScrollRequest(int shardIndex, @Nullable Condition condition, long firstId, int limit, @Nullable Projection projection) implements ShardLookup {}
+  record ScrollRequest(
+      int shardIndex,
+      @Nullable Condition condition,
+      long firstId,
+      int limit,
+      @Nullable Projection projection)
+      implements ShardLookup {}
 
-  /** All matches below {@code nextId}, or all that remain unless {@code hasMore}. There may be none. */
+  /**
+   * All matches below {@code nextId}, or all that remain unless {@code hasMore}. There may be none.
+   */
   @Added
-  record ScrollReply(PointRows points, long matchCount, boolean hasMore, long nextId) implements LookupMessage {}
+  record ScrollReply(PointRows points, long matchCount, boolean hasMore, long nextId)
+      implements LookupMessage {}
 
   /** Restarts the timeout of an export cursor, or closes the cursor. */
   enum CursorAction {
@@ -60,7 +74,8 @@ public GetReply(float @Nullable [] vector) { this(vector, Payloads.NONE); } }
       int shardIndex,
       long cursorId,
       @Added @Nullable CursorAction action,
-      @Added boolean acceptsPayloads) implements ShardLookup {
+      @Added boolean acceptsPayloads)
+      implements ShardLookup {
     public ExportRequest(int shardIndex, long cursorId, @Nullable CursorAction action) {
       this(shardIndex, cursorId, action, /* acceptsPayloads= */ true);
     }

@@ -1,6 +1,5 @@
 package dev.coppice.repair.eviction;
 
-import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -13,8 +12,8 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
-import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;

@@ -1,6 +1,5 @@
 package dev.coppice.server.lookup;
 
-import dev.coppice.server.write.ShardLeader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,6 +7,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.replica.Replica;
+import dev.coppice.server.write.ShardLeader;
 import dev.coppice.server.write.intent.CellMonitor;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;

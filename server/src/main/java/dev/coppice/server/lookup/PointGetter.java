@@ -35,7 +35,12 @@ final class PointGetter {
 
   void getPoint(GetRequest message, Request request) {
     int shardIndex =
-        context.map().getCollections().getRecord(request.getCollectionId()).spec().findShardIndex(message.id());
+        context
+            .map()
+            .getCollections()
+            .getRecord(request.getCollectionId())
+            .spec()
+            .findShardIndex(message.id());
     long[] ids = {message.id()};
     readShard(
         shardIndex,
@@ -49,12 +54,18 @@ final class PointGetter {
   }
 
   void getPoints(GetPointsRequest message, Request request) {
-    readShard(message.shardIndex(), message.ids(), request, replica -> readPoints(replica, message, request));
+    readShard(
+        message.shardIndex(),
+        message.ids(),
+        request,
+        replica -> readPoints(replica, message, request));
   }
 
   private void readShard(int shardIndex, long[] ids, Request request, Consumer<Replica> onReady) {
     replicas.runAfterPrefetch(
-        Ids.getShardGroupId(shardIndex), () -> ids, () -> access.readShard(shardIndex, request, onReady));
+        Ids.getShardGroupId(shardIndex),
+        () -> ids,
+        () -> access.readShard(shardIndex, request, onReady));
   }
 
   private void readPoints(Replica replica, GetPointsRequest message, Request request) {
@@ -66,13 +77,20 @@ final class PointGetter {
         rows.addPoint(row.id(), row.vector(), row.payload());
       }
     }
-    sendReply(replica, Arrays.copyOf(message.ids(), readCount), new GetPointsReply(rows.build(), readCount), request);
+    sendReply(
+        replica,
+        Arrays.copyOf(message.ids(), readCount),
+        new GetPointsReply(rows.build(), readCount),
+        request);
   }
 
-  /** Sends {@code reply}, which has just been read, once the cells have the writes of {@code ids}. */
+  /**
+   * Sends {@code reply}, which has just been read, once the cells have the writes of {@code ids}.
+   */
   private void sendReply(Replica replica, long[] ids, Message reply, Request request) {
     var shard = (IdShard) replica.getMachine();
-    List<Intent> intents = Arrays.stream(ids).mapToObj(shard::findOpenIntent).filter(Objects::nonNull).toList();
+    List<Intent> intents =
+        Arrays.stream(ids).mapToObj(shard::findOpenIntent).filter(Objects::nonNull).toList();
     if (intents.isEmpty()) {
       request.reply(reply);
       return;

@@ -3,26 +3,17 @@ package dev.coppice.server.lookup;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.CorruptSegmentException;
-import dev.coppice.index.Row;
 import dev.coppice.index.RowCursor;
 import dev.coppice.index.Snapshot;
-import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage.CursorAction;
 import dev.coppice.protocol.message.LookupMessage.ExportReply;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
-import dev.coppice.protocol.message.LookupMessage.GetReply;
-import dev.coppice.protocol.message.LookupMessage.GetRequest;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Workers;
-import dev.coppice.server.idshard.IdShard;
-import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.replica.Replica;
-import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -30,7 +21,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Serves the pages of exports, each of which reads one snapshot of an ID shard. */
 final class ShardExporter {

@@ -52,7 +52,8 @@ final class ShardScroller {
   private void openPage(Replica replica, ScrollRequest message, Request request) {
     if (openPageCount >= MAX_OPEN_PAGE_COUNT) {
       request.replyError(
-          ErrorCode.OVERLOADED, "the node already serves %d scrolls and counts".formatted(openPageCount));
+          ErrorCode.OVERLOADED,
+          "the node already serves %d scrolls and counts".formatted(openPageCount));
     } else if (!access.redirectIfBehind(replica, request)) {
       openPageCount++;
       access.acquireSnapshot(

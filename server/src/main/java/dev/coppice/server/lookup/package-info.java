@@ -1,5 +1,6 @@
 /**
- * Reads of ID shards: gets, scrolls, counts and exports. {@link dev.coppice.server.lookup.ShardReader} is the entry point.
+ * Reads of ID shards: gets, scrolls, counts and exports. {@link
+ * dev.coppice.server.lookup.ShardReader} is the entry point.
  */
 @NullMarked
 package dev.coppice.server.lookup;
