@@ -165,7 +165,7 @@ final class NodeServices implements GroupFactory {
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
     coordinator = new QueryCoordinator(context, scanService, admission);
-    probeResponder = new ProbeResponder( replicas.getProbeStates());
+    probeResponder = new ProbeResponder(replicas.getProbeStates());
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     purger = new Purger(replicas);

@@ -246,7 +246,7 @@ final class Progress {
   }
 
   /** Sends whatever is due. */
-void poll(long nowNanos) {
+  void poll(long nowNanos) {
     boolean isCommitAwaited = !isRecovered();
     if (nextIndex <= log.getCompactedIndex()) {
       nextIndex = log.getCompactedIndex() + 1;
@@ -273,8 +273,7 @@ void poll(long nowNanos) {
       // must still arrive before the member pings for it.
       boolean isAwaited =
           hasEntries || isCommitAwaited || sentCommitIndex < log.getConfigurationIndex();
-      long dueNanos =
-          lastSendNanos + (isAwaited ? 0 : replica.getRetryIntervalNanos() / 2);
+      long dueNanos = lastSendNanos + (isAwaited ? 0 : replica.getRetryIntervalNanos() / 2);
       if (isSendForced || nowNanos >= dueNanos) {
         do {
           sendAppend(nowNanos, isCommitAwaited);

@@ -1,7 +1,6 @@
 package dev.coppice.raft;
 
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Timeouts and limits.
@@ -9,7 +8,6 @@ import java.util.concurrent.TimeUnit;
  * @param minElectionTimeoutNanos lower bound of the randomized election timeout
  * @param maxElectionTimeoutNanos exclusive upper bound of the randomized election timeout
  * @param maxProbeIntervalNanos limit of the exponential backoff towards an unresponsive member
- 
  * @param maxAppendBytes size limit of one append message, which always holds at least one entry
  * @param maxInflightBytes limit of the unacknowledged entries per member
  * @param maxRetainedBytes limit of the applied entries that are kept for lagging members
@@ -20,7 +18,6 @@ public record RaftOptions(
     long minElectionTimeoutNanos,
     long maxElectionTimeoutNanos,
     long maxProbeIntervalNanos,
-    
     long maxAppendBytes,
     long maxInflightBytes,
     long maxRetainedBytes,
@@ -31,7 +28,6 @@ public record RaftOptions(
     requireAtLeast("minElectionTimeoutNanos", minElectionTimeoutNanos, 1_000_000);
     requireAtLeast("maxElectionTimeoutNanos", maxElectionTimeoutNanos, minElectionTimeoutNanos + 1);
     requireAtLeast("maxProbeIntervalNanos", maxProbeIntervalNanos, minElectionTimeoutNanos);
-    
 
     requireAtLeast("maxAppendBytes", maxAppendBytes, 1);
     requireAtLeast("maxInflightBytes", maxInflightBytes, maxAppendBytes);
@@ -45,7 +41,6 @@ public record RaftOptions(
         Duration.ofMillis(250).toNanos(),
         Duration.ofMillis(400).toNanos(),
         Duration.ofSeconds(2).toNanos(),
-        
         1 << 20,
         4 << 20,
         8 << 20,
@@ -58,7 +53,6 @@ public record RaftOptions(
         minNanos,
         maxNanos,
         Math.max(maxProbeIntervalNanos, minNanos),
-        
         maxAppendBytes,
         maxInflightBytes,
         maxRetainedBytes,
@@ -72,7 +66,6 @@ public record RaftOptions(
         minElectionTimeoutNanos,
         maxElectionTimeoutNanos,
         maxProbeIntervalNanos,
-        
         appendBytes,
         inflightBytes,
         retainedBytes,

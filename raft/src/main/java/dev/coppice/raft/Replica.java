@@ -8,7 +8,6 @@ import java.util.stream.LongStream;
 
 /** The state that all roles of one member share. */
 final class Replica {
-  
 
   /** The deadline of a timer that is not running. */
   static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -208,10 +207,13 @@ final class Replica {
   }
 
   /**
-   * Returns the interval at which this member repeats an unanswered request. One without a configuration waits for the leader to send it one.
+   * Returns the interval at which this member repeats an unanswered request. One without a
+   * configuration waits for the leader to send it one.
    */
   long getRequestIntervalNanos() {
-    return getConfiguration().voters().length == 0 ? options.minElectionTimeoutNanos() : getRetryIntervalNanos();
+    return getConfiguration().voters().length == 0
+        ? options.minElectionTimeoutNanos()
+        : getRetryIntervalNanos();
   }
 
   void advanceTerm(long newTerm) {

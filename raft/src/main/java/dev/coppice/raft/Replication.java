@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's streams to all other members, and the quorums over them. Only voters count. */
 final class Replication {
-  
 
   /** A leader steps down when a quorum has been unresponsive for this many election timeouts. */
   private static final int QUORUM_TIMEOUT_FACTOR = 2;
@@ -161,7 +160,7 @@ final class Replication {
   }
 
   void sendAppends(long nowNanos) {
-    
+
     for (Progress progress : progressByMemberId.values()) {
       boolean isVoter = replica.isQuorumVoter(progress.memberId);
       // The first message creates a learner, which nothing would remove if its addition were lost.

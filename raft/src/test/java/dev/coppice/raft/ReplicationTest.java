@@ -25,8 +25,6 @@ final class ReplicationTest {
     assertThat(group.getNode(2).getLogBytes()).isZero();
   }
 
-  
-
   @Test
   void entriesWaitUntilTheHostCanSendThem() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 50);

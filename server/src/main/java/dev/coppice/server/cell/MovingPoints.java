@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Prepares one replica of a donor for the seal, off the owner thread. It affects only latency.
  *
  * <p>The points are classified when the handoff begins and new ones at intervals, so that applying
- * the seal has almost none left. A cell with caches also rewrites its large segments without
- * the moving points, because scanning them as deleted rows would add half to its load.
+ * the seal has almost none left. A cell with caches also rewrites its large segments without the
+ * moving points, because scanning them as deleted rows would add half to its load.
  */
 public final class MovingPoints {
   private static final long CLASSIFICATION_INTERVAL_NANOS = MILLISECONDS.toNanos(250);

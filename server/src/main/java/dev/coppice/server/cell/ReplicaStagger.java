@@ -2,12 +2,11 @@ package dev.coppice.server.cell;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.runtime.NodeContext;
 
 /**
- * Spreads the expensive background work of a cell with caches over time. Its copies apply the
- * same log, so they would otherwise all slow down at once and leave routers no better choice.
+ * Spreads the expensive background work of a cell with caches over time. Its copies apply the same
+ * log, so they would otherwise all slow down at once and leave routers no better choice.
  */
 final class ReplicaStagger {
   private static final long PERIOD_NANOS = SECONDS.toNanos(10);

@@ -1,7 +1,5 @@
 package dev.coppice.server.confirmation;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.raft.ProbeAnswer;
 import dev.coppice.raft.ProbeState;
@@ -9,23 +7,18 @@ import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ReadProbeReply;
 import dev.coppice.server.replica.ProbeStates;
 import dev.coppice.server.replica.restart.InstanceCheck;
-import dev.coppice.server.runtime.Counters.Counter;
-import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
 
 /** Answers probes from the published states of the node's voters. Thread-safe. */
 public record ProbeResponder(ProbeStates states) {
-public ReadProbeReply answerProbe(ReadProbe probe) {
-InstanceCheck instanceCheck = states.getInstanceCheck();
+  public ReadProbeReply answerProbe(ReadProbe probe) {
+    InstanceCheck instanceCheck = states.getInstanceCheck();
     instanceCheck.checkStamp(probe.stamp());
     var answers = new ArrayList<ProbeAnswer>(probe.labels().length);
     for (long label : probe.labels()) {
       ProbeState state = states.findState(label);
       answers.add(state == null ? ProbeAnswer.NONE : state.answer());
     }
-    return new ReadProbeReply(
-        answers, instanceCheck.createReplyStamp(probe.stamp().runId()));
+    return new ReadProbeReply(answers, instanceCheck.createReplyStamp(probe.stamp().runId()));
   }
-
-  
 }

@@ -2,7 +2,6 @@ package dev.coppice.server.confirmation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
@@ -60,7 +59,6 @@ final class ReadProber {
     @Nullable PeerState state;
     long checkNanos = Long.MIN_VALUE;
     long unansweredSinceNanos = NOT_WAITING;
-    
 
     Peer(long nodeId) {
       this.nodeId = nodeId;
@@ -72,15 +70,12 @@ final class ReadProber {
   private final InstanceCheck instanceCheck;
   private final Long2ObjectMap<Peer> peersByNodeId = new Long2ObjectOpenHashMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
-  
 
   ReadProber(NodeContext context, HedgePolicy hedgePolicy, InstanceCheck instanceCheck) {
     this.instanceCheck = instanceCheck;
     this.context = context;
     this.hedgePolicy = hedgePolicy;
   }
-
-  
 
   /** Queues probes for as few voters as complete a majority. */
   void askMajority(CellProbe probe, long nowNanos) {
@@ -111,12 +106,11 @@ final class ReadProber {
       List<CellProbe> probes = peer.unsentProbes;
       peer.unsentProbes = new ArrayList<>(probes.size());
       peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
-      
+
       long[] labels = new long[probes.size()];
-      
+
       for (int index = 0; index < labels.length; index++) {
         labels[index] = probes.get(index).label;
-        
       }
       context
           .rpc()
@@ -133,8 +127,8 @@ final class ReadProber {
 
   /**
    * Prefers a voter that answers in time; then the leader, because the index of another voter may
-   * be uncommitted; then a block voter, which has many of this node's
-   * cells; then a node that gets a message anyway.
+   * be uncommitted; then a block voter, which has many of this node's cells; then a node that gets
+   * a message anyway.
    */
   private boolean askBestVoter(CellProbe probe, long nowNanos) {
     long[] voters = probe.reader.configuration().voters();
@@ -170,8 +164,6 @@ final class ReadProber {
     return true;
   }
 
-  
-
   private @Nullable Peer findResponsivePeer(long nodeId, long nowNanos) {
     Peer peer = peersByNodeId.computeIfAbsent(nodeId, Peer::new);
     if (peer.unsentProbes.isEmpty() && peer.checkNanos != nowNanos) {
@@ -188,7 +180,7 @@ final class ReadProber {
     if (answers != null) {
       instanceCheck.checkStamp(answers.stamp());
     }
-    
+
     for (int index = 0; index < probes.size(); index++) {
       CellProbe probe = probes.get(index);
       ProbeAnswer answer = answers == null ? ProbeAnswer.NONE : answers.answers().get(index);

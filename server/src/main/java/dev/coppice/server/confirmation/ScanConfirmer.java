@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The reads of a cell share a <em>round</em>, which starts only after they have all arrived. A
  * round therefore also confirms the reads of the cell's earlier rounds. It probes a majority of the
- * voters, and falls back to ReadIndex; on a cache, a pull takes the place of both. The clock only decides when to send, hedge and redirect.
+ * voters, and falls back to ReadIndex; on a cache, a pull takes the place of both. The clock only
+ * decides when to send, hedge and redirect.
  */
 public final class ScanConfirmer {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
@@ -86,8 +87,6 @@ public final class ScanConfirmer {
         || (states.findState(label) == null && !states.isCached(label));
   }
 
-  
-
   /** Confirms {@code read} by a round that starts after this call. */
   public void addRead(long label, PendingRead read) {
     CellRounds cell = cellsByLabel.computeIfAbsent(label, CellRounds::new);
@@ -104,16 +103,22 @@ public final class ScanConfirmer {
   }
 
   /** A cache paces its pulls itself, so its rounds wait for no tick. */
-private void scheduleRound(Round round) {
-  if (barriers.getProbeStates().isCached(round.cell.label)) {
-    context.scheduler().defer(() -> { round.start(null, context.nanoTime()); scheduleCheck(); });
-  } else {
-    dueRounds.add(round);
-    scheduleTick();
+  private void scheduleRound(Round round) {
+    if (barriers.getProbeStates().isCached(round.cell.label)) {
+      context
+          .scheduler()
+          .defer(
+              () -> {
+                round.start(null, context.nanoTime());
+                scheduleCheck();
+              });
+    } else {
+      dueRounds.add(round);
+      scheduleTick();
+    }
   }
-}
 
-private void scheduleTick() {
+  private void scheduleTick() {
     if (isTickDeferred) {
       return;
     }
@@ -138,13 +143,14 @@ private void scheduleTick() {
     isTickDeferred = false;
     long nowNanos = context.nanoTime();
     boolean mayProbe = context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
-    
+
     for (Round round : dueRounds) {
       ProbeState state = mayProbe ? barriers.getProbeStates().findState(round.cell.label) : null;
-      round.start(state, nowNanos); }
-dueRounds.clear();
+      round.start(state, nowNanos);
+    }
+    dueRounds.clear();
     tick.recordTick(prober.sendProbes(nowNanos), nowNanos);
-    
+
     scheduleCheck();
   }
 
@@ -171,11 +177,10 @@ dueRounds.clear();
   private final class Round implements ReadProber.Listener {
     final CellRounds cell;
     final List<PendingRead> reads = new ArrayList<>();
-    
 
     private long startNanos;
     private @Nullable CellProbe probe;
-    
+
     private boolean hasReadIndex;
     private boolean isDone;
 
@@ -191,7 +196,7 @@ dueRounds.clear();
       if (state == null || answers == null) {
         startReadIndex();
       } else {
-        
+
         probe = new CellProbe(cell.label, state, answers, this);
         prober.askMajority(probe, nowNanos);
       }
@@ -206,7 +211,7 @@ dueRounds.clear();
       // If the reads have different replicas, all but the last are closed and their reads fail.
       if (!reads.isEmpty() && reads.getLast().getAppliedIndex() >= answers.getTargetIndex()) {
         confirmReads(answers.getTargetIndex());
-      } else if (answers.getCommitTerm() != 0 ) {
+      } else if (answers.getCommitTerm() != 0) {
         barriers.awaitAppliedIndex(
             cell.label,
             answers.getCommitTerm(),

@@ -126,7 +126,7 @@ final class DonorDriver {
   }
 
   /** Runs a handoff that this leader began. */
-void start() {
+  void start() {
     if (handoff.recipient().version() == 1) {
       for (long nodeId : handoff.recipient().voterNodeIds()) {
         context.sendToNode(nodeId, new CreateGroup(handoff.recipient()));

@@ -6,7 +6,6 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BallOverlap;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.SplitPlan;
-import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
@@ -54,8 +53,6 @@ public final class HandoffLeader implements CellLeader.Operations {
   private final Runnable onOperationEnded;
   private final OperationStarter starter;
   private @Nullable DonorDriver driver;
-
-  
 
   private long lastStagingNanos;
   private boolean isInquiring;
@@ -105,7 +102,7 @@ public final class HandoffLeader implements CellLeader.Operations {
           startTransfer(request, transfer.collectorLabel(), planTransfer(transfer));
       case OperationOrder order -> {
         if (!isBusy()) {
-          
+
           starter.start(order.operation());
         }
       }
@@ -150,7 +147,7 @@ public final class HandoffLeader implements CellLeader.Operations {
 
   private void startTransfer(Request request, long collectorLabel, SplitPlan plan) {
     if (!isBusy()) {
-      
+
       starter.startTransfer(plan, collectorLabel);
     }
     request.reply(new OkReply());

@@ -1,24 +1,22 @@
 package dev.coppice.server.handoff;
 
-import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.planner.message.Operation.Reconfigure;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
-import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the freeze on a node that serves queries, until the recipient's voters and caches can answer at full speed and no copy of the donor would stall at the seal. The donor's copies are asked last: each must apply the seal before it scans again.
+ * Delays the freeze on a node that serves queries, until the recipient's voters and caches can
+ * answer at full speed and no copy of the donor would stall at the seal. The donor's copies are
+ * asked last: each must apply the seal before it scans again.
  *
  * <p>It affects only latency, so it has a timeout.
  */
@@ -29,26 +27,22 @@ public final class HandoffWarmUp {
   private static final double MAX_DONOR_SIZE = 2.5;
 
   /** A sample of this many caches stands for all, so that the leader's work is bounded. */
-private static final int MAX_POLLED_CACHE_COUNT = 8;
+  private static final int MAX_POLLED_CACHE_COUNT = 8;
 
-private final NodeContext context;
+  private final NodeContext context;
   private final Cell donor;
   private final Placement recipient;
-
-  
 
   private final long startScanNanos;
   private final ReadinessPoll recipientPoll;
   private final ReadinessPoll donorPoll;
   private long deadlineNanos = Long.MAX_VALUE;
-  
 
-  HandoffWarmUp(
-      NodeContext context, Cell donor, Placement recipient) {
+  HandoffWarmUp(NodeContext context, Cell donor, Placement recipient) {
     this.context = context;
     this.donor = donor;
     this.recipient = recipient;
-    
+
     startScanNanos = context.counters().get(Counter.SCAN_NANOS);
     recipientPoll = new ReadinessPoll(context);
     recipientPoll.addNodes(recipient.voterNodeIds());
@@ -66,7 +60,8 @@ private final NodeContext context;
 
   /** Returns whether the handoff should take longer to protect the queries of the donor's node. */
   boolean isNeeded() {
-    return (context.map().getCacheNodeIds(donor.getLabel()).length > 0 || context.counters().get(Counter.SCAN_NANOS) > startScanNanos)
+    return (context.map().getCacheNodeIds(donor.getLabel()).length > 0
+            || context.counters().get(Counter.SCAN_NANOS) > startScanNanos)
         && donor.getPoints().getRowCount() < MAX_DONOR_SIZE * context.getSettings().maxCellSize();
   }
 
@@ -79,28 +74,31 @@ private final NodeContext context;
     deadlineNanos = Math.min(deadlineNanos, context.nanoTime() + TIMEOUT_NANOS);
     boolean isOver = context.nanoTime() >= deadlineNanos || !isNeeded();
     return isOver || (isRecipientReady(minChunkCount) && isDonorReady());
-}
+  }
 
-private boolean isRecipientReady(int minChunkCount) {
- var probe = new HandoffReadiness(recipient.groupId(), minChunkCount);
-// The caches get the chunks from the voters, so they cannot be ready earlier.
-if (!recipientPoll.sendProbe(probe)) { return false; }
-recipientPoll.addNodes(sampleCaches(recipient.groupId()));
-return recipientPoll.sendProbe(probe);
-}
+  private boolean isRecipientReady(int minChunkCount) {
+    var probe = new HandoffReadiness(recipient.groupId(), minChunkCount);
+    // The caches get the chunks from the voters, so they cannot be ready earlier.
+    if (!recipientPoll.sendProbe(probe)) {
+      return false;
+    }
+    recipientPoll.addNodes(sampleCaches(recipient.groupId()));
+    return recipientPoll.sendProbe(probe);
+  }
 
-private boolean isDonorReady() {
- Placement placement = context.map().getPlacement(donor.getLabel());
- if (placement != null) {
-   donorPoll.addNodes(placement.voterNodeIds());
- }
- donorPoll.addNodes(sampleCaches(donor.getLabel()));
- return donorPoll.sendProbe(new HandoffReadiness(donor.getLabel(), 0));
-}
+  private boolean isDonorReady() {
+    Placement placement = context.map().getPlacement(donor.getLabel());
+    if (placement != null) {
+      donorPoll.addNodes(placement.voterNodeIds());
+    }
+    donorPoll.addNodes(sampleCaches(donor.getLabel()));
+    return donorPoll.sendProbe(new HandoffReadiness(donor.getLabel(), 0));
+  }
 
-/** Returns the last caches of the cell's set, which are the last to get each entry. */
-private long[] sampleCaches(long label) {
- long[] nodeIds = context.map().getCacheNodeIds(label);
- return Arrays.copyOfRange(nodeIds, Math.max(0, nodeIds.length - MAX_POLLED_CACHE_COUNT), nodeIds.length);
-}
+  /** Returns the last caches of the cell's set, which are the last to get each entry. */
+  private long[] sampleCaches(long label) {
+    long[] nodeIds = context.map().getCacheNodeIds(label);
+    return Arrays.copyOfRange(
+        nodeIds, Math.max(0, nodeIds.length - MAX_POLLED_CACHE_COUNT), nodeIds.length);
+  }
 }

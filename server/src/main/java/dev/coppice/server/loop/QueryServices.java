@@ -90,7 +90,7 @@ final class QueryServices {
         new PublishedScanner(context, owner.publisher(), scheduler, admission, this::callOwner);
 
     coordinator = new QueryCoordinator(context, scanner, admission);
-    probeResponder = new ProbeResponder( owner.barriers().getProbeStates());
+    probeResponder = new ProbeResponder(owner.barriers().getProbeStates());
     sampler = new LoopSampler(context, admission);
     rpc.setLoadSupplier(admission::getLoad);
     rpc.setRequestHandler(this::dispatchRequest);

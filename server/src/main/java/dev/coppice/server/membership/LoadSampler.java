@@ -69,15 +69,15 @@ final class LoadSampler {
   private static final int SURGE_CELL_COUNT = 4;
 
   /** What one written point costs a replica, its segment builds included. */
-private static final double WRITE_NANOS = 35_000;
+  private static final double WRITE_NANOS = 35_000;
 
-/** What sending it to one more member costs the leader. */
-private static final double REPLICATION_NANOS = 2_000;
+  /** What sending it to one more member costs the leader. */
+  private static final double REPLICATION_NANOS = 2_000;
 
-/** Bounds the learners that a planner of 0.6.0 adds to a hot cell as read replicas. */
-private static final int MAX_MEMBER_COUNT = 16;
+  /** Bounds the learners that a planner of 0.6.0 adds to a hot cell as read replicas. */
+  private static final int MAX_MEMBER_COUNT = 16;
 
-/** The rates of one replica in the last interval. */
+  /** The rates of one replica in the last interval. */
   private record Rates(double scanRate, double meanScanNanos, double writeRate, double writeCores) {
     static final Rates ZERO = new Rates(0, 0, 0, 0);
   }

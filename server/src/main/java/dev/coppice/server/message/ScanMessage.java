@@ -70,16 +70,11 @@ public sealed interface ScanMessage extends NodeMessage {
   /**
    * Asks a node for the state of its voters of some cells. It needs {@code
    * FeatureLevel.CLOCK_FREE}.
-   
    */
   @Added
   record ReadProbe(long[] labels, BatchStamp stamp) implements ScanMessage {}
 
-  /**
-   * One answer for each label of a {@link ReadProbe}, in the same order.
-   
-   */
+  /** One answer for each label of a {@link ReadProbe}, in the same order. */
   @Added
-  record ReadProbeReply(List<ProbeAnswer> answers,  BatchStamp stamp)
-      implements ScanMessage {}
+  record ReadProbeReply(List<ProbeAnswer> answers, BatchStamp stamp) implements ScanMessage {}
 }

@@ -86,7 +86,9 @@ public final class ScanScheduler implements Admission.Delays {
     // A query waits for the messages of three turns: in its socket, and before its scan and reply.
     long turnNanos = context.rpc().getLastTurnNanos();
     long delayNanos =
-        turnNanos + 2 * Math.max(0, turnNanos - TASK_NANOS) + queue.getDelayNanos(parallelism, nowNanos);
+        turnNanos
+            + 2 * Math.max(0, turnNanos - TASK_NANOS)
+            + queue.getDelayNanos(parallelism, nowNanos);
     return context.rpc().getInputDelayNanos() + limitToBacklog(delayNanos, queue);
   }
 
@@ -95,8 +97,6 @@ public final class ScanScheduler implements Admission.Delays {
     ScanQueue<ScanTarget> queue = queues.get(costClass);
     return limitToBacklog(queue.getDelayNanos(parallelism, nowNanos), queue);
   }
-
-  
 
   /**
    * Fewer queries would not shorten a delay that compilation, writes or another process cause. The

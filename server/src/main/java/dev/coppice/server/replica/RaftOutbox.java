@@ -35,7 +35,8 @@ final class RaftOutbox {
   private static final long TICK_PERIOD_MILLIS = 24;
 
   /**
-   * A first message costs a handshake. A node whose groups have a hundred new peers would otherwise spend an election timeout in one turn.
+   * A first message costs a handshake. A node whose groups have a hundred new peers would otherwise
+   * spend an election timeout in one turn.
    */
   private static final int MAX_FIRST_MESSAGE_COUNT_PER_TURN =
       NettyTransport.MAX_ACCEPT_COUNT_PER_TURN;

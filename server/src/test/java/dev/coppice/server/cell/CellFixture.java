@@ -1,6 +1,5 @@
 package dev.coppice.server.cell;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.InMemorySegmentStorage;
@@ -9,6 +8,7 @@ import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.StoreOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -99,7 +99,10 @@ public final class CellFixture implements Transport {
   public void placeDonor(long... cacheNodeIds) {
     context
         .map()
-        .publishFacts(List.of(new Placement(DONOR, 2, new long[] {1, 2, 3}, new long[0]), new CacheSet(DONOR, 1, cacheNodeIds)));
+        .publishFacts(
+            List.of(
+                new Placement(DONOR, 2, new long[] {1, 2, 3}, new long[0]),
+                new CacheSet(DONOR, 1, cacheNodeIds)));
   }
 
   /** Inserts the points {@code firstId} to {@code lastId} into the donor's undivided leaf. */

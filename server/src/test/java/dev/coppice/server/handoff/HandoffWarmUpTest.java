@@ -1,20 +1,17 @@
 package dev.coppice.server.handoff;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static dev.coppice.server.cell.CellFixture.DONOR;
 import static dev.coppice.server.cell.CellFixture.RECIPIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.coppice.planner.message.Operation.Reconfigure;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.CellFixture;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
-import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.runtime.Counters.Counter;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,47 +25,53 @@ final class HandoffWarmUpTest {
 
   private final CellFixture fixture = new CellFixture();
   private final Set<ReplicaId> unreadyReplicas = new HashSet<>();
-  
+
   private int probeCount;
 
   @Test
   void waitsForEachVoterAndCacheOfRecipientAndDonor() {
- setCaches(RECIPIENT.groupId(), 7, 8);
- HandoffWarmUp warmUp = createWarmUp(7, 8);
- var copies = List.of(new ReplicaId(RECIPIENT.groupId(), 5), new ReplicaId(RECIPIENT.groupId(), 8), new ReplicaId(DONOR, 2), new ReplicaId(DONOR, 7));
- unreadyReplicas.addAll(copies);
+    setCaches(RECIPIENT.groupId(), 7, 8);
+    HandoffWarmUp warmUp = createWarmUp(7, 8);
+    var copies =
+        List.of(
+            new ReplicaId(RECIPIENT.groupId(), 5),
+            new ReplicaId(RECIPIENT.groupId(), 8),
+            new ReplicaId(DONOR, 2),
+            new ReplicaId(DONOR, 7));
+    unreadyReplicas.addAll(copies);
 
- for (ReplicaId copy : copies) {
-  assertThat(runFor(warmUp, 1000)).as("ended without %s", copy).isFalse();
-  unreadyReplicas.remove(copy);
- }
- assertThat(runFor(warmUp, 1000)).isTrue();
-}
+    for (ReplicaId copy : copies) {
+      assertThat(runFor(warmUp, 1000)).as("ended without %s", copy).isFalse();
+      unreadyReplicas.remove(copy);
+    }
+    assertThat(runFor(warmUp, 1000)).isTrue();
+  }
 
-@Test
-void waitsForCachesThatTheRecipientGotAfterTheOrder() {
- HandoffWarmUp warmUp = createWarmUp(7);
- setCaches(RECIPIENT.groupId(), 7);
- unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 7));
+  @Test
+  void waitsForCachesThatTheRecipientGotAfterTheOrder() {
+    HandoffWarmUp warmUp = createWarmUp(7);
+    setCaches(RECIPIENT.groupId(), 7);
+    unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 7));
 
- assertThat(runFor(warmUp, 1000)).isFalse();
-}
+    assertThat(runFor(warmUp, 1000)).isFalse();
+  }
 
-@Test
-void boundsProbesAndEndsAfterTimeout() {
- long[] cacheNodeIds = LongStream.rangeClosed(7, 20).toArray();
- setCaches(RECIPIENT.groupId(), cacheNodeIds);
- HandoffWarmUp warmUp = createWarmUp(cacheNodeIds);
- for (long nodeId : cacheNodeIds) {
-  unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), nodeId));
- }
+  @Test
+  void boundsProbesAndEndsAfterTimeout() {
+    long[] cacheNodeIds = LongStream.rangeClosed(7, 20).toArray();
+    setCaches(RECIPIENT.groupId(), cacheNodeIds);
+    HandoffWarmUp warmUp = createWarmUp(cacheNodeIds);
+    for (long nodeId : cacheNodeIds) {
+      unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), nodeId));
+    }
 
- assertThat(runFor(warmUp, 9000)).isFalse();
- assertThat(probeCount).isLessThanOrEqualTo(3 * 9000 / STEP_MILLIS);
- assertThat(runFor(warmUp, 1100)).isTrue();
-}
+    assertThat(runFor(warmUp, 9000)).isFalse();
+    assertThat(probeCount).isLessThanOrEqualTo(3 * 9000 / STEP_MILLIS);
+    assertThat(runFor(warmUp, 1100)).isTrue();
+  }
 
-@Test void waitsOnlyIfNodeIsQueried() {
+  @Test
+  void waitsOnlyIfNodeIsQueried() {
     unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
     assertThat(createWarmUp().advanceWarmUp(0)).isTrue();
 
@@ -83,7 +86,6 @@ void boundsProbesAndEndsAfterTimeout() {
     fixture.insertPoints(1, 3 * CellFixture.MAX_CELL_SIZE);
 
     assertThat(createWarmUp(7).advanceWarmUp(0)).isTrue();
-    
   }
 
   /** An expected failure, of speed only; see journal/weakened-checks.md. */
@@ -96,16 +98,17 @@ void boundsProbesAndEndsAfterTimeout() {
   }
 
   private HandoffWarmUp createWarmUp(long... donorCacheNodeIds) {
- fixture.responder = this::createAnswer;
- fixture.placeDonor(donorCacheNodeIds);
- return new HandoffWarmUp(fixture.context, fixture.donor, RECIPIENT);
-}
+    fixture.responder = this::createAnswer;
+    fixture.placeDonor(donorCacheNodeIds);
+    return new HandoffWarmUp(fixture.context, fixture.donor, RECIPIENT);
+  }
 
-private void setCaches(long label, long... nodeIds) {
- fixture.context.map().publishFacts(List.of(new CacheSet(label, 1, nodeIds)));
-}
+  private void setCaches(long label, long... nodeIds) {
+    fixture.context.map().publishFacts(List.of(new CacheSet(label, 1, nodeIds)));
+  }
 
-private Message createAnswer(long nodeId, Message message) { if (message instanceof HandoffReadiness probe) {
+  private Message createAnswer(long nodeId, Message message) {
+    if (message instanceof HandoffReadiness probe) {
       probeCount++;
       if (unreadyReplicas.contains(new ReplicaId(probe.label(), nodeId))) {
         return new HandoffReply(HandoffStatus.REFUSED);
