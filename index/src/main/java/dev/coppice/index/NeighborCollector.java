@@ -1,6 +1,7 @@
 package dev.coppice.index;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 
 /**
@@ -10,9 +11,11 @@ import java.util.Arrays;
  * arrays. Not thread-safe.
  */
 public final class NeighborCollector {
+  private static final long NO_ORIGIN = -1;
+
   private final long[] ids;
   private final double[] squaredDistances;
-  private final LongOpenHashSet idSet;
+  private final Long2LongOpenHashMap originsById;
   private int size;
 
   /** Whether the entries are a max-heap. Otherwise they are in ascending order. */
@@ -27,12 +30,13 @@ public final class NeighborCollector {
     }
     ids = new long[k];
     squaredDistances = new double[k];
-    idSet = new LongOpenHashSet(k + 1, 0.5f);
+    originsById = new Long2LongOpenHashMap(k + 1, 0.5f);
+ originsById.defaultReturnValue(NO_ORIGIN);
   }
 
   /** Removes all entries and makes the radius infinite. */
   void clear() {
-    idSet.clear();
+    originsById.clear();
     size = 0;
     isHeap = false;
     squaredRadiusLimit = Double.POSITIVE_INFINITY;
@@ -46,14 +50,19 @@ public final class NeighborCollector {
 
   /** Adds an entry if it is within the radius and among the k smallest. */
   public void offer(long id, double squaredDistance) {
+    offer(id, squaredDistance, 0);
+  }
+
+  /** Does the same, and keeps with the entry an {@code origin} that is not negative. */
+  public void offer(long id, double squaredDistance, long origin) {
     if (!isCandidate(id, squaredDistance)) {
       return;
     }
-    if (!idSet.add(id)) {
-      lowerDistance(id, squaredDistance);
+    if (originsById.putIfAbsent(id, origin) != NO_ORIGIN) {
+      lowerDistance(id, squaredDistance, origin);
     } else if (size == ids.length) {
       convertToHeap();
-      idSet.remove(ids[0]);
+      originsById.remove(ids[0]);
       siftDown(0, size, id, squaredDistance);
     } else if (!isHeap && (size == 0 || !precedes(id, squaredDistance, size - 1))) {
       setEntry(size++, id, squaredDistance);
@@ -63,13 +72,14 @@ public final class NeighborCollector {
     }
   }
 
-  private void lowerDistance(long id, double squaredDistance) {
+  private void lowerDistance(long id, double squaredDistance, long origin) {
     convertToHeap();
     int index = 0;
     while (ids[index] != id) {
       index++;
     }
     if (squaredDistance < squaredDistances[index]) {
+      originsById.put(id, origin);
       siftDown(index, size, id, squaredDistance);
     }
   }
@@ -143,7 +153,7 @@ public final class NeighborCollector {
     squaredRadiusLimit = Math.min(squaredRadiusLimit, squaredRadius);
     sortEntries();
     while (size > 0 && squaredDistances[size - 1] > squaredRadiusLimit) {
-      idSet.remove(ids[--size]);
+      originsById.remove(ids[--size]);
     }
   }
 
@@ -164,12 +174,17 @@ public final class NeighborCollector {
 
   /** Returns whether an entry has this id. */
   public boolean contains(long id) {
-    return idSet.contains(id);
+    return originsById.containsKey(id);
+  }
+
+  /** Returns the origin of the entry with this id. */
+  public long getOrigin(long id) {
+    return originsById.get(id);
   }
 
   /** Returns a copy of the entries. */
   Neighbors toNeighbors() {
-    return new Neighbors(getIds(), getSquaredDistances(), getSquaredRadius());
+    return new Neighbors(getIds(), getSquaredDistances(), getSquaredRadius(), List.of());
   }
 
   /** Returns the ids, nearest first. */

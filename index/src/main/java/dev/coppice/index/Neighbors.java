@@ -1,9 +1,12 @@
 package dev.coppice.index;
 
+import java.util.List;
 /**
  * The answer to one {@link ScanQuery}: distinct ids, ascending by squared distance and then by
  * unsigned id.
  *
  * @param squaredRadius the k-th squared distance, or the query's radius if there are fewer than k
+ * @param payloads those of the rows that gave the distances. Empty unless the query asks for them,
+ *     or if they exceed {@link dev.coppice.payload.PayloadSelection#MAX_RESULT_BYTES}.
  */
-public record Neighbors(long[] ids, double[] squaredDistances, double squaredRadius) {}
+public record Neighbors(long[] ids, double[] squaredDistances, double squaredRadius, List<byte[]> payloads) {}

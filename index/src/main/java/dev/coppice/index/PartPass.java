@@ -13,6 +13,9 @@ final class PartPass {
   /** Re-ranking so few rows costs less than preparing a query for their codes. */
   private static final int MAX_UNFILTERED_ROW_COUNT = 48;
 
+  /** Re-ranking one row costs about as much as scoring the codes of this many. */
+  private static final int ROWS_PER_DIRECT_ROW = 32;
+
   // Byte codes do not rank the rows, so they suit only a ball that holds few of them. Its squared
   // radius must be below these fractions of the squared centroid distance and part radius together.
   private static final double MAX_DISTANCE_RATIO = 0.75;
@@ -43,9 +46,13 @@ final class PartPass {
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
+      int matchCount = scan.getMask().selectRows(viewIndex, part.firstRow(), part.firstRow() + rowCount);
       if (part.isSortedTie()) {
-        reranker.offerTiedRows(scan, view, part);
+        reranker.offerTiedRows(scan, view, viewIndex, part);
         scannedCount += Math.min(rowCount, scan.getRank());
+      } else if (matchCount < rowCount && matchCount <= MAX_UNFILTERED_ROW_COUNT + rowCount / ROWS_PER_DIRECT_ROW) {
+        reranker.rerankRange(scan, view, viewIndex, part.firstRow(), part.firstRow() + rowCount);
+        scannedCount += matchCount;
       } else if (byteCodes != null
           && scan.getSquaredRadius()
               < radiusTerm + MAX_DISTANCE_RATIO * scan.getParts().getTakenCentroidDistance()) {

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import java.util.Arrays;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.PartKernels;
 import dev.coppice.index.part.PartBounds;
@@ -30,29 +31,33 @@ final class PartQueue {
   private float minCentroidDistance;
   private float takenCentroidDistance;
 
-  /** Fills the queue with all parts of {@code views}. */
-  void addParts(List<RowView> views, float[] query, ByteCodes.Scratch scratch) {
+  /** Fills the queue with the parts of {@code views} that {@code mask} needs. */
+  void addParts(List<RowView> views, float[] query, RowMask mask, ByteCodes.Scratch scratch) {
     remainingCount = 0;
     takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
     for (int index = 0; index < views.size(); index++) {
       if (views.get(index).source() instanceof Segment segment) {
-        addParts(segment, query, scratch);
+        addParts(segment, query, mask.needsParts(index), scratch);
       }
     }
   }
 
-  private void addParts(Segment segment, float[] query, ByteCodes.Scratch scratch) {
+  private void addParts(Segment segment, float[] query, boolean areNeeded, ByteCodes.Scratch scratch) {
     int capacity = remainingCount + PartKernels.padCount(segment.getPartCount());
     lowerBounds = FloatArrays.grow(lowerBounds, capacity);
     centroidDistances = FloatArrays.grow(centroidDistances, capacity);
     remainingParts = IntArrays.grow(remainingParts, capacity);
+    int end = remainingCount + segment.getPartCount();
+    if (areNeeded) {
     float minDistance =
         segment
             .getPartBounds()
             .computeBounds(query, scratch, centroidDistances, lowerBounds, remainingCount);
     minCentroidDistance = Math.min(minCentroidDistance, minDistance);
-    int end = remainingCount + segment.getPartCount();
+    } else {
+      Arrays.fill(lowerBounds, remainingCount, end, Float.NaN);
+    }
     for (int part = remainingCount; part < end; part++) {
       remainingParts[part] = part;
     }

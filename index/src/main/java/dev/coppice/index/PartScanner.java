@@ -9,7 +9,6 @@ import dev.coppice.index.part.PartModel;
 import dev.coppice.index.part.PartQuery;
 import dev.coppice.index.part.RowScorer;
 import dev.coppice.index.part.ScoreBound;
-import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -150,19 +149,19 @@ final class PartScanner {
   private void selectRows(QueryScan scan, RowView view, int viewIndex, Part part, int blockCount) {
     if (blockCount > 0) {
       rerankLikelyRows(scan, view, viewIndex, part, blockCount);
-      deferRows(scan, view, viewIndex, part, blockCount);
+      deferRows(scan, viewIndex, part, blockCount);
     }
   }
 
   private void rerankLikelyRows(
       QueryScan scan, RowView view, int viewIndex, Part part, int blockCount) {
     ScoreBound bound = scorer.getBound(part.model());
-    long rowsPerLiveRow = view.rowCount() / Math.max(1, view.getLiveRowCount());
+    long rowsPerLiveRow = scan.getMask().getRowsPerSelectedRow();
     int limit = Math.clamp(scan.getRank() * rowsPerLiveRow, MIN_SELECTION_COUNT, scores.length);
     for (; ; limit *= 2) {
       int threshold = bound.getLikelyThreshold(scan.getSquaredRadius());
       int limited = SelectionKernels.limitThreshold(scores, blockCount, threshold, limit, scratch);
-      int count = takeLiveRows(view.deletions(), part, blockCount, limited);
+      int count = takeLiveRows(scan.getMask(), part, blockCount, limited);
       reranker.rerankRows(scan, (Segment) view.source(), viewIndex, rows, count);
       if (limited == threshold) {
         return;
@@ -170,15 +169,15 @@ final class PartScanner {
     }
   }
 
-  private void deferRows(QueryScan scan, RowView view, int viewIndex, Part part, int blockCount) {
+  private void deferRows(QueryScan scan, int viewIndex, Part part, int blockCount) {
     ScoreBound bound = scorer.getBound(part.model());
     int threshold = bound.getThreshold(scan.getSquaredRadius());
-    int count = takeLiveRows(view.deletions(), part, blockCount, threshold);
+    int count = takeLiveRows(scan.getMask(), part, blockCount, threshold);
     scan.getDeferredRows().addRows(viewIndex, bound, rows, rowScores, count);
   }
 
   /** Moves the live rows that {@code threshold} selects to {@code rows}; returns their number. */
-  private int takeLiveRows(DeletionBitmap deletions, Part part, int blockCount, int threshold) {
+  private int takeLiveRows(RowMask mask, Part part, int blockCount, int threshold) {
     int count = SelectionKernels.findScores(scores, blockCount, threshold, masks, rows);
     int liveCount = 0;
     for (int index = 0; index < count; index++) {
@@ -188,7 +187,7 @@ final class PartScanner {
       rows[liveCount] = row;
       rowScores[liveCount] = scores[position];
       scores[position] = ScoreKernels.EXCLUDED;
-      liveCount += 1 - deletions.getBit(row);
+      liveCount += mask.getBit(row);
     }
     return liveCount;
   }

@@ -1,5 +1,8 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.RowView;
+import java.util.List;
+import dev.coppice.geometry.NeighborPosition;
 /** The state of one query during a search. Reused from search to search. */
 final class QueryScan {
   private static final int MIN_BLOCK_LIMIT = 16;
@@ -9,12 +12,16 @@ final class QueryScan {
   private final PartQueue parts = new PartQueue();
   private final DeferredRows deferredRows = new DeferredRows();
   private final Shortlist shortlist = new Shortlist();
+  private final RowMask mask = new RowMask();
+  private NeighborPosition after = NeighborPosition.START;
   private float[] query = new float[0];
   private NeighborCollector collector = new NeighborCollector(1);
   private boolean needsSeeding;
   private int blockLimit;
 
-  void start(ScanQuery scanQuery) {
+  void start(ScanQuery scanQuery, List<RowView> views) {
+    mask.start(views, scanQuery.filter());
+    after = scanQuery.after();
     query = scanQuery.vector();
     if (collector.getCapacity() == scanQuery.k()) {
       collector.clear();
@@ -52,6 +59,15 @@ final class QueryScan {
 
   NeighborCollector getCollector() {
     return collector;
+  }
+
+  RowMask getMask() {
+    return mask;
+  }
+
+  /** Returns the position that a row must follow, before it can shrink the radius. */
+  NeighborPosition getAfter() {
+    return after;
   }
 
   PartQueue getParts() {

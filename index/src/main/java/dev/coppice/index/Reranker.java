@@ -1,5 +1,8 @@
 package dev.coppice.index;
 
+import java.util.ArrayList;
+import dev.coppice.payload.PayloadSelection;
+import dev.coppice.geometry.NeighborPosition;
 import static dev.coppice.index.Shortlist.BATCH_SIZE;
 
 import dev.coppice.geometry.Distance;
@@ -50,13 +53,14 @@ final class Reranker {
   }
 
   /**
-   * Does the same for the live rows in {@code [from, to)} of a view, without the codes of parts. In
+   * Does the same for the selected rows {@code [from, to)} of a view, without the codes of parts. In
    * a write buffer, {@code from} must be a multiple of {@link ByteCodes#ROW_COUNT}.
    */
   void rerankRange(QueryScan scan, RowView view, int viewIndex, int from, int to) {
+    RowMask mask = scan.getMask();
     if (view.source() instanceof WriteBuffer buffer) {
       for (int row = from; row < to; row += ByteCodes.ROW_COUNT) {
-        long liveMask = view.getLiveWord(row / Long.SIZE);
+        long liveMask = mask.getWord(row / Long.SIZE) & view.getRowBits(row / Long.SIZE);
         if (liveMask != 0 && to - row >= ByteCodes.ROW_COUNT) {
           liveMask &=
               buffer
@@ -67,11 +71,10 @@ final class Reranker {
       }
       return;
     }
-    for (int row = from; row < to; ) {
+    for (int row = mask.findRow(from, to); row < to; ) {
       int count = 0;
-      for (; row < to && count < BATCH_SIZE; row++) {
-        liveRows[count] = row;
-        count += 1 - view.deletions().getBit(row);
+      for (; row < to && count < BATCH_SIZE; row = mask.findRow(row + 1, to)) {
+        liveRows[count++] = row;
       }
       rerankRows(scan, (Segment) view.source(), viewIndex, liveRows, count);
     }
@@ -95,7 +98,7 @@ final class Reranker {
       for (mask &= -1L >>> -rowCount; mask != 0; mask &= mask - 1) {
         int row = firstRow + Long.numberOfTrailingZeros(mask);
         liveRows[count] = row;
-        count += 1 - view.deletions().getBit(row);
+        count += scan.getMask().getBit(row);
       }
       rerankRows(scan, segment, viewIndex, liveRows, count);
     }
@@ -127,28 +130,76 @@ final class Reranker {
   /**
    * Offers the live rows of a part that {@link Part#isSortedTie}, until the collector excludes one.
    */
-  void offerTiedRows(QueryScan scan, RowView view, Part part) {
+  void offerTiedRows(QueryScan scan, RowView view, int viewIndex, Part part) {
     float[] commonVector = part.model().featureMap().centroid();
     double squaredDistance = Distance.computeSquaredDistance(scan.getQuery(), commonVector);
-    if (squaredDistance > scan.getSquaredRadius()) {
+    if (squaredDistance > scan.getSquaredRadius() || squaredDistance < scan.getAfter().squaredDistance()) {
       return;
     }
     int end = part.firstRow() + part.model().rowCount();
-    for (int row = view.findLiveRow(part.firstRow()); row < end; row = view.findLiveRow(row + 1)) {
+    RowMask mask = scan.getMask();
+for (int row = mask.findRow(part.firstRow(), end); row < end; row = mask.findRow(row + 1, end)) {
       verifier.copyVector(view.source(), row, vectors, 0);
       long id = view.source().getId(row);
       if (!scan.getCollector().isCandidate(id, squaredDistance)) {
         return;
       }
-      scan.getCollector().offer(id, squaredDistance);
+      if (scan.getAfter().precedes(id, squaredDistance)) { scan.getCollector().offer(id, squaredDistance, toOrigin(viewIndex, row)); }
     }
   }
 
   private void addToShortlist(QueryScan scan, int viewIndex, int[] rows, int from, int to) {
-    scan.getShortlist().addRows(viewIndex, rows, from, to, estimates, scan.getSquaredRadius());
+    int end = scan.getAfter().squaredDistance() < 0 ? to : dropPrecedingRows(scan, viewIndex, rows, from, to);
+    scan.getShortlist().addRows(viewIndex, rows, from, end, estimates, scan.getSquaredRadius());
     if (scan.getShortlist().isFull()) {
       offerShortlist(scan);
     }
+  }
+
+  /** Removes the rows and estimates that do not follow the cursor, and returns the new end. */
+  private int dropPrecedingRows(QueryScan scan, int viewIndex, int[] rows, int from, int to) {
+    NeighborPosition after = scan.getAfter();
+    float[] query = scan.getQuery();
+    RowSource source = views.get(viewIndex).source();
+    float maxEstimate = FloatKernels.getMaxEstimate(after.squaredDistance(), query.length);
+    int end = from;
+    for (int index = from; index < to; index++) {
+      float estimate = estimates[index - from];
+      boolean follows = estimate > maxEstimate;
+      if (!follows && FloatKernels.getUpperBound(estimate, query.length) >= after.squaredDistance()) {
+        verifier.copyVector(source, rows[index], vectors, 0);
+        follows = after.precedes(source.getId(rows[index]), Distance.computeSquaredDistance(query, vectors));
+      }
+      if (follows) {
+        estimates[end - from] = estimate;
+        rows[end++] = rows[index];
+      }
+    }
+    return end;
+  }
+
+  /** Returns the result of a complete scan. */
+  Neighbors createNeighbors(QueryScan scan, @Nullable PayloadSelection selection) {
+    Neighbors found = scan.getCollector().toNeighbors();
+    if (selection == null) {
+      return found;
+    }
+    var payloads = new ArrayList<byte[]>(found.ids().length);
+    long byteCount = 0;
+    for (long id : found.ids()) {
+      long origin = scan.getCollector().getOrigin(id);
+      RowSource source = views.get((int) (origin >>> Integer.SIZE)).source();
+      payloads.add(selection.apply(RowVerifier.readPayload(source, (int) origin)));
+      byteCount += payloads.getLast().length;
+      if (byteCount > PayloadSelection.MAX_RESULT_BYTES) {
+        return found;
+      }
+    }
+    return new Neighbors(found.ids(), found.squaredDistances(), found.squaredRadius(), payloads);
+  }
+
+  private static long toOrigin(int viewIndex, int row) {
+    return (long) viewIndex << Integer.SIZE | row;
   }
 
   /**
@@ -194,7 +245,8 @@ final class Reranker {
       Distance.computeSquaredDistances(query, vectors, squaredDistances);
     }
     for (int index = 0; index < count; index++) {
-      scan.getCollector().offer(ids[first + index], squaredDistances[index]);
+      int position = from + first + index;
+      scan.getCollector().offer(ids[first + index], squaredDistances[index], toOrigin(shortlist.getViewIndex(position), shortlist.getRow(position)));
     }
   }
 }

@@ -1,13 +1,20 @@
 package dev.coppice.index;
 
+import dev.coppice.payload.PayloadSelection;
+import dev.coppice.payload.Condition;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.geometry.NeighborPosition;
 /**
  * Everything that decides which rows of a snapshot one scan returns.
  *
  * @param vector has finite components, and is not copied
  * @param k the most neighbors to return
  * @param squaredRadius rows beyond this closed ball are not returned; may be infinite
+ * @param filter null for all rows
+ * @param after only the rows that follow this position are returned
+ * @param payloadSelection null for a result without payloads
  */
-public record ScanQuery(float[] vector, int k, double squaredRadius) {
+public record ScanQuery(float[] vector, int k, double squaredRadius, @Nullable Condition filter, NeighborPosition after, @Nullable PayloadSelection payloadSelection) {
   /** Validates {@code k} and {@code squaredRadius}. */
   public ScanQuery {
     if (k < 1) {
@@ -17,6 +24,11 @@ public record ScanQuery(float[] vector, int k, double squaredRadius) {
       throw new IllegalArgumentException(
           "squaredRadius=%s must not be negative or NaN".formatted(squaredRadius));
     }
+  }
+
+  /** Creates a query for all rows, without payloads. */
+  public ScanQuery(float[] vector, int k, double squaredRadius) {
+    this(vector, k, squaredRadius, null, NeighborPosition.START, null);
   }
 
   /** Creates a query with an infinite radius. */

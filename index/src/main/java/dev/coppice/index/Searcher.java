@@ -74,18 +74,21 @@ public final class Searcher {
     int queryCount = queries.size();
     try {
       for (int index = 0; index < queryCount; index++) {
-        scansByQuery[index].start(queries.get(index));
+        scansByQuery[index].start(queries.get(index), views);
         scans[index] = scansByQuery[index];
       }
       long scannedCount = runScans(views, queryCount);
       var neighbors = new Neighbors[queryCount];
       for (int index = 0; index < queryCount; index++) {
-        neighbors[index] = scansByQuery[index].getCollector().toNeighbors();
+        neighbors[index] = reranker.createNeighbors(scansByQuery[index], queries.get(index).payloadSelection());
       }
       return new ScanResult(Arrays.asList(neighbors), scannedCount);
     } finally {
       // An idle searcher must not keep deleted files mapped.
       reranker.setViews(List.of());
+      for (int index = 0; index < queryCount; index++) {
+        scansByQuery[index].getMask().start(List.of(), null);
+      }
       // No budget covers an idle searcher, so it keeps the large buffers of only one query.
       for (int index = 1; index < queryCount; index++) {
         scansByQuery[index].releaseLargeBuffers();
@@ -97,7 +100,7 @@ public final class Searcher {
     long scannedCount = 0;
     for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
       for (int index = 0; index < count; index++) {
-        scans[index].getParts().addParts(views, scans[index].getQuery(), scratch);
+        scans[index].getParts().addParts(views, scans[index].getQuery(), scans[index].getMask(), scratch);
         startsWithBuffers[index] = isNearestToBuffer(scans[index], views);
       }
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);
@@ -222,16 +225,20 @@ public final class Searcher {
     long scannedCount = 0;
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       RowView view = views.get(viewIndex);
-      if (view.source().getPartCount() > 0) {
-        continue;
+      int joinedCount = 0;
+      for (int index = 0; index < count; index++) {
+        RowMask mask = scans[index].getMask();
+        if (startsWithBuffers[index] == isStart && mask.mayMatch(viewIndex) && !mask.needsParts(viewIndex)) {
+          partScans[joinedCount++] = scans[index];
+        }
       }
-      for (int from = 0; from < view.rowCount(); from += rangeRowCount) {
-        int to = Math.min(view.rowCount(), from + rangeRowCount);
-        for (int index = 0; index < count; index++) {
-          if (startsWithBuffers[index] == isStart) {
-            reranker.rerankRange(scans[index], view, viewIndex, from, to);
-            scannedCount += to - from;
-          }
+      // The few matches among the rows of parts share nothing with those of other queries.
+      int step = view.source().getPartCount() > 0 ? view.rowCount() : rangeRowCount;
+      for (int from = 0; joinedCount > 0 && from < view.rowCount(); from += step) {
+        int to = Math.min(view.rowCount(), from + step);
+        for (int index = 0; index < joinedCount; index++) {
+          scannedCount += partScans[index].getMask().selectRows(viewIndex, from, to);
+          reranker.rerankRange(partScans[index], view, viewIndex, from, to);
         }
       }
     }

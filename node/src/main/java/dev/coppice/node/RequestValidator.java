@@ -63,6 +63,7 @@ final class RequestValidator {
         Limits.checkSearchRequest(search.vector(), search.k(), settings.dimension());
         Limits.checkTimeout(search.timeoutMillis());
         Limits.checkMaxDistance(search.maxDistance());
+        Limits.checkMaxCellCount(search.getOptions().maxCellCount(), search.allowPartial());
         if (search.demandCount() < 0 || search.demandCount() > Limits.MAX_DEMAND_COUNT) {
           throw Limits.createInvalidArgument(
               "demandCount=%d is outside the range 0 to %d"

@@ -105,6 +105,16 @@ public final class Limits {
     }
   }
 
+  /** {@code maxCellCount} is 0 for no limit. */
+  public static void checkMaxCellCount(int maxCellCount, boolean allowPartial) {
+    if (maxCellCount < 0) {
+      throw createInvalidArgument("max_cells=%d must be at least 1".formatted(maxCellCount));
+    }
+    if (maxCellCount > 0 && !allowPartial) {
+      throw createInvalidArgument("max_cells=%d needs allow_partial".formatted(maxCellCount));
+    }
+  }
+
   public static void checkTimeout(long timeoutMillis) {
     if (timeoutMillis < 1 || timeoutMillis > MAX_TIMEOUT_MILLIS) {
       throw createInvalidArgument(

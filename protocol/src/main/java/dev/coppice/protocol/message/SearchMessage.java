@@ -1,5 +1,7 @@
 package dev.coppice.protocol.message;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import dev.coppice.protocol.codec.Added;
 
 /** Searches and their replies. */
@@ -16,6 +18,7 @@ public sealed interface SearchMessage extends ClientMessage {
    * @param isLeaseForbidden read only by release 0.6.0; true keeps it from using read leases
    * @param cellTimeoutMillis how long to wait for an unavailable cell; 0 for the longest wait
    * @param willRetry the client asks another node if this one finds a cell unavailable
+   * @param options null for {@link SearchOptions#NONE}
    */
   record SearchRequest(
       float[] vector,
@@ -29,7 +32,7 @@ public sealed interface SearchMessage extends ClientMessage {
       @Added int costClass,
       @Added boolean isLeaseForbidden,
       @Added int cellTimeoutMillis,
-      @Added boolean willRetry)
+      @Added boolean willRetry, @Added @Nullable SearchOptions options)
       implements SearchMessage {
     public SearchRequest(
         float[] vector,
@@ -53,11 +56,15 @@ public sealed interface SearchMessage extends ClientMessage {
           costClass,
           /* isLeaseForbidden= */ true,
           0,
-          false);
+          false, null);
     }
 
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
       this(vector, k, allowPartial, timeoutMillis, false, 1, false, Double.POSITIVE_INFINITY, 0);
+    }
+
+    public SearchOptions getOptions() {
+      return options == null ? SearchOptions.NONE : options;
     }
   }
 
@@ -87,6 +94,8 @@ public sealed interface SearchMessage extends ClientMessage {
    * @param congestion the queueing delay that the query met, divided by the target delay
    * @param isOverloaded the clients of the node start more queries of this class than it answers
    * @param costClass the class of the query's measured cost, from 0 for the cheapest
+   * @param payloads one for each neighbor, if the request has selected any
+   * @param isCellLimitReached only {@code maxCellCount} has kept the query from the missing cells
    */
   record SearchReply(
       long[] ids,
@@ -102,7 +111,7 @@ public sealed interface SearchMessage extends ClientMessage {
       int pauseMicros,
       @Added float congestion,
       @Added boolean isOverloaded,
-      @Added int costClass)
+      @Added int costClass, @Added List<byte[]> payloads, @Added List<CellProfile> profiles, @Added boolean isCellLimitReached)
       implements SearchMessage {
     /** Returns whether the query met more than half of the target delay. */
     public boolean isCongested() {

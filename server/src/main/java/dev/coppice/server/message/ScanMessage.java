@@ -1,5 +1,7 @@
 package dev.coppice.server.message;
 
+import dev.coppice.protocol.message.CellProfile;
+import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.raft.ProbeAnswer;
@@ -20,6 +22,7 @@ public sealed interface ScanMessage extends NodeMessage {
    * @param isRetry the sender has no better replica, so a scan waits for one that lags
    * @param isLeaseForbidden read only by release 0.6.0; true keeps it from using read leases
    * @param window precedes the departures that the query needs; null from release 0.6.0
+   * @param options null for {@link SearchOptions#NONE}
    */
   record ScanRequest(
       long[] labels,
@@ -33,8 +36,12 @@ public sealed interface ScanMessage extends NodeMessage {
       int demandCount,
       boolean isRetry,
       @Added boolean isLeaseForbidden,
-      @Added @Nullable DepartureWindow window)
-      implements ScanMessage {}
+      @Added @Nullable DepartureWindow window, @Added @Nullable SearchOptions options)
+      implements ScanMessage {
+    public SearchOptions getOptions() {
+      return options == null ? SearchOptions.NONE : options;
+    }
+  }
 
   /**
    * The linearizable read of one whole cell, or the redirect or error that prevented it.
@@ -53,6 +60,7 @@ public sealed interface ScanMessage extends NodeMessage {
    * @param delayNanos the node's queueing delay for the request's cost class
    * @param cursor for the windows of later queries; null from release 0.6.0
    * @param hasAllDepartures {@code departures} reaches back to a cursor of the request's window
+   * @param payloads one for each neighbor, or none if they are not selected or too large
    */
   record ScanReply(
       List<CellOutcome> cells,
@@ -64,7 +72,7 @@ public sealed interface ScanMessage extends NodeMessage {
       long scanNanos,
       long delayNanos,
       @Added @Nullable DepartureCursor cursor,
-      @Added boolean hasAllDepartures)
+      @Added boolean hasAllDepartures, @Added List<byte[]> payloads, @Added List<CellProfile> profiles)
       implements ScanMessage {}
 
   /**

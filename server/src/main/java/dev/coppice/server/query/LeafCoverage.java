@@ -1,5 +1,7 @@
 package dev.coppice.server.query;
 
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongList;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -80,6 +82,18 @@ final class LeafCoverage {
 
   Collection<CellRead> getReads() {
     return reads.values();
+  }
+
+  /** Removes the {@code labels} whose reads would bring the number of cells read past a limit. */
+  void limitCellCount(LongList labels, int maxCellCount) {
+    // A retired cell has no leaves, and does not count.
+    long remainingCount = maxCellCount - reads.values().stream().filter(read -> read.leafIds.length > 0 || read.inFlightScanNumber > 0).count();
+    for (LongIterator iterator = labels.iterator(); iterator.hasNext(); ) {
+      CellRead read = reads.get(iterator.nextLong());
+      if ((read == null || read.leafIds.length == 0) && remainingCount-- <= 0) {
+        iterator.remove();
+      }
+    }
   }
 
   int getScanCount() {

@@ -1,5 +1,10 @@
 package dev.coppice.server.query;
 
+import static java.util.Objects.requireNonNull;
+import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.List;
+import dev.coppice.payload.PayloadSelection;
 import dev.coppice.index.NeighborCollector;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -19,6 +24,11 @@ final class NeighborMerger {
   private LongSet firstIdSet = LongSet.of();
   private @Nullable NeighborCollector collector;
 
+  /** The collector's origins are indexes of this list. Those of dropped neighbors hold null. */
+  private final List<byte @Nullable []> payloads = new ArrayList<>(0);
+
+  private boolean lacksPayloads;
+
   NeighborMerger(int k, double maxSquaredRadius) {
     this.k = k;
     this.maxSquaredRadius = maxSquaredRadius;
@@ -26,22 +36,63 @@ final class NeighborMerger {
 
   /** Adds at most k neighbors with distinct ids, nearest first. The arrays are not copied. */
   void addNeighbors(long[] ids, double[] squaredDistances) {
+    addNeighbors(ids, squaredDistances, List.of());
+  }
+
+  /** Does the same with a payload for each neighbor, unless {@code newPayloads} is empty. */
+  void addNeighbors(long[] ids, double[] squaredDistances, List<byte[]> newPayloads) {
     if (firstIds.length == 0) {
+      addPayloads(ids, newPayloads);
       firstIds = ids;
       firstSquaredDistances = squaredDistances;
     } else if (ids.length > 0 && squaredDistances[0] <= getSquaredRadius()) {
       if (collector == null) {
         collector = new NeighborCollector(k);
         collector.limitRadius(maxSquaredRadius);
-        offerAll(collector, firstIds, firstSquaredDistances);
+        offerAll(collector, firstIds, firstSquaredDistances, 0);
       }
-      offerAll(collector, ids, squaredDistances);
+      offerAll(collector, ids, squaredDistances, payloads.size());
+      addPayloads(ids, newPayloads);
     }
   }
 
-  private static void offerAll(NeighborCollector target, long[] ids, double[] squaredDistances) {
+  private void addPayloads(long[] ids, List<byte[]> newPayloads) {
+    lacksPayloads |= newPayloads.size() < ids.length;
+    if (lacksPayloads) {
+      payloads.clear();
+      return;
+    }
+    payloads.addAll(newPayloads);
+    if (collector != null) {
+      var retained = new BitSet();
+      for (long id : collector.getIds()) {
+        retained.set((int) collector.getOrigin(id));
+      }
+      for (int index = retained.nextClearBit(0); index < payloads.size(); index = retained.nextClearBit(index + 1)) {
+        payloads.set(index, null);
+      }
+    }
+  }
+
+  /** Returns a payload for each neighbor, or none if some are missing or they are too large. */
+  List<byte[]> getPayloads() {
+    if (payloads.isEmpty()) {
+      return List.of();
+    }
+    long[] ids = getIds();
+    var result = new ArrayList<byte[]>(ids.length);
+    long byteCount = 0;
     for (int index = 0; index < ids.length; index++) {
-      target.offer(ids[index], squaredDistances[index]);
+      int origin = collector == null ? index : (int) collector.getOrigin(ids[index]);
+      result.add(requireNonNull(payloads.get(origin)));
+      byteCount += result.getLast().length;
+    }
+    return byteCount > PayloadSelection.MAX_RESULT_BYTES ? List.of() : result;
+  }
+
+  private static void offerAll(NeighborCollector target, long[] ids, double[] squaredDistances, int firstOrigin) {
+    for (int index = 0; index < ids.length; index++) {
+      target.offer(ids[index], squaredDistances[index], (long) firstOrigin + index);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.coppice.server.query;
 
+import dev.coppice.protocol.message.CellProfile;
+import dev.coppice.protocol.message.SearchOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.Neighbors;
@@ -111,6 +113,7 @@ final class NodeScan {
   private final @Nullable CellScan[] cells;
 
   private final List<CellOutcome> outcomes;
+  private final List<CellProfile> profiles = new ArrayList<>(0);
   private NeighborMerger neighbors;
   private ReplyDepartures departures;
 
@@ -203,11 +206,16 @@ final class NodeScan {
     if (request.lowerBounds()[cellIndex] > Math.nextUp(Math.sqrt(squaredRadius))) {
       return null;
     }
-    return new ScanQuery(request.query(), request.k(), squaredRadius);
+    SearchOptions options = request.getOptions();
+    return new ScanQuery(request.query(), request.k(), squaredRadius, options.filter(), options.after(), options.payloadSelection());
   }
 
   synchronized void addNeighbors(Neighbors found) {
-    neighbors.addNeighbors(found.ids(), found.squaredDistances());
+    neighbors.addNeighbors(found.ids(), found.squaredDistances(), found.payloads());
+  }
+
+  void addProfile(long label, long startNanos, long elapsedNanos, long vectorCount, int neighborCount) {
+    profiles.add(new CellProfile(label, context.nodeId(), startNanos - arrivalNanos, elapsedNanos, vectorCount, neighborCount));
   }
 
   private synchronized double getSquaredRadius() {
@@ -311,6 +319,6 @@ final class NodeScan {
             scanNanos,
             scheduler.getDelayNanos(request.costClass(), nowNanos),
             context.caches().departureCounter().getCursor(),
-            departures.isComplete()));
+            departures.isComplete(), neighbors.getPayloads(), profiles));
   }
 }

@@ -1,5 +1,8 @@
 package dev.coppice.server.query;
 
+import java.util.List;
+import dev.coppice.payload.PayloadSelection;
+import dev.coppice.protocol.message.CellProfile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -88,6 +91,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final LeafCoverage coverage;
   private final CellTimeouts timeouts;
   private final ScanDispatcher dispatcher;
+  private final List<CellProfile> profiles = new ArrayList<>(0);
 
   private ProvisionalReply homeReply = new ProvisionalReply();
   private long homeLabel;
@@ -106,6 +110,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private long maxDelayNanos;
 
   private boolean hasProbed;
+  private boolean isCellLimitReached;
 
   /** The caller allows a partial result, and no needed cell has asked it to retry later. */
   private boolean isPartialPossible;
@@ -224,12 +229,13 @@ final class QueryExecution implements ScanDispatcher.Owner {
         isRetry ? 0 : demandCount,
         isRetry,
         /* isLeaseForbidden= */ true,
-        window.getCursors(address));
+        window.getCursors(address), message.options());
   }
 
   @Override
   public void mergeReply(ScanReply reply, long nowNanos) {
-    neighbors.addNeighbors(reply.ids(), reply.squaredDistances());
+    neighbors.addNeighbors(reply.ids(), reply.squaredDistances(), reply.payloads());
+ profiles.addAll(reply.profiles());
     vectorsScanned += reply.vectorsScanned();
     scanNanos += reply.scanNanos();
     if (coverage.getScanCount() == 1) {
@@ -273,6 +279,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (Double.isFinite(maxLowerBound)) {
       dropScansBeyondFailure(labelsToScan, neededCells, maxLowerBound);
     }
+    if (getMaxCellCount() > 0 && !labelsToScan.isEmpty()) {
+      coverage.limitCellCount(labelsToScan, getMaxCellCount());
+      isCellLimitReached = labelsToScan.isEmpty() && !coverage.hasFailedRead();
+    }
     long nowNanos = context.nanoTime();
     if (labelsToScan.isEmpty() || nowNanos >= deadlineNanos) {
       finishQuery(
@@ -280,6 +290,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
     } else if (!repairRoutes(labelsToScan)) {
       startRound(labelsToScan, neededCells, nowNanos);
     }
+  }
+
+  private int getMaxCellCount() {
+    return message.getOptions().maxCellCount();
   }
 
   /**
@@ -363,7 +377,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (!dispatcher.startReads(reads, maxNodeCount, nowNanos)) {
       close();
       listener.onReply(new WideQueryReply());
-    } else if (!isProbe && count >= MAX_ROUND_CELL_COUNT) {
+    } else if (!isProbe && count >= MAX_ROUND_CELL_COUNT && getMaxCellCount() == 0) {
       context.scheduler().schedule(MILLISECONDS.toNanos(1), this::startFurtherRound);
     }
   }
@@ -437,7 +451,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     } else if (missingCells.isEmpty()) {
       replyWithNeighbors(missingCells);
     } else if (isPartialPossible) {
-      if (!message.willRetry()) {
+      if (!message.willRetry() && !isCellLimitReached) {
         context.counters().increment(Counter.QUERIES_PARTIAL);
       }
       replyWithNeighbors(missingCells);
@@ -515,6 +529,12 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   private void replyWithNeighbors(Long2DoubleMap missingCells) {
+    long[] ids = neighbors.getIds();
+    List<byte[]> payloads = neighbors.getPayloads();
+    if (message.getOptions().payloadSelection() != null && payloads.size() < ids.length) {
+      failQuery(new ErrorReply(ErrorCode.TOO_LARGE, "the payloads of the neighbors exceed the limit of %d bytes; lower k, or list fewer keys in with_payload".formatted(PayloadSelection.MAX_RESULT_BYTES)));
+      return;
+    }
     var addresses = new ObjectOpenHashSet<String>(4);
     int cellCount = 0;
     for (CellRead read : coverage.getReads()) {
@@ -532,7 +552,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     Admission.Feedback feedback = createFeedback(/* isRefused= */ false);
     listener.onReply(
         new SearchReply(
-            neighbors.getIds(),
+            ids,
             neighbors.getSquaredDistances(),
             missingCells.keySet().toLongArray(),
             exactWithinDistance,
@@ -545,7 +565,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             feedback.pauseMicros(),
             feedback.congestion(),
             feedback.isOverloaded(),
-            feedback.costClass()));
+            feedback.costClass(), payloads, profiles, isCellLimitReached));
   }
 
   private void failQuery(ErrorReply error) {

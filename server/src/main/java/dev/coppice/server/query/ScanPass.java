@@ -1,5 +1,7 @@
 package dev.coppice.server.query;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.Neighbors;
 import dev.coppice.index.ScanQuery;
@@ -23,12 +25,16 @@ final class ScanPass {
   private final CellView view;
   private final List<QueuedScan> scans;
 
+  /** The result of one scan, and its share of the work of the scans that ran with it. */
+  private record Outcome(Neighbors neighbors, long vectorCount, long elapsedNanos) {}
+
   /** Null for a scan whose ball had left the cell when the pass began. */
-  private final @Nullable Neighbors[] neighborsByScan;
+  private final @Nullable Outcome[] outcomesByScan;
 
   /** For each scan, whether its confirmation has preceded the acquisition of the view. */
   private final boolean[] isViewConfirmedByScan;
 
+  private final long startNanos;
   private int searchCount;
   private long vectorsScanned;
   private long elapsedNanos;
@@ -36,10 +42,11 @@ final class ScanPass {
   /** Set if the pass has read a damaged row, and therefore has no result. */
   private @Nullable CorruptSegmentException corruption;
 
-  ScanPass(CellView view, List<QueuedScan> scans) {
+  ScanPass(CellView view, List<QueuedScan> scans, long startNanos) {
+ this.startNanos = startNanos;
     this.view = view;
     this.scans = scans;
-    neighborsByScan = new Neighbors[scans.size()];
+    outcomesByScan = new Outcome[scans.size()];
     isViewConfirmedByScan = new boolean[scans.size()];
     for (int index = 0; index < scans.size(); index++) {
       QueuedScan scan = scans.get(index);
@@ -56,29 +63,45 @@ final class ScanPass {
   }
 
   void run(Searcher searcher, Workers workers) {
-    long startNanos = workers.readWorkClockNanos(0);
-    var queries = new ArrayList<ScanQuery>(scans.size());
-    int[] scanIndexes = new int[scans.size()];
-    for (int index = 0; index < scans.size(); index++) {
-      QueuedScan scan = scans.get(index);
-      ScanQuery query = scan.nodeScan().createQuery(scan.cellIndex());
-      if (query != null) {
-        scanIndexes[searchCount++] = index;
-        queries.add(query);
-      }
-    }
+    var sharedIndexes = new IntArrayList(scans.size());
     try {
-      ScanResult result = searcher.search(view.snapshot(), queries);
-      vectorsScanned = result.scannedRowCount();
-      for (int index = 0; index < searchCount; index++) {
-        Neighbors neighbors = result.neighbors().get(index);
-        neighborsByScan[scanIndexes[index]] = neighbors;
-        scans.get(scanIndexes[index]).nodeScan().addNeighbors(neighbors);
+      for (int index = 0; index < scans.size(); index++) {
+        if (scans.get(index).nodeScan().request.getOptions().isProfiled()) {
+          runScans(searcher, workers, IntList.of(index)); // Alone, so that its cost is its own.
+        } else {
+          sharedIndexes.add(index);
+        }
       }
+      runScans(searcher, workers, sharedIndexes);
     } catch (CorruptSegmentException failure) {
       corruption = failure;
     }
-    elapsedNanos = workers.readWorkClockNanos(vectorsScanned) - startNanos;
+  }
+
+  private void runScans(Searcher searcher, Workers workers, IntList candidateIndexes) {
+    long startClockNanos = workers.readWorkClockNanos(0);
+    var queries = new ArrayList<ScanQuery>(candidateIndexes.size());
+    int[] scanIndexes = new int[candidateIndexes.size()];
+    for (int index = 0; index < scanIndexes.length; index++) {
+      QueuedScan scan = scans.get(candidateIndexes.getInt(index));
+      ScanQuery query = scan.nodeScan().createQuery(scan.cellIndex());
+      if (query != null) {
+        scanIndexes[queries.size()] = candidateIndexes.getInt(index);
+        queries.add(query);
+      }
+    }
+    ScanResult result = searcher.search(view.snapshot(), queries);
+    int count = queries.size();
+    for (int index = 0; index < count; index++) {
+      scans.get(scanIndexes[index]).nodeScan().addNeighbors(result.neighbors().get(index));
+    }
+    long nanos = workers.readWorkClockNanos(result.scannedRowCount()) - startClockNanos;
+    for (int index = 0; index < count; index++) {
+      outcomesByScan[scanIndexes[index]] = new Outcome(result.neighbors().get(index), result.scannedRowCount() / count, nanos / count);
+    }
+    searchCount += count;
+    vectorsScanned += result.scannedRowCount();
+    elapsedNanos += nanos;
   }
 
   void finishScans(Counters counters, LongConsumer onCorruptFile) {
@@ -96,16 +119,20 @@ final class ScanPass {
     counters.add(Counter.VECTORS_SCANNED, vectorsScanned);
     for (int index = 0; index < scans.size(); index++) {
       NodeScan nodeScan = scans.get(index).nodeScan();
-      Neighbors neighbors = neighborsByScan[index];
-      if (neighbors == null) {
+      Outcome outcome = outcomesByScan[index];
+      if (outcome == null) {
         nodeScan.skipCell();
         continue;
+      }
+      Neighbors neighbors = outcome.neighbors();
+      if (nodeScan.request.getOptions().isProfiled()) {
+        nodeScan.addProfile(view.label(), startNanos, outcome.elapsedNanos(), outcome.vectorCount(), neighbors.ids().length);
       }
       // No boundary helps the most expensive queries, so they stay out of the cell's sample.
       boolean isSampled = !CostClass.isMostExpensive(nodeScan.request.costClass());
       view.load()
           .recordCompletedScan(
-              (double) elapsedNanos / searchCount,
+              (double) outcome.elapsedNanos(),
               nodeScan.request.query(),
               isSampled ? neighbors.squaredRadius() : Double.POSITIVE_INFINITY,
               neighbors.ids().length > 0);
@@ -113,8 +140,7 @@ final class ScanPass {
           scans.get(index).cellIndex(),
           view,
           isViewConfirmedByScan[index],
-          vectorsScanned / searchCount,
-          elapsedNanos / searchCount);
+outcome.vectorCount(), outcome.elapsedNanos());
     }
   }
 }

@@ -169,7 +169,7 @@ public final class ScanScheduler implements Admission.Delays {
             scans.forEach(
                 scan -> scan.nodeScan().failCell(scan.cellIndex(), target.createReadFailure()));
           } else {
-            passes.add(new ScanPass(view, scans));
+            passes.add(new ScanPass(view, scans, nowNanos));
           }
         });
     if (passes.isEmpty()) {

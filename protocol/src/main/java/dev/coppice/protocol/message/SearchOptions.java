@@ -1,0 +1,25 @@
+package dev.coppice.protocol.message;
+
+import dev.coppice.geometry.NeighborPosition;
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.PayloadSelection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of a search that need {@code FeatureLevel.CLOCK_FREE}. Its scans have them too.
+ *
+ * @param after only the neighbors that follow this position qualify
+ * @param payloadSelection null for a reply without payloads
+ * @param isProfiled the reply has a {@link CellProfile} for each scan
+ * @param maxCellCount the most cells that the query reads, or 0 for no limit
+ */
+public record SearchOptions(
+    @Nullable Condition filter,
+    NeighborPosition after,
+    @Nullable PayloadSelection payloadSelection,
+    boolean isProfiled,
+    int maxCellCount) {
+  /** A message has null in place of this value. */
+  public static final SearchOptions NONE =
+      new SearchOptions(null, NeighborPosition.START, null, false, 0);
+}
