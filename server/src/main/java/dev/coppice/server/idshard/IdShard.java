@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
@@ -100,6 +101,11 @@ public final class IdShard implements StateMachine {
 
   public CollectionSpec getCollection() {
     return collection;
+  }
+
+  /** Returns the fields whose types each payload of the next batch must have. */
+  public Fields getEnforcedFields() {
+    return Fields.NONE;
   }
 
   public int getShardIndex() {
