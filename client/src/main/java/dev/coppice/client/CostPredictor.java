@@ -23,14 +23,14 @@ final class CostPredictor {
 
   private final Int2ObjectMap<Prediction> predictionsByKey = new Int2ObjectOpenHashMap<>();
 
-  /** Returns the binary exponents of {@code k} and of the norm, which have few combinations. */
+  /** Combines the binary exponents of {@code k} and of the norm, and whether there is a filter. */
   static int computeKey(Query query) {
     double squaredNorm = 0;
     for (float component : query.vector()) {
       squaredNorm += (double) component * component;
     }
-    return (Math.getExponent(squaredNorm) >> 1) * Integer.SIZE
-        + Integer.numberOfLeadingZeros(query.k());
+    int key = (Math.getExponent(squaredNorm) >> 1) * Integer.SIZE + Integer.numberOfLeadingZeros(query.k());
+    return 2 * key + (query.options().filter() == null ? 0 : 1);
   }
 
   int predictClass(int key) {

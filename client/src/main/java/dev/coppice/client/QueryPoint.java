@@ -3,33 +3,73 @@ package dev.coppice.client;
 import dev.coppice.client.SearchResult.Exact;
 import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.client.SearchResult.Partial;
-import java.util.Comparator;
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.ConditionEvaluator;
+import dev.coppice.payload.PayloadSelection;
+import dev.coppice.payload.Payloads;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * Keeps the point of a search by id in its result. A search can omit it, because ties go to lower
- * ids, and because a write can replace it after its vector was read.
+ * Keeps the point of a search by id in its first page. A search can omit it, because ties go to
+ * lower ids, and because a write can replace it after its vector was read.
  */
 final class QueryPoint {
   private QueryPoint() {}
 
-  /** Returns the nearest {@code k - 1} others, and {@code id} at distance 0. */
-  static SearchResult includeInResult(long id, int k, SearchResult result) {
-    List<Neighbor> others =
-        result.neighbors().stream().filter(neighbor -> neighbor.id() != id).toList();
-    List<Neighbor> neighbors =
-        Stream.concat(Stream.of(new Neighbor(id, 0)), others.stream().limit(k - 1L))
-            .sorted(
-                Comparator.comparingDouble(Neighbor::squaredDistance)
-                    .thenComparing(Neighbor::id, Long::compareUnsigned))
-            .toList();
+  /**
+   * Returns the nearest {@code k - 1} others, and {@code id} at distance 0, if its {@code payload}
+   * matches the filter.
+   */
+  static SearchResult includeInResult(
+      long id, byte[] payload, BoundQuery bound, SearchResult result) {
+    Query query = bound.query();
+    Condition filter = bound.options() == null ? null : bound.options().filter();
+    int oldIndex = findIndex(result.neighbors(), id);
+    if ((oldIndex >= 0 && result.neighbors().get(oldIndex).squaredDistance() == 0)
+        || query.options().cursor() != null
+        || (filter != null && !new ConditionEvaluator(filter).matches(id, payload))) {
+      return result;
+    }
+    PayloadSelection selection = query.options().payloadSelection();
+    var neighbors = new ArrayList<>(result.neighbors());
+    var payloads = new ArrayList<>(result.payloads());
+    int droppedIndex = oldIndex >= 0 ? oldIndex : query.k() - 1;
+    boolean hasMore = result.hasMore() || (oldIndex < 0 && droppedIndex < neighbors.size());
+    removeIfPresent(neighbors, droppedIndex);
+    removeIfPresent(payloads, droppedIndex);
+    var cursor = new SearchCursor(bound.cursor().collectionId(), bound.cursor().after(), id).advance(neighbors);
+    int index =
+        (int)
+            neighbors.stream()
+                .filter(other -> other.squaredDistance() == 0 && Long.compareUnsigned(other.id(), id) < 0)
+                .count();
+    neighbors.add(index, new Neighbor(id, 0));
+    if (selection != null) {
+      payloads.add(index, Payloads.toJson(selection.apply(payload)));
+    }
+    boolean hasCursor = hasMore && result instanceof Exact;
+    var list =
+        new NeighborList(
+            neighbors, List.copyOf(payloads), result.profile(), hasMore, hasCursor ? cursor : null);
     return switch (result) {
-      case Exact exact ->
-          Exact.create(neighbors, exact.stats(), exact.hasMore() || others.size() >= k);
+      case Exact exact -> new Exact(list, exact.stats());
       case Partial partial ->
-          new Partial(
-              neighbors, partial.stats(), partial.missingCells(), partial.exactWithinDistance());
+          new Partial(list, partial.stats(), partial.missingCells(), partial.exactWithinDistance());
     };
+  }
+
+  private static int findIndex(List<Neighbor> neighbors, long id) {
+    int index = neighbors.size() - 1;
+    while (index >= 0 && neighbors.get(index).id() != id) {
+      index--;
+    }
+    return index;
+  }
+
+  private static void removeIfPresent(List<?> list, int index) {
+    if (index < list.size()) {
+      list.remove(index);
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.message.CellProfile;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** The neighbors of a query, sorted by distance and then by unsigned id. */
@@ -13,6 +15,21 @@ public sealed interface SearchResult {
    * returns true only if {@code k} has cut it off. A partial result always returns true.
    */
   boolean hasMore();
+
+  /** Returns the JSON object of each neighbor, after {@link Query#withPayload}; otherwise none. */
+  default List<String> payloads() {
+    return neighbors() instanceof NeighborList list ? list.payloads : List.of();
+  }
+
+  /** Returns the argument of {@link Query#withCursor}. Null at the end and in a partial result. */
+  default @Nullable String nextCursor() {
+    return neighbors() instanceof NeighborList list && list.nextCursor != null ? list.nextCursor.toText() : null;
+  }
+
+  /** Returns the cost of each scan, after {@link Query#withProfile}; otherwise none. */
+  default List<CellProfile> profile() {
+    return neighbors() instanceof NeighborList list ? list.profile : List.of();
+  }
 
   /** One point. {@code id} is unsigned. */
   record Neighbor(long id, double squaredDistance) {
@@ -28,12 +45,12 @@ public sealed interface SearchResult {
   /** The exact nearest neighbors. */
   record Exact(List<Neighbor> neighbors, Stats stats) implements SearchResult {
     public static Exact create(List<Neighbor> neighbors, Stats stats, boolean hasMore) {
-      return new Exact(hasMore ? List.copyOf(neighbors) : new CompleteNeighbors(neighbors), stats);
+      return new Exact(new NeighborList(neighbors, List.of(), List.of(), hasMore, null), stats);
     }
 
     @Override
     public boolean hasMore() {
-      return !(neighbors instanceof CompleteNeighbors);
+      return !(neighbors instanceof NeighborList list) || list.hasMore;
     }
   }
 

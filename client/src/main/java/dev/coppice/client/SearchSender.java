@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import dev.coppice.payload.Payloads;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.rpc.Replies;
@@ -41,7 +42,7 @@ final class SearchSender {
     this.caller = caller;
   }
 
-  CompletableFuture<SearchResult> search(Query query, long deadlineNanos) {
+  CompletableFuture<SearchResult> search(BoundQuery query, long deadlineNanos) {
     var search = new PendingSearch(query, deadlineNanos);
     search.send();
     return search.future;
@@ -49,6 +50,7 @@ final class SearchSender {
 
   private final class PendingSearch implements GroupCaller.ReadFactory {
     final CompletableFuture<SearchResult> future = new CompletableFuture<>();
+    private final BoundQuery bound;
     private final Query query;
     private final long deadlineNanos;
     private final int costKey;
@@ -64,8 +66,9 @@ final class SearchSender {
     /** The tree in which {@link #homeLabel} was found exactly, or -1 while it is only likely. */
     private long homeTreeChangeCount = -1;
 
-    PendingSearch(Query query, long deadlineNanos) {
-      this.query = query;
+    PendingSearch(BoundQuery bound, long deadlineNanos) {
+      this.bound = bound;
+      query = bound.query();
       this.deadlineNanos = deadlineNanos;
       requestedCount = query.k() + (Double.isFinite(query.maxDistance()) ? 1 : 0);
       costKey = CostPredictor.computeKey(query);
@@ -112,7 +115,7 @@ final class SearchSender {
           costClass,
           /* isLeaseForbidden= */ true,
           cellTimeoutMillis,
-          willRetry);
+          willRetry, bound.options());
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {
@@ -120,7 +123,7 @@ final class SearchSender {
         costPredictor.recordClass(
             costKey, reply.costClass(), reply.isCongested() || reply.isOverloaded());
         updateMap(homeLabel, reply, outcome.address());
-        future.complete(createResult(reply, query.k(), requestedCount));
+        future.complete(createResult(reply, bound, requestedCount));
       } else if (outcome.reply() instanceof WideQueryReply && !isWide) {
         isWide = true;
         send();
@@ -152,16 +155,20 @@ final class SearchSender {
     }
   }
 
-  private static SearchResult createResult(SearchReply reply, int k, int requestedCount) {
-    var neighborArray = new SearchResult.Neighbor[Math.min(k, reply.ids().length)];
+  private static SearchResult createResult(SearchReply reply, BoundQuery bound, int requestedCount) {
+    var neighborArray = new SearchResult.Neighbor[Math.min(bound.query().k(), reply.ids().length)];
     Arrays.setAll(
         neighborArray,
         index -> new SearchResult.Neighbor(reply.ids()[index], reply.squaredDistances()[index]));
-    List<SearchResult.Neighbor> neighbors = List.of(neighborArray);
+    List<SearchResult.Neighbor> page = List.of(neighborArray);
+    boolean isExact = reply.missingCells().length == 0;
+    boolean hasMore = !isExact || reply.ids().length == requestedCount;
+    List<String> payloads = reply.payloads().isEmpty() ? List.of() : reply.payloads().stream().limit(page.size()).map(Payloads::toJson).toList();
+    var neighbors = new NeighborList(page, payloads, reply.profiles(), hasMore, isExact && hasMore ? bound.cursor().advance(page) : null);
     var stats =
         new SearchResult.Stats(reply.cellsVisited(), reply.nodesVisited(), reply.vectorsScanned());
-    if (reply.missingCells().length == 0) {
-      return SearchResult.Exact.create(neighbors, stats, reply.ids().length == requestedCount);
+    if (isExact) {
+      return new SearchResult.Exact(neighbors, stats);
     }
     return new SearchResult.Partial(
         neighbors,

@@ -28,8 +28,6 @@ import java.util.function.IntConsumer;
 
 /** What each route does. Nothing here blocks, and nothing heavy runs on the I/O thread. */
 final class Endpoints {
-  /** The memory for one neighbor of a result: its object of 36 bytes, and up to 64 of JSON text. */
-  private static final int BYTES_PER_NEIGHBOR = 128;
 
   /** A growing list of float32 values exists twice while it is resized, and is then copied. */
   private static final int BYTES_PER_PARSED_COMPONENT = 3 * Float.BYTES;
@@ -81,7 +79,7 @@ final class Endpoints {
           searchBatch(
               request,
               decodeBody(
-                  request, JsonRequests::decodeSearchBatch, BinaryFormat::decodeSearchBatch));
+                  request, JsonRequests::decodeSearchBatch, body -> BinaryFormat.decodeSearchBatch(body, createComponentReserver(request))));
       case UPSERT, UPSERT_BY_PUT ->
           writes.handleWrite(
               request,
@@ -145,7 +143,7 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> search(Request request, Search search, Executor executor) {
-    reserveSearchMemory(request, List.of(search));
+    var memory = new SearchMemory(request, List.of(search));
     return connector
         .getCluster()
         .thenCompose(
@@ -154,18 +152,18 @@ final class Endpoints {
               return cluster.search(search);
             })
         .thenApplyAsync(
-            result -> Response.createJson(JsonResponses.encodeResult(result)), executor);
+            result -> Response.createJson(JsonResponses.encodeResult(memory.reservePayloads(result))), executor);
   }
 
   private CompletableFuture<Response> searchBatch(Request request, List<Search> searches) {
-    reserveSearchMemory(request, searches);
+    var memory = new SearchMemory(request, searches);
     return connector
         .getCluster()
         .thenCompose(
             cluster -> {
               checkSearches(searches, cluster.getDimension());
               return SearchBatch.runSearches(
-                  cluster, searches, request::isCancelled, System::nanoTime);
+                  search -> cluster.search(search).thenApply(memory::reservePayloads), searches, request::isCancelled, System::nanoTime);
             })
         .thenApplyAsync(
             outcomes ->
@@ -175,18 +173,6 @@ final class Endpoints {
                         BinaryFormat.encodeBatch(outcomes, request.getAcceptHeader()))
                     : Response.createJson(JsonResponses.encodeBatch(outcomes)),
             workers);
-  }
-
-  private static void reserveSearchMemory(Request request, List<Search> searches) {
-    long neighborCount = searches.stream().mapToLong(Search::k).sum();
-    if (neighborCount > HttpLimits.MAX_NEIGHBORS_PER_BATCH) {
-      throw new CoppiceException(
-          ErrorCode.TOO_LARGE,
-          "the values of k add up to %d; the limit for a batch is %d"
-              .formatted(neighborCount, HttpLimits.MAX_NEIGHBORS_PER_BATCH));
-    }
-    long componentCount = searches.stream().mapToLong(Search::getComponentCount).sum();
-    request.reserveMemory(neighborCount * BYTES_PER_NEIGHBOR + componentCount * Float.BYTES);
   }
 
   /** A client that reads slowly keeps the response in memory. */
@@ -237,14 +223,16 @@ final class Endpoints {
 
   private static <T> T decodeBody(
       Request request, Function<JsonReader, T> jsonDecoder, Function<ByteBuf, T> binaryDecoder) {
-    // A component can take as few as two bytes of JSON, so the body's size does not cover it.
-    IntConsumer reserveComponents =
-        count -> request.reserveMemory((long) count * BYTES_PER_PARSED_COMPONENT);
     T value =
         request.isBinary()
             ? binaryDecoder.apply(request.getBody())
-            : JsonReader.readDocument(request.getBody(), reserveComponents, jsonDecoder);
+            : JsonReader.readDocument(request.getBody(), createComponentReserver(request), jsonDecoder);
     request.releaseBody();
     return value;
+  }
+
+  /** A component can take as few as two bytes of JSON, so the body's size does not cover it. */
+  private static IntConsumer createComponentReserver(Request request) {
+    return count -> request.reserveMemory((long) count * BYTES_PER_PARSED_COMPONENT);
   }
 }

@@ -1,5 +1,6 @@
 package dev.coppice.gateway;
 
+import java.util.function.Function;
 import dev.coppice.client.SearchResult;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.Search;
@@ -37,7 +38,7 @@ final class SearchBatch {
               "the search did not start within %d ms of its batch"
                   .formatted(Limits.MAX_TIMEOUT_MILLIS)));
 
-  private final Cluster cluster;
+  private final Function<Search, CompletableFuture<SearchResult>> runSearch;
   private final List<Search> searches;
   private final BooleanSupplier isCancelled;
   private final SearchOutcome[] outcomes;
@@ -53,8 +54,8 @@ final class SearchBatch {
   private int firstIndexOfWindow;
 
   private SearchBatch(
-      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
-    this.cluster = cluster;
+      Function<Search, CompletableFuture<SearchResult>> runSearch, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
+    this.runSearch = runSearch;
     this.searches = searches;
     this.isCancelled = isCancelled;
     outcomes = new SearchOutcome[searches.size()];
@@ -64,11 +65,11 @@ final class SearchBatch {
 
   /** Returns the outcomes in the order of {@code searches}. No search starts after cancellation. */
   static CompletableFuture<List<SearchOutcome>> runSearches(
-      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
+      Function<Search, CompletableFuture<SearchResult>> runSearch, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
     if (searches.isEmpty()) {
       return CompletableFuture.completedFuture(new ArrayList<>());
     }
-    var batch = new SearchBatch(cluster, searches, isCancelled, clock);
+    var batch = new SearchBatch(runSearch, searches, isCancelled, clock);
     batch.startSearches();
     return batch.completion;
   }
@@ -106,7 +107,7 @@ final class SearchBatch {
       return CompletableFuture.completedFuture(NOT_STARTED);
     }
     CompletableFuture<SearchResult> result =
-        CompletableFuture.completedFuture(search).thenCompose(cluster::search);
+        CompletableFuture.completedFuture(search).thenCompose(runSearch);
     return result
         .<SearchOutcome>thenApply(SearchOutcome.Success::new)
         .exceptionally(failure -> new SearchOutcome.Failure(ApiError.fromFailure(failure)));

@@ -1,5 +1,6 @@
 package dev.coppice.gateway.cluster;
 
+import dev.coppice.client.QueryOptions;
 import dev.coppice.client.Query;
 import dev.coppice.protocol.message.Limits;
 import java.time.Duration;
@@ -12,7 +13,7 @@ public record Search(
     int k,
     boolean allowPartial,
     @Nullable Duration timeout,
-    double maxDistance) {
+    double maxDistance, QueryOptions options) {
   public static final int DEFAULT_K = 20;
 
   public int getComponentCount() {
@@ -20,13 +21,14 @@ public record Search(
   }
 
   Query createQuery(float[] queryVector) {
-    return new Query(queryVector, k, allowPartial, timeout, maxDistance);
+    return new Query(queryVector, k, allowPartial, timeout, maxDistance, options);
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless the search is valid for {@code dimension}. */
   public void checkArguments(int dimension) {
     Limits.checkSearch(vector == null ? new float[dimension] : vector, k, dimension);
     Limits.checkMaxDistance(maxDistance);
+    Limits.checkMaxCellCount(options.maxCellCount(), allowPartial);
     if (timeout != null) {
       Limits.checkTimeout(timeout.toMillis());
     }

@@ -1,5 +1,7 @@
 package dev.coppice.gateway.message;
 
+import java.util.function.IntConsumer;
+import dev.coppice.client.QueryOptions;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -28,23 +30,24 @@ import java.util.regex.Pattern;
  * upsert   "CPUP", u32 version, u32 n, u32 dimension, i64 sequence, u32 client_id_bytes,
  *          client_id (UTF-8; empty for no identity), u64 ids[n], f32 vectors[n][dimension]
  * queries  "CPQU", u32 version, u32 n, u32 dimension, u32 k, u32 allow_partial (0 or 1),
- *          u32 timeout_ms (0 for the default), in version 2 f64 max_distance,
- *          f32 vectors[n][dimension]
+ *          u32 timeout_ms (0 for the default), from version 2 f64 max_distance,
+ *          f32 vectors[n][dimension], in version 3 a JSON array with the options of each search,
+ *          or with one object for all
  * results  "CPRE", u32 version, u32 n, u32 m, u64 ids[m], f64 distances[m],
  *          {u32 neighbor_count, u32 cells_visited, u32 nodes_visited}[n],
- *          in version 2 u8 has_more[n],
- *          a JSON array that describes each failed or partial search
+ *          from version 2 u8 has_more[n],
+ *          a JSON array that describes each failed or partial search, and in version 3 the others
  * </pre>
  */
 public final class BinaryFormat {
   public static final String MEDIA_TYPE = "application/vnd.coppice.binary";
 
   private static final int VERSION = 1;
-  private static final int QUERIES_VERSION = 2;
-  private static final int RESULTS_VERSION = 2;
+  private static final int DISTANCE_VERSION = 2;
+  private static final int OPTIONS_VERSION = 3;
   private static final Pattern RESULTS_MEDIA_TYPE =
       Pattern.compile(
-          Pattern.quote(MEDIA_TYPE) + "\\s*;\\s*version=" + RESULTS_VERSION + "\\b",
+          Pattern.quote(MEDIA_TYPE) + "\\s*;\\s*version=([23])\\b",
           Pattern.CASE_INSENSITIVE);
   private static final int REQUEST_HEADER_BYTES = 28;
   private static final int RESULTS_HEADER_BYTES = 16;
@@ -85,28 +88,36 @@ public final class BinaryFormat {
         clientId.isEmpty() ? null : new WriteIdentity(clientId, sequence));
   }
 
-  public static List<Search> decodeSearchBatch(ByteBuf body) {
-    Shape shape = readShape(body, "CPQU", QUERIES_VERSION, HttpLimits.MAX_SEARCHES_PER_BATCH);
+  public static List<Search> decodeSearchBatch(ByteBuf body, IntConsumer reserveComponents) {
+    Shape shape = readShape(body, "CPQU", OPTIONS_VERSION, HttpLimits.MAX_SEARCHES_PER_BATCH);
     int k = readInteger(body, "k", 1, Limits.MAX_K);
     boolean allowPartial = readInteger(body, "allow_partial", 0, 1) == 1;
     int timeoutMillis = readInteger(body, "timeout_ms", 0, Limits.MAX_TIMEOUT_MILLIS);
     Duration timeout = timeoutMillis == 0 ? null : Duration.ofMillis(timeoutMillis);
-    boolean hasMaxDistance = shape.version() >= QUERIES_VERSION;
-    checkRemainingBytes(body, (hasMaxDistance ? Double.BYTES : 0) + shape.getVectorBytes());
+    boolean hasMaxDistance = shape.version() >= DISTANCE_VERSION;
+    long arrayBytes = (hasMaxDistance ? Double.BYTES : 0) + shape.getVectorBytes();
+    List<QueryOptions> options = List.of(QueryOptions.NONE);
+    if (shape.version() >= OPTIONS_VERSION && body.readableBytes() >= arrayBytes) {
+      ByteBuf json = body.slice().skipBytes((int) arrayBytes);
+      options = JsonReader.readDocument(json, reserveComponents, reader -> SearchOptionFields.readList(reader, shape.rowCount()));
+    } else {
+      checkRemainingBytes(body, arrayBytes);
+    }
     double maxDistance = hasMaxDistance ? body.readDoubleLE() : Double.POSITIVE_INFINITY;
     List<Search> searches = new ArrayList<>(shape.rowCount());
     ByteBuffer rowBuffer = createRowBuffer(shape);
     for (int row = 0; row < shape.rowCount(); row++) {
       float[] vector = new float[shape.dimension()];
       readRow(body, rowBuffer, vector, 0);
-      searches.add(new Search(vector, 0, k, allowPartial, timeout, maxDistance));
+      searches.add(new Search(vector, 0, k, allowPartial, timeout, maxDistance, options.get(row % options.size())));
     }
     return searches;
   }
 
-  /** Returns version 1 unless {@code acceptHeader} asks for version 2. */
+  /** Returns the highest version that {@code acceptHeader} asks for, or version 1. */
   public static byte[] encodeBatch(List<SearchOutcome> outcomes, String acceptHeader) {
-    boolean includesHasMore = RESULTS_MEDIA_TYPE.matcher(acceptHeader).find();
+    int version = RESULTS_MEDIA_TYPE.matcher(acceptHeader).results().mapToInt(match -> Integer.parseInt(match.group(1))).max().orElse(VERSION);
+    boolean includesHasMore = version >= DISTANCE_VERSION;
     List<SearchResult> results =
         outcomes.stream()
             .map(
@@ -116,7 +127,7 @@ public final class BinaryFormat {
                         : EMPTY_RESULT)
             .toList();
     int neighborCount = results.stream().mapToInt(result -> result.neighbors().size()).sum();
-    byte[] trailer = JsonResponses.encodeIncompleteOutcomes(outcomes);
+    byte[] trailer = JsonResponses.encodeTrailer(outcomes, version >= OPTIONS_VERSION);
     int byteCount =
         RESULTS_HEADER_BYTES
             + neighborCount * (Long.BYTES + Double.BYTES)
@@ -124,7 +135,7 @@ public final class BinaryFormat {
             + trailer.length;
     byte[] bytes = new byte[byteCount];
     ByteBuffer output = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
-    output.put("CPRE".getBytes(US_ASCII)).putInt(includesHasMore ? RESULTS_VERSION : VERSION);
+    output.put("CPRE".getBytes(US_ASCII)).putInt(version);
     output.putInt(results.size()).putInt(neighborCount);
     for (SearchResult result : results) {
       result.neighbors().forEach(neighbor -> output.putLong(neighbor.id()));

@@ -1,5 +1,9 @@
 package dev.coppice.gateway.message;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.payload.PayloadSelection;
+import dev.coppice.payload.Filter;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 
 import dev.coppice.formats.json.JsonErrors;
@@ -27,6 +31,7 @@ public final class JsonReader {
   private final JsonParser parser;
   private final IntConsumer reserveComponents;
   private int componentCount;
+  private long textByteCount;
 
   private JsonReader(JsonParser parser, IntConsumer reserveComponents) {
     this.parser = parser;
@@ -144,8 +149,53 @@ public final class JsonReader {
           "the request has more than %d vector components"
               .formatted(Limits.MAX_COMPONENTS_PER_REQUEST));
     }
-    reserveComponents.accept(componentCount);
+    reserveMemory();
     return length;
+  }
+
+  Filter readFilter() {
+    long startOffset = parser.currentLocation().getByteOffset();
+    Filter filter;
+    try {
+      filter = Filter.read(parser);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument(String.valueOf(e.getMessage()));
+    }
+    reserveText(startOffset);
+    return filter;
+  }
+
+  /** Reads true, false or an array of keys. Returns null for false. */
+  @Nullable PayloadSelection readPayloadSelection(String name) {
+    if (parser.currentToken().isBoolean()) {
+      return parser.getBooleanValue() ? PayloadSelection.ALL : null;
+    }
+    checkToken(JsonToken.START_ARRAY, name, "true, false or an array of keys");
+    long startOffset = parser.currentLocation().getByteOffset();
+    var keys = new ArrayList<String>();
+    readArray(name, PayloadSelection.MAX_KEY_COUNT, index -> keys.add(readString(name + "[" + index + "]")));
+    reserveText(startOffset);
+    try {
+      return PayloadSelection.of(keys);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument(name + ": " + e.getMessage());
+    }
+  }
+
+  /** Reserves the heap of the objects that were read since {@code startOffset}. */
+  private void reserveText(long startOffset) {
+    textByteCount += parser.currentLocation().getByteOffset() - startOffset;
+    reserveMemory();
+  }
+
+  /** Short JSON values take about as much heap for each of their bytes as two components do. */
+  private void reserveMemory() {
+    reserveComponents.accept(Math.clamp(componentCount + 2 * textByteCount, 0, Integer.MAX_VALUE));
+  }
+
+  String readString(String name) {
+    checkToken(JsonToken.VALUE_STRING, name, "a string");
+    return parser.getString();
   }
 
   long readId(String name) {

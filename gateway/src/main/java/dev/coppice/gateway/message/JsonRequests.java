@@ -1,5 +1,6 @@
 package dev.coppice.gateway.message;
 
+import java.util.stream.Stream;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 
 import dev.coppice.client.WriteIdentity;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class JsonRequests {
   private static final List<String> POINT_FIELDS = List.of("id", "vector");
   private static final List<String> SEARCH_FIELDS =
-      List.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance");
+      Stream.concat(Stream.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance"), SearchOptionFields.NAMES.stream()).toList();
 
   private JsonRequests() {}
 
@@ -132,8 +133,11 @@ public final class JsonRequests {
     private double maxDistance = Double.POSITIVE_INFINITY;
     private @Nullable Duration timeout;
 
+    private final SearchOptionFields options;
+
     SearchFields(JsonReader reader) {
       this.reader = reader;
+      options = new SearchOptionFields(reader);
     }
 
     Search read(String name) {
@@ -141,7 +145,7 @@ public final class JsonRequests {
       if ((vector == null) == (id == null)) {
         throw createInvalidArgument("a search needs exactly one of the fields 'vector' and 'id'");
       }
-      return new Search(vector, id == null ? 0 : id, k, allowPartial, timeout, maxDistance);
+      return new Search(vector, id == null ? 0 : id, k, allowPartial, timeout, maxDistance, options.toOptions());
     }
 
     private void readField(String field) {
@@ -152,11 +156,12 @@ public final class JsonRequests {
         case "allow_partial" -> allowPartial = reader.readBoolean(field);
         case "timeout_ms" ->
             timeout = Duration.ofMillis(reader.readInteger(field, 1, Limits.MAX_TIMEOUT_MILLIS));
-        default -> {
+        case "vector" -> {
           var components = new FloatArrayList(64);
           reader.readVector(components);
           vector = components.toFloatArray();
         }
+        default -> options.readField(field);
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.coppice.gateway.message;
 
+import java.util.Iterator;
+import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.client.SearchResult;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
@@ -73,8 +75,8 @@ public final class JsonResponses {
         });
   }
 
-  /** Returns an array with one object, which has {@code index}, per failed or partial search. */
-  static byte[] encodeIncompleteOutcomes(List<SearchOutcome> outcomes) {
+  /** Returns an array with one object, which has {@code index}, per failed or partial search, or with {@code includesDetails} per search. */
+  static byte[] encodeTrailer(List<SearchOutcome> outcomes, boolean includesDetails) {
     return Json.encode(
         json -> {
           json.writeStartArray();
@@ -83,9 +85,10 @@ public final class JsonResponses {
             if (outcome instanceof SearchOutcome.Failure(ApiError error)) {
               json.writeStartObject().writeNumberProperty("index", index);
               startError(json, error).writeEndObject().writeEndObject();
-            } else if (outcome instanceof SearchOutcome.Success(SearchResult.Partial partial)) {
+            } else if (outcome instanceof SearchOutcome.Success(SearchResult result) && (includesDetails || result instanceof SearchResult.Partial)) {
               json.writeStartObject().writeNumberProperty("index", index);
-              writePartialFields(json, partial);
+              if (result instanceof SearchResult.Partial partial) { writePartialFields(json, partial); }
+              if (includesDetails) { writeDetails(json, result); }
               json.writeEndObject();
             }
           }
@@ -117,14 +120,19 @@ public final class JsonResponses {
   private static void writeResult(JsonGenerator json, SearchResult result) {
     json.writeStartObject();
     json.writeArrayPropertyStart("neighbors");
+    Iterator<String> payloads = result.payloads().iterator();
     for (SearchResult.Neighbor neighbor : result.neighbors()) {
       json.writeStartObject();
       json.writeName(ID).writeString(Long.toUnsignedString(neighbor.id()));
       json.writeName(DISTANCE).writeNumber(neighbor.distance());
+      if (payloads.hasNext()) {
+        json.writeName("payload").writeRawValue(payloads.next());
+      }
       json.writeEndObject();
     }
     json.writeEndArray();
     json.writeBooleanProperty("has_more", result.hasMore());
+    json.writeStringProperty("next_cursor", result.nextCursor());
     json.writeBooleanProperty("partial", result instanceof SearchResult.Partial);
     if (result instanceof SearchResult.Partial partial) {
       writePartialFields(json, partial);
@@ -134,7 +142,31 @@ public final class JsonResponses {
     json.writeNumberProperty("nodes_visited", result.stats().nodesVisited());
     json.writeNumberProperty("vectors_scanned", result.stats().vectorsScanned());
     json.writeEndObject();
+    writeProfile(json, result.profile());
     json.writeEndObject();
+  }
+
+  private static void writeProfile(JsonGenerator json, List<CellProfile> profile) {
+    if (!profile.isEmpty()) {
+      Json.writeArray(json, "profile", profile, scan -> json.writeStartObject()
+          .writeStringProperty("cell", Long.toString(scan.cell()))
+          .writeStringProperty("node_id", Long.toString(scan.nodeId()))
+          .writeNumberProperty("queue_ms", scan.queueNanos() / 1e6)
+          .writeNumberProperty("scan_ms", scan.scanNanos() / 1e6)
+          .writeNumberProperty("vectors_scanned", scan.vectorsScanned())
+          .writeNumberProperty("neighbor_count", scan.neighborCount())
+          .writeEndObject());
+    }
+  }
+
+  /** Writes what the arrays of the binary format lack. */
+  private static void writeDetails(JsonGenerator json, SearchResult result) {
+    json.writeNumberProperty("vectors_scanned", result.stats().vectorsScanned());
+    json.writeStringProperty("next_cursor", result.nextCursor());
+    if (!result.payloads().isEmpty()) {
+      Json.writeArray(json, "payloads", result.payloads(), json::writeRawValue);
+    }
+    writeProfile(json, result.profile());
   }
 
   private static void writePartialFields(JsonGenerator json, SearchResult.Partial partial) {

@@ -1,5 +1,8 @@
 package dev.coppice.protocol.message;
 
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The limits on requests, and the checks that clients and nodes both apply. */
@@ -102,6 +105,15 @@ public final class Limits {
   public static void checkMaxDistance(double maxDistance) {
     if (!(maxDistance >= 0)) {
       throw createInvalidArgument("max_distance=%s must be at least 0".formatted(maxDistance));
+    }
+  }
+
+  /** Throws a {@link CoppiceException} unless {@code filter} is valid for these fields. */
+  public static Condition bindFilter(Filter filter, Fields fields) {
+    try {
+      return filter.bind(fields);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument(String.valueOf(e.getMessage()));
     }
   }
 
