@@ -1,5 +1,8 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.payload.Payloads;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
@@ -125,7 +128,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<SearchResult> search(Query query) {
-    return startSearch(query, scheduler.nanoTime());
+    return startSearch(bindQuery(query), scheduler.nanoTime());
   }
 
   public CompletableFuture<SearchResult> searchById(
@@ -139,18 +142,23 @@ public final class ClientCore {
                       () ->
                           new CoppiceException(
                               ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)));
-              Query query = createQuery.apply(pointVector.clone());
+              BoundQuery query = bindQuery(createQuery.apply(pointVector.clone()));
               CompletableFuture<SearchResult> search = startSearch(query, startNanos);
-              return Arrays.equals(query.vector(), pointVector)
-                  ? search.thenApply(result -> QueryPoint.includeInResult(id, query.k(), result))
+              return Arrays.equals(query.query().vector(), pointVector)
+                  ? search.thenApply(result -> QueryPoint.includeInResult(id, Payloads.NONE, query, result))
                   : search;
             });
   }
 
-  private CompletableFuture<SearchResult> startSearch(Query query, long startNanos) {
+  private BoundQuery bindQuery(Query query) {
     Limits.checkSearch(query.vector(), query.k(), getSettings().dimension());
     Limits.checkMaxDistance(query.maxDistance());
-    return searchSender.search(query, computeDeadline(startNanos, query.timeout()));
+    CollectionRecord collection = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
+    return BoundQuery.create(query, collection.spec().id(), collection.fields().declared());
+  }
+
+  private CompletableFuture<SearchResult> startSearch(BoundQuery query, long startNanos) {
+    return searchSender.search(query, computeDeadline(startNanos, query.query().timeout()));
   }
 
   private long computeDeadline(long startNanos, @Nullable Duration requestTimeout) {

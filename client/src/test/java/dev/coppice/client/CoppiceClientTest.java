@@ -201,7 +201,7 @@ final class CoppiceClientTest {
         0,
         0,
         false,
-        0);
+        0, List.of(), List.of(), false);
   }
 
   private NettyTransport createNode() {

@@ -1,5 +1,7 @@
 package dev.coppice.client;
 
+import dev.coppice.payload.Payloads;
+import dev.coppice.payload.Fields;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.SearchResult.Neighbor;
@@ -38,6 +40,7 @@ final class QueryPointTest {
   private static SearchResult includeInCompleteResult(Neighbor... neighbors) {
     var result =
         SearchResult.Exact.create(List.of(neighbors), new SearchResult.Stats(1, 1, 1), false);
-    return QueryPoint.includeInResult(POINT.id(), 3, result);
+    var query = BoundQuery.create(Query.create(new float[1], 3), 0, Fields.NONE);
+    return QueryPoint.includeInResult(POINT.id(), Payloads.NONE, query, result);
   }
 }

@@ -1,5 +1,6 @@
 package dev.coppice.gateway;
 
+import dev.coppice.client.QueryOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -260,10 +261,10 @@ class HttpApiTest {
     call("POST /v1/search", "{'id':4}", "Coppice-Time: 1234", "Coppice-Clock-Id: a1");
     assertThat(searches)
         .containsExactly(
-            new Search(null, 1, 20, true, Duration.ofMillis(70), Double.POSITIVE_INFINITY),
-            new Search(null, 2, 5, false, null, Double.POSITIVE_INFINITY),
-            new Search(null, 3, 20, false, null, Double.POSITIVE_INFINITY),
-            new Search(null, 4, 20, false, null, Double.POSITIVE_INFINITY));
+            new Search(null, 1, 20, true, Duration.ofMillis(70), Double.POSITIVE_INFINITY, QueryOptions.NONE),
+            new Search(null, 2, 5, false, null, Double.POSITIVE_INFINITY, QueryOptions.NONE),
+            new Search(null, 3, 20, false, null, Double.POSITIVE_INFINITY, QueryOptions.NONE),
+            new Search(null, 4, 20, false, null, Double.POSITIVE_INFINITY, QueryOptions.NONE));
   }
 
   @Test
@@ -284,11 +285,11 @@ class HttpApiTest {
           results.add(new CompletableFuture<>());
           return results.getLast();
         };
-    var search = new Search(null, 1, 1, false, null, Double.POSITIVE_INFINITY);
+    var search = new Search(null, 1, 1, false, null, Double.POSITIVE_INFINITY, QueryOptions.NONE);
     var clock = new AtomicLong();
     var batch =
         SearchBatch.runSearches(
-            cluster, Collections.nCopies(2200, search), () -> false, clock::get);
+            cluster::search, Collections.nCopies(2200, search), () -> false, clock::get);
 
     // Each round answers all searches in flight, the latest first; the first six are fast.
     List<Integer> windowSizes = new ArrayList<>();
@@ -326,11 +327,11 @@ class HttpApiTest {
                       clock.get() + 30_000_000, () -> result.complete(createResult(0))));
           return result;
         };
-    var search = new Search(null, 1, 1, false, null, Double.POSITIVE_INFINITY);
+    var search = new Search(null, 1, 1, false, null, Double.POSITIVE_INFINITY, QueryOptions.NONE);
 
     var batch =
         SearchBatch.runSearches(
-            cluster, Collections.nCopies(10_000, search), () -> false, clock::get);
+            cluster::search, Collections.nCopies(10_000, search), () -> false, clock::get);
     for (Completion next; (next = completions.poll()) != null; ) {
       clock.set(next.nanos());
       next.action().run();

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import java.util.function.IntPredicate;
 import java.util.Arrays;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.PartKernels;
@@ -31,14 +32,14 @@ final class PartQueue {
   private float minCentroidDistance;
   private float takenCentroidDistance;
 
-  /** Fills the queue with the parts of {@code views} that {@code mask} needs. */
-  void addParts(List<RowView> views, float[] query, RowMask mask, ByteCodes.Scratch scratch) {
+  /** Fills the queue with the parts of the views whose indexes pass {@code isNeeded}. */
+  void addParts(List<RowView> views, float[] query, IntPredicate isNeeded, ByteCodes.Scratch scratch) {
     remainingCount = 0;
     takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
     for (int index = 0; index < views.size(); index++) {
       if (views.get(index).source() instanceof Segment segment) {
-        addParts(segment, query, mask.needsParts(index), scratch);
+        addParts(segment, query, isNeeded.test(index), scratch);
       }
     }
   }

@@ -111,7 +111,7 @@ public final class Searcher {
       }
     }
     PartQueue parts = scansByQuery[0].getParts();
-    parts.addParts(views, query, scratch);
+    parts.addParts(views, query, _ -> true, scratch);
     return parts.findNearestPart(squaredRadius) != PartQueue.NO_PART;
   }
 
@@ -119,7 +119,7 @@ public final class Searcher {
     long scannedCount = 0;
     for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
       for (int index = 0; index < count; index++) {
-        scans[index].getParts().addParts(views, scans[index].getQuery(), scans[index].getMask(), scratch);
+        scans[index].getParts().addParts(views, scans[index].getQuery(), scans[index].getMask()::needsParts, scratch);
         startsWithBuffers[index] = isNearestToBuffer(scans[index], views);
       }
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);

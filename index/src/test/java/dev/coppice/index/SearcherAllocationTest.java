@@ -63,7 +63,7 @@ class SearcherAllocationTest {
           new Neighbors(
               neighbors.ids().clone(),
               neighbors.squaredDistances().clone(),
-              neighbors.squaredRadius());
+              neighbors.squaredRadius(), List.of());
     }
     return new ScanResult(Arrays.asList(copies), result.scannedRowCount());
   }

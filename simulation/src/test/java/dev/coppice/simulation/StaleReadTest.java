@@ -126,7 +126,7 @@ final class StaleReadTest {
             /* demandCount= */ 1,
             /* isRetry= */ false,
             /* isLeaseForbidden= */ false,
-            /* window= */ null);
+            /* window= */ null, null);
 
     checkReadAfterOverwrite(new Rpc(leader.process, transport, null), scan);
   }

@@ -1,5 +1,9 @@
 package dev.coppice.cli.points;
 
+import dev.coppice.protocol.message.CellProfile;
+import dev.coppice.client.QueryOptions;
+import java.util.ArrayList;
+import java.util.List;
 import dev.coppice.cli.common.Arguments;
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.cli.common.StandardOutput;
@@ -36,6 +40,7 @@ import picocli.CommandLine.Spec;
     footer = {
       "  coppice query --id 42 -k 5",
       "  coppice query --vector 0.5,-1,2.25",
+      "  coppice query --id 42 --filter-file filter.json --with-payload url",
       "  coppice query queries.npy --json > neighbors.jsonl"
     })
 public final class QueryCommand implements Callable<Integer> {
@@ -74,18 +79,21 @@ public final class QueryCommand implements Callable<Integer> {
       description = "If a cell is unavailable, return a flagged partial result instead of failing.")
   private boolean isPartialAllowed;
 
+  @Mixin private final SearchOptions searchOptions = new SearchOptions();
   @Mixin private final FileOptions fileOptions = new FileOptions();
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
 
   @Option(names = "--json", description = "Print one line of JSON per query.")
   private boolean isJson;
 
+  private QueryOptions queryOptions = QueryOptions.NONE;
   private long printedCount;
 
   @Override
   public Integer call() throws IOException {
     Arguments.checkRange("-k", k, 1, Limits.MAX_K);
     Limits.checkMaxDistance(maxDistance);
+    queryOptions = searchOptions.toQueryOptions();
     try (CoppiceClient client = connection.connect()) {
       if (source.file != null) {
         searchFile(client, source.file);
@@ -108,7 +116,7 @@ public final class QueryCommand implements Callable<Integer> {
   }
 
   private Query createQuery(float[] vector) {
-    return new Query(vector, k, isPartialAllowed, null, maxDistance);
+    return new Query(vector, k, isPartialAllowed, null, maxDistance, queryOptions);
   }
 
   private void searchFile(CoppiceClient client, Path file) throws IOException {
@@ -141,22 +149,41 @@ public final class QueryCommand implements Callable<Integer> {
     if (source.file != null) {
       output.printf("Query %d%n", printedCount++);
     }
-    var table = new Table(">RANK", ">ID", ">DISTANCE");
-    int rank = 1;
-    for (SearchResult.Neighbor neighbor : result.neighbors()) {
-      table.addRow(
-          rank++, Long.toUnsignedString(neighbor.id()), "%.7g".formatted(neighbor.distance()));
+    output.printf("%s", createNeighborTable(result));
+    if (!result.profile().isEmpty()) {
+      output.printf("%n%s", createProfileTable(result.profile()));
     }
-    output.printf("%s", table);
     if (result instanceof SearchResult.Partial partial) {
       output.printf(
-          "PARTIAL: cells %s are unavailable; the result is exact within distance %.7g.%n",
-          partial.missingCells(), partial.exactWithinDistance());
+          "PARTIAL: cells %s are %s; the result is exact within distance %.7g.%n",
+          partial.missingCells(), queryOptions.maxCellCount() > 0 ? "unread" : "unavailable", partial.exactWithinDistance());
     } else if (Double.isFinite(maxDistance) && result.hasMore()) {
       output.printf(
           "MORE: over %d points are within distance %s; raise -k (at most %d) or lower"
               + " --max-distance.%n",
           k, maxDistance, Limits.MAX_K);
     }
+  }
+
+  private static Table createNeighborTable(SearchResult result) {
+    List<String> payloads = result.payloads();
+    var table = payloads.isEmpty() ? new Table(">RANK", ">ID", ">DISTANCE") : new Table(">RANK", ">ID", ">DISTANCE", "PAYLOAD");
+    for (int index = 0; index < result.neighbors().size(); index++) {
+      SearchResult.Neighbor neighbor = result.neighbors().get(index);
+      var cells = new ArrayList<Object>(List.of(index + 1, Long.toUnsignedString(neighbor.id()), "%.7g".formatted(neighbor.distance())));
+      if (!payloads.isEmpty()) {
+        cells.add(payloads.get(index));
+      }
+      table.addRow(cells.toArray());
+    }
+    return table;
+  }
+
+  private static Table createProfileTable(List<CellProfile> profile) {
+    var table = new Table(">CELL", ">NODE", ">QUEUE MS", ">SCAN MS", ">VECTORS", ">NEIGHBORS");
+    for (CellProfile scan : profile) {
+      table.addRow(scan.cell(), scan.nodeId(), "%.3f".formatted(scan.queueNanos() / 1e6), "%.3f".formatted(scan.scanNanos() / 1e6), scan.vectorsScanned(), scan.neighborCount());
+    }
+    return table;
   }
 }

@@ -37,6 +37,9 @@ public record ApiError(int status, String code, String message) {
       // The node has rejoined, or is stopping.
       return fromFailure(ClusterConnector.createNotReadyException());
     }
+    if (cause instanceof MemoryReservation.ExhaustedException) {
+      return create(ErrorCode.OVERLOADED, String.valueOf(cause.getMessage()));
+    }
     if (cause instanceof TimeoutException) {
       return create(ErrorCode.DEADLINE_EXCEEDED, "the node did not answer before the timeout");
     }
