@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sealed interfaces: the tag of the record's simple name, then the record. */
 final class UnionCodec implements ValueCodec {
-  private record Alternative(Class<?> type, int tag, ValueCodec codec) {
+  private static final String EXTENDED_SUFFIX = "+4";
+
+  private record Alternative(Class<?> type, int tag, int extendedTag, ValueCodec codec) {
     @Override
     public String toString() {
       return type.getName();
@@ -24,9 +26,18 @@ final class UnionCodec implements ValueCodec {
 
   /** Adds a record, unless another branch of the hierarchy has already added it. */
   void add(Class<?> type, ValueCodec codec) {
-    var alternative = new Alternative(type, TagTable.computeTag(type.getSimpleName()), codec);
+    String extendedName = type.getSimpleName() + EXTENDED_SUFFIX;
+    var alternative =
+        new Alternative(
+            type,
+            TagTable.computeTag(type.getSimpleName()),
+            TagTable.computeTag(extendedName),
+            codec);
     if (alternativesByType.putIfAbsent(type, alternative) == null) {
       alternativesByTag.add(type.getSimpleName(), alternative);
+      if (Extensible.class.isAssignableFrom(type)) {
+        alternativesByTag.add(extendedName, alternative);
+      }
     }
   }
 
@@ -41,7 +52,10 @@ final class UnionCodec implements ValueCodec {
       throw new IllegalArgumentException(
           "%s is not a known %s".formatted(value.getClass().getName(), typeName));
     }
-    output.writeInt(alternative.tag());
+    output.writeInt(
+        value instanceof Extensible extensible && extensible.isExtended()
+            ? alternative.extendedTag()
+            : alternative.tag());
     alternative.codec().write(value, output, depth);
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.message;
 
+import dev.coppice.protocol.codec.Extensible;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import dev.coppice.protocol.codec.Added;
@@ -33,7 +34,7 @@ public sealed interface SearchMessage extends ClientMessage {
       @Added boolean isLeaseForbidden,
       @Added int cellTimeoutMillis,
       @Added boolean willRetry, @Added @Nullable SearchOptions options)
-      implements SearchMessage {
+      implements SearchMessage, Extensible {
     public SearchRequest(
         float[] vector,
         int k,
@@ -61,6 +62,11 @@ public sealed interface SearchMessage extends ClientMessage {
 
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
       this(vector, k, allowPartial, timeoutMillis, false, 1, false, Double.POSITIVE_INFINITY, 0);
+    }
+
+    @Override
+    public boolean isExtended() {
+      return options != null;
     }
 
     public SearchOptions getOptions() {

@@ -1,5 +1,6 @@
 package dev.coppice.server.message;
 
+import dev.coppice.protocol.codec.Extensible;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.protocol.codec.Added;
@@ -37,7 +38,12 @@ public sealed interface ScanMessage extends NodeMessage {
       boolean isRetry,
       @Added boolean isLeaseForbidden,
       @Added @Nullable DepartureWindow window, @Added @Nullable SearchOptions options)
-      implements ScanMessage {
+      implements ScanMessage, Extensible {
+    @Override
+    public boolean isExtended() {
+      return options != null;
+    }
+
     public SearchOptions getOptions() {
       return options == null ? SearchOptions.NONE : options;
     }
