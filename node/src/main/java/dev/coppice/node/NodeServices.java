@@ -60,10 +60,12 @@ import dev.coppice.server.message.NodeMessage.RelayRequest;
 import dev.coppice.server.message.ReplicationMessage.CreateGroup;
 import dev.coppice.server.message.ReplicationMessage.DiskStallNotice;
 import dev.coppice.server.message.ReplicationMessage.GroupInquiry;
+import dev.coppice.server.message.ReplicationMessage.LinkInquiry;
 import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
 import dev.coppice.server.message.ReplicationMessage.RaftBatch;
 import dev.coppice.server.message.ReplicationMessage.RecoveryNotice;
 import dev.coppice.server.message.ReplicationMessage.ReplacementNotice;
+import dev.coppice.server.message.ReplicationMessage.StopNotice;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
@@ -282,6 +284,8 @@ final class NodeServices implements GroupFactory {
         replicas.getErasureRule().recordSender(notice);
         replicas.getContacts().recordReplacement(notice);
       }
+      case StopNotice notice -> replicas.getStoppedNodes().recordStop(notice.nodeId());
+      case LinkInquiry inquiry -> replicas.getLinks().handleInquiry(inquiry, request);
       case DiskStallNotice notice ->
           replicas.getStalledNodes().recordStall(notice.nodeId(), notice.restriction());
       case RecoveryNotice notice -> recoveryMonitor.handleNotice(notice);

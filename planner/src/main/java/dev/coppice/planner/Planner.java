@@ -144,7 +144,7 @@ public final class Planner {
     mergePolicy.planMerges(view);
     treePolicy.planTreeChanges(view);
     movePolicy.planMoves();
-    movePolicy.planLeaderTransfers();
+    movePolicy.planLeaderTransfers(view);
     churnPolicy.planChurn(view);
   }
 

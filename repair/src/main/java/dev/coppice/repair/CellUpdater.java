@@ -29,15 +29,15 @@ final class CellUpdater {
         caller,
         collection,
         row.vector(),
-        leafId ->
-            new PointChanges(
-                List.of(new Insertion(row.id(), row.version(), leafId, row.vector())), List.of()));
+        leafId -> new PointChanges(List.of(new Insertion(row, leafId)), List.of()));
   }
 
   /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */
   static CompletableFuture<Void> removeRow(
       RepairCaller caller, CollectionSpec collection, Row row, Row newRow) {
-    var departure = new Departure(row.id(), newRow.version(), row.vector(), newRow.vector(), 0);
+    var departure =
+        new Departure(
+            row.id(), newRow.version(), row.vector(), newRow.vector(), 0, newRow.payload());
     return applyRemoval(caller, collection, row, departure);
   }
 

@@ -1,6 +1,8 @@
 package dev.coppice.server.message;
 
 import dev.coppice.geometry.Distance;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.codec.Added;
 
 /**
  * A point left a leaf because an upsert gave it a vector in another leaf.
@@ -9,10 +11,20 @@ import dev.coppice.geometry.Distance;
  *     contain it
  */
 public record Departure(
-    long id, long newVersion, float[] oldVector, float[] newVector, long newLeafId) {
+    long id,
+    long newVersion,
+    float[] oldVector,
+    float[] newVector,
+    long newLeafId,
+    @Added byte[] newPayload) {
+  /** Creates the departure of a point without a payload. */
+  public Departure(long id, long version, float[] oldVector, float[] newVector, long newLeafId) {
+    this(id, version, oldVector, newVector, newLeafId, Row.NO_PAYLOAD);
+  }
+
   /** Returns an upper bound on the encoded size. */
   public int getBytes() {
-    return 4 * Long.BYTES + (oldVector.length + newVector.length) * Float.BYTES;
+    return 4 * Long.BYTES + (oldVector.length + newVector.length) * Float.BYTES + newPayload.length;
   }
 
   /** Returns whether both vectors lie in the closed ball. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.replica.WriteAdmission;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.write.intent.IntentBacklog;
@@ -81,12 +80,12 @@ public final class ShardMemory {
     return !listeners.isEmpty();
   }
 
-  void chargeProposal(CollectionSpec collection, int rowCount) {
-    proposedBytes += rowCount * Intent.getMaxHeapBytes(collection.dimension());
+  void chargeProposal(long byteCount) {
+    proposedBytes += byteCount;
   }
 
-  void releaseProposal(CollectionSpec collection, int rowCount) {
-    chargeProposal(collection, -rowCount);
+  void releaseProposal(long byteCount) {
+    proposedBytes -= byteCount;
     runListeners();
   }
 
