@@ -80,8 +80,8 @@ class HttpApiTest {
     assertBody(
         call("POST /v1/search", "{'id':'18446744073709551615'}"),
         "{'neighbors':[{'id':'18446744073709551615','distance':0.0},"
-            + "{'id':'9007199254740993','distance':5.0}],'has_more':true,'partial':false,"
-            + "'stats':{'cells_visited':2,'nodes_visited':1,'vectors_scanned':100}}");
+            + "{'id':'9007199254740993','distance':5.0}],'has_more':true,'next_cursor':null,"
+            + "'partial':false,'stats':{'cells_visited':2,'nodes_visited':1,'vectors_scanned':100}}");
     assertBody(
         call("GET /v1/points/9007199254740993", ""),
         "{'id':'9007199254740993','vector':[3.0,4.0,0.0]}");

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import java.util.function.IntPredicate;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.payload.Condition;
@@ -19,6 +20,9 @@ final class RowMask {
   private boolean isFiltered;
   private long[] words = LongArrays.EMPTY_ARRAY;
   private int rowsPerSelectedRow;
+
+  /** Holds {@link #needsParts}, so that a search need not allocate it. */
+  final IntPredicate partsPredicate = this::needsParts;
 
   void start(List<RowView> newViews, @Nullable Condition filter) {
     views = newViews;

@@ -119,7 +119,7 @@ public final class Searcher {
     long scannedCount = 0;
     for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
       for (int index = 0; index < count; index++) {
-        scans[index].getParts().addParts(views, scans[index].getQuery(), scans[index].getMask()::needsParts, scratch);
+        scans[index].getParts().addParts(views, scans[index].getQuery(), scans[index].getMask().partsPredicate, scratch);
         startsWithBuffers[index] = isNearestToBuffer(scans[index], views);
       }
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);

@@ -1,6 +1,5 @@
 package dev.coppice.protocol.message;
 
-import dev.coppice.protocol.codec.Extensible;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import dev.coppice.protocol.codec.Added;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.codec.Added;
-import dev.coppice.protocol.codec.Extensible;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

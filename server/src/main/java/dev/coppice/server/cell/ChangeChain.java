@@ -1,5 +1,6 @@
 package dev.coppice.server.cell;
 
+import java.util.function.Predicate;
 import dev.coppice.geometry.Distance;
 import dev.coppice.server.message.PointChanges;
 import java.util.function.LongPredicate;
@@ -34,9 +35,10 @@ public final class ChangeChain {
      * the result of a scan.
      *
      * @param squaredRadius that of the closed ball in which a new point could enter the result
+     * @param qualifies whether a point in that ball passes the filter and cursor of the scan
      */
     public boolean isResultOutdated(
-        long maxIndex, float[] query, double squaredRadius, LongPredicate isInResult) {
+        long maxIndex, float[] query, double squaredRadius, Predicate<PointChanges.Insertion> qualifies, LongPredicate isInResult) {
       for (Link link = this, next;
           (next = link.next) != null && link.changeIndex <= maxIndex;
           link = next) {
@@ -45,7 +47,7 @@ public final class ChangeChain {
           return true;
         }
         for (PointChanges.Insertion insertion : changes.insertions()) {
-          if (Distance.computeSquaredDistance(query, insertion.vector()) <= squaredRadius) {
+          if (Distance.computeSquaredDistance(query, insertion.vector()) <= squaredRadius && qualifies.test(insertion)) {
             return true;
           }
         }

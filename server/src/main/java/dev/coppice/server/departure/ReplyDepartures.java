@@ -1,5 +1,6 @@
 package dev.coppice.server.departure;
 
+import java.util.function.Predicate;
 import dev.coppice.server.departure.DepartureLog.NumberedDeparture;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.DepartureCursor;
@@ -29,6 +30,8 @@ public final class ReplyDepartures {
   /** The reply has every departure in the ball above this value. */
   private long horizon;
 
+  private long byteCount;
+
   /** {@code startValue} is a value of the node's counter that precedes the query, if known. */
   ReplyDepartures(OptionalLong startValue, @Nullable DepartureCursor directoryCursor) {
     this.directoryCursor = directoryCursor;
@@ -47,16 +50,23 @@ public final class ReplyDepartures {
             context.caches().departureCounter().findValueBefore(window), window.directoryCursor());
   }
 
-  /** Adds the departures of a cell. Call it after the cell's scan. */
-  public void addFromLog(DepartureLog log, float[] center, double squaredRadius) {
-    records.addAll(log.findInBall(horizon, center, squaredRadius));
+  /** Adds the departures of a cell that are in the ball and qualify. Call it after the cell's scan. */
+  public void addFromLog(DepartureLog log, float[] center, double squaredRadius, Predicate<Departure> qualifies) {
+    for (NumberedDeparture numbered : log.findInBall(horizon, center, squaredRadius)) {
+      if (qualifies.test(numbered.departure())) {
+        records.add(numbered);
+        byteCount += numbered.departure().getBytes();
+      }
+    }
     // The horizon is read last, because the owner thread may drop records at any time.
     horizon = Math.max(horizon, log.getHorizon(directoryCursor));
-    int maxCount = records.isEmpty() ? 0 : MAX_BYTES / records.getFirst().departure().getBytes();
-    if (records.size() > maxCount) {
+    if (byteCount > MAX_BYTES) {
       records.sort(Comparator.comparingLong(NumberedDeparture::value).reversed());
-      horizon = Math.max(horizon, records.get(maxCount).value());
-      records.subList(maxCount, records.size()).clear();
+    }
+    while (byteCount > MAX_BYTES) {
+      NumberedDeparture oldest = records.removeLast();
+      byteCount -= oldest.departure().getBytes();
+      horizon = Math.max(horizon, oldest.value());
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.coppice.server.message;
 
-import dev.coppice.protocol.codec.Extensible;
+import dev.coppice.protocol.message.Extensible;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.protocol.codec.Added;

@@ -114,6 +114,7 @@ final class NodeScan {
 
   private final List<CellOutcome> outcomes;
   private final List<CellProfile> profiles = new ArrayList<>(0);
+  private final PointQualifier qualifier;
   private NeighborMerger neighbors;
   private ReplyDepartures departures;
 
@@ -148,6 +149,7 @@ final class NodeScan {
     unconfirmedCount = remainingCount;
     cells = new CellScan[remainingCount];
     outcomes = new ArrayList<>(remainingCount);
+    qualifier = new PointQualifier(request.query(), request.getOptions());
     neighbors = new NeighborMerger(request.k(), request.squaredRadius());
     departures = ReplyDepartures.create(context, request, arrivalNanos);
   }
@@ -230,7 +232,7 @@ final class NodeScan {
       cell.laterChanges = view.laterChanges();
       provisionalCount += cell.isConfirmed || cell.failure != null ? 0 : 1;
     }
-    departures.addFromLog(view.departures(), request.query(), getSquaredRadius());
+    departures.addFromLog(view.departures(), request.query(), getSquaredRadius(), qualifier::qualifies);
     vectorsScanned += vectorCount;
     scanNanos += elapsedNanos;
     outcomes.add(new CellOutcome(view.label(), view.leafIds(), null));
@@ -283,7 +285,7 @@ final class NodeScan {
                   cell.targetIndex,
                   request.query(),
                   neighbors.getSquaredRadius(),
-                  neighbors::contains))) {
+qualifier::qualifies, neighbors::contains))) {
         context.counters().increment(Counter.SCANS_OUTDATED);
         return true;
       }

@@ -64,6 +64,6 @@ final class ChangeChainTest {
   }
 
   private static boolean isOutdated(ChangeChain.Link link, long targetIndex) {
-    return link.isResultOutdated(targetIndex, new float[] {0}, 4, id -> id == RESULT_ID);
+    return link.isResultOutdated(targetIndex, new float[] {0}, 4, _ -> true, id -> id == RESULT_ID);
   }
 }

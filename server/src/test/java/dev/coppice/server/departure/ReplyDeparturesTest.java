@@ -67,7 +67,7 @@ final class ReplyDeparturesTest {
 
   private ReplyDepartures createReply(OptionalLong value) {
     var reply = new ReplyDepartures(value, null);
-    logs.forEach(log -> reply.addFromLog(log, VECTOR, 1));
+    logs.forEach(log -> reply.addFromLog(log, VECTOR, 1, _ -> true));
     return reply;
   }
 }
