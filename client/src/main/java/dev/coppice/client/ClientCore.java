@@ -1,13 +1,13 @@
 package dev.coppice.client;
 
-import dev.coppice.protocol.cluster.CollectionRecord;
-import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.payload.Payloads;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
@@ -146,7 +146,8 @@ public final class ClientCore {
               BoundQuery query = bindQuery(createQuery.apply(pointVector.clone()));
               CompletableFuture<SearchResult> search = startSearch(query, startNanos);
               return Arrays.equals(query.query().vector(), pointVector)
-                  ? search.thenApply(result -> QueryPoint.includeInResult(id, Payloads.NONE, query, result))
+                  ? search.thenApply(
+                      result -> QueryPoint.includeInResult(id, Payloads.NONE, query, result))
                   : search;
             });
   }

@@ -29,7 +29,9 @@ final class CostPredictor {
     for (float component : query.vector()) {
       squaredNorm += (double) component * component;
     }
-    int key = (Math.getExponent(squaredNorm) >> 1) * Integer.SIZE + Integer.numberOfLeadingZeros(query.k());
+    int key =
+        (Math.getExponent(squaredNorm) >> 1) * Integer.SIZE
+            + Integer.numberOfLeadingZeros(query.k());
     return 2 * key + (query.options().filter() == null ? 0 : 1);
   }
 

@@ -1,9 +1,9 @@
 package dev.coppice.client;
 
-import java.util.List;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.PayloadSelection;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param maxDistance the greatest Euclidean distance of a neighbor, or infinity
  */
 public record Query(
-    float[] vector, int k, boolean allowPartial, @Nullable Duration timeout, double maxDistance, QueryOptions options) {
-  public Query(float[] vector, int k, boolean allowPartial, @Nullable Duration timeout, double maxDistance) {
+    float[] vector,
+    int k,
+    boolean allowPartial,
+    @Nullable Duration timeout,
+    double maxDistance,
+    QueryOptions options) {
+  public Query(
+      float[] vector, int k, boolean allowPartial, @Nullable Duration timeout, double maxDistance) {
     this(vector, k, allowPartial, timeout, maxDistance, QueryOptions.NONE);
   }
 
@@ -43,27 +49,63 @@ public record Query(
 
   /** Returns a search for the nearest of the points that match {@code filter}. */
   public Query withFilter(Filter filter) {
-    return withOptions(new QueryOptions(filter, options.payloadSelection(), options.cursor(), options.isProfiled(), options.maxCellCount()));
+    return withOptions(
+        new QueryOptions(
+            filter,
+            options.payloadSelection(),
+            options.cursor(),
+            options.isProfiled(),
+            options.maxCellCount()));
   }
 
-  /** Returns a search whose result has the top-level {@code keys} of the payloads, or without any keys the whole payloads. */
+  /**
+   * Returns a search whose result has the top-level {@code keys} of the payloads, or without any
+   * keys the whole payloads.
+   */
   public Query withPayload(String... keys) {
-    return withOptions(new QueryOptions(options.filter(), keys.length == 0 ? PayloadSelection.ALL : PayloadSelection.of(List.of(keys)), options.cursor(), options.isProfiled(), options.maxCellCount()));
+    return withOptions(
+        new QueryOptions(
+            options.filter(),
+            keys.length == 0 ? PayloadSelection.ALL : PayloadSelection.of(List.of(keys)),
+            options.cursor(),
+            options.isProfiled(),
+            options.maxCellCount()));
   }
 
   /** Returns the search for the page after the one that gave {@code cursor}; null for the first. */
   public Query withCursor(@Nullable String cursor) {
-    return withOptions(new QueryOptions(options.filter(), options.payloadSelection(), cursor, options.isProfiled(), options.maxCellCount()));
+    return withOptions(
+        new QueryOptions(
+            options.filter(),
+            options.payloadSelection(),
+            cursor,
+            options.isProfiled(),
+            options.maxCellCount()));
   }
 
   /** Returns a search whose result has the time and rows of each cell. */
   public Query withProfile() {
-    return withOptions(new QueryOptions(options.filter(), options.payloadSelection(), options.cursor(), true, options.maxCellCount()));
+    return withOptions(
+        new QueryOptions(
+            options.filter(),
+            options.payloadSelection(),
+            options.cursor(),
+            true,
+            options.maxCellCount()));
   }
 
-  /** Returns a search that reads at most this many cells, nearest first. It needs {@link #withPartialAllowed}, and its result is partial unless those cells were enough. */
+  /**
+   * Returns a search that reads at most this many cells, nearest first. It needs {@link
+   * #withPartialAllowed}, and its result is partial unless those cells were enough.
+   */
   public Query withMaxCells(int maxCellCount) {
-    return withOptions(new QueryOptions(options.filter(), options.payloadSelection(), options.cursor(), options.isProfiled(), maxCellCount));
+    return withOptions(
+        new QueryOptions(
+            options.filter(),
+            options.payloadSelection(),
+            options.cursor(),
+            options.isProfiled(),
+            maxCellCount));
   }
 
   public Query withOptions(QueryOptions newOptions) {

@@ -38,11 +38,15 @@ final class QueryPoint {
     boolean hasMore = result.hasMore() || (oldIndex < 0 && droppedIndex < neighbors.size());
     removeIfPresent(neighbors, droppedIndex);
     removeIfPresent(payloads, droppedIndex);
-    var cursor = new SearchCursor(bound.cursor().collectionId(), bound.cursor().after(), id).advance(neighbors);
+    var cursor =
+        new SearchCursor(bound.cursor().collectionId(), bound.cursor().after(), id)
+            .advance(neighbors);
     int index =
         (int)
             neighbors.stream()
-                .filter(other -> other.squaredDistance() == 0 && Long.compareUnsigned(other.id(), id) < 0)
+                .filter(
+                    other ->
+                        other.squaredDistance() == 0 && Long.compareUnsigned(other.id(), id) < 0)
                 .count();
     neighbors.add(index, new Neighbor(id, 0));
     if (selection != null) {

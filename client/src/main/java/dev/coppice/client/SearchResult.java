@@ -1,8 +1,8 @@
 package dev.coppice.client;
 
 import dev.coppice.protocol.message.CellProfile;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The neighbors of a query, sorted by distance and then by unsigned id. */
 public sealed interface SearchResult {
@@ -23,7 +23,9 @@ public sealed interface SearchResult {
 
   /** Returns the argument of {@link Query#withCursor}. Null at the end and in a partial result. */
   default @Nullable String nextCursor() {
-    return neighbors() instanceof NeighborList list && list.nextCursor != null ? list.nextCursor.toText() : null;
+    return neighbors() instanceof NeighborList list && list.nextCursor != null
+        ? list.nextCursor.toText()
+        : null;
   }
 
   /** Returns the cost of each scan, after {@link Query#withProfile}; otherwise none. */

@@ -1,9 +1,9 @@
 package dev.coppice.client;
 
-import dev.coppice.payload.Payloads;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.rpc.Replies;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -115,7 +115,8 @@ final class SearchSender {
           costClass,
           /* isLeaseForbidden= */ true,
           cellTimeoutMillis,
-          willRetry, bound.options());
+          willRetry,
+          bound.options());
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {
@@ -155,7 +156,8 @@ final class SearchSender {
     }
   }
 
-  private static SearchResult createResult(SearchReply reply, BoundQuery bound, int requestedCount) {
+  private static SearchResult createResult(
+      SearchReply reply, BoundQuery bound, int requestedCount) {
     var neighborArray = new SearchResult.Neighbor[Math.min(bound.query().k(), reply.ids().length)];
     Arrays.setAll(
         neighborArray,
@@ -163,8 +165,17 @@ final class SearchSender {
     List<SearchResult.Neighbor> page = List.of(neighborArray);
     boolean isExact = reply.missingCells().length == 0;
     boolean hasMore = !isExact || reply.ids().length == requestedCount;
-    List<String> payloads = reply.payloads().isEmpty() ? List.of() : reply.payloads().stream().limit(page.size()).map(Payloads::toJson).toList();
-    var neighbors = new NeighborList(page, payloads, reply.profiles(), hasMore, isExact && hasMore ? bound.cursor().advance(page) : null);
+    List<String> payloads =
+        reply.payloads().isEmpty()
+            ? List.of()
+            : reply.payloads().stream().limit(page.size()).map(Payloads::toJson).toList();
+    var neighbors =
+        new NeighborList(
+            page,
+            payloads,
+            reply.profiles(),
+            hasMore,
+            isExact && hasMore ? bound.cursor().advance(page) : null);
     var stats =
         new SearchResult.Stats(reply.cellsVisited(), reply.nodesVisited(), reply.vectorsScanned());
     if (isExact) {

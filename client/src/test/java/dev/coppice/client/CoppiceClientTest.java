@@ -201,7 +201,10 @@ final class CoppiceClientTest {
         0,
         0,
         false,
-        0, List.of(), List.of(), false);
+        0,
+        List.of(),
+        List.of(),
+        false);
   }
 
   private NettyTransport createNode() {

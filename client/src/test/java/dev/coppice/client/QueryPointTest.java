@@ -1,10 +1,10 @@
 package dev.coppice.client;
 
-import dev.coppice.payload.Payloads;
-import dev.coppice.payload.Fields;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.SearchResult.Neighbor;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Payloads;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -79,7 +79,9 @@ final class Endpoints {
           searchBatch(
               request,
               decodeBody(
-                  request, JsonRequests::decodeSearchBatch, body -> BinaryFormat.decodeSearchBatch(body, createComponentReserver(request))));
+                  request,
+                  JsonRequests::decodeSearchBatch,
+                  body -> BinaryFormat.decodeSearchBatch(body, createComponentReserver(request))));
       case UPSERT, UPSERT_BY_PUT ->
           writes.handleWrite(
               request,
@@ -152,7 +154,9 @@ final class Endpoints {
               return cluster.search(search);
             })
         .thenApplyAsync(
-            result -> Response.createJson(JsonResponses.encodeResult(memory.reservePayloads(result))), executor);
+            result ->
+                Response.createJson(JsonResponses.encodeResult(memory.reservePayloads(result))),
+            executor);
   }
 
   private CompletableFuture<Response> searchBatch(Request request, List<Search> searches) {
@@ -163,7 +167,10 @@ final class Endpoints {
             cluster -> {
               checkSearches(searches, cluster.getDimension());
               return SearchBatch.runSearches(
-                  search -> cluster.search(search).thenApply(memory::reservePayloads), searches, request::isCancelled, System::nanoTime);
+                  search -> cluster.search(search).thenApply(memory::reservePayloads),
+                  searches,
+                  request::isCancelled,
+                  System::nanoTime);
             })
         .thenApplyAsync(
             outcomes ->
@@ -226,7 +233,8 @@ final class Endpoints {
     T value =
         request.isBinary()
             ? binaryDecoder.apply(request.getBody())
-            : JsonReader.readDocument(request.getBody(), createComponentReserver(request), jsonDecoder);
+            : JsonReader.readDocument(
+                request.getBody(), createComponentReserver(request), jsonDecoder);
     request.releaseBody();
     return value;
   }

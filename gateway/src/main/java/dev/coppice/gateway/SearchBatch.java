@@ -1,8 +1,6 @@
 package dev.coppice.gateway;
 
-import java.util.function.Function;
 import dev.coppice.client.SearchResult;
-import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.Search;
 import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.SearchOutcome;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -54,7 +53,10 @@ final class SearchBatch {
   private int firstIndexOfWindow;
 
   private SearchBatch(
-      Function<Search, CompletableFuture<SearchResult>> runSearch, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
+      Function<Search, CompletableFuture<SearchResult>> runSearch,
+      List<Search> searches,
+      BooleanSupplier isCancelled,
+      LongSupplier clock) {
     this.runSearch = runSearch;
     this.searches = searches;
     this.isCancelled = isCancelled;
@@ -65,7 +67,10 @@ final class SearchBatch {
 
   /** Returns the outcomes in the order of {@code searches}. No search starts after cancellation. */
   static CompletableFuture<List<SearchOutcome>> runSearches(
-      Function<Search, CompletableFuture<SearchResult>> runSearch, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
+      Function<Search, CompletableFuture<SearchResult>> runSearch,
+      List<Search> searches,
+      BooleanSupplier isCancelled,
+      LongSupplier clock) {
     if (searches.isEmpty()) {
       return CompletableFuture.completedFuture(new ArrayList<>());
     }

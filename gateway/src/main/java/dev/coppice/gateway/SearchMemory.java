@@ -42,7 +42,8 @@ final class SearchMemory {
   /** Returns {@code result}, or throws if the node lacks the memory for it. */
   SearchResult reservePayloads(SearchResult result) {
     if (!result.payloads().isEmpty()) {
-      reserveBytes(BYTES_PER_PAYLOAD_CHARACTER * result.payloads().stream().mapToLong(String::length).sum());
+      reserveBytes(
+          BYTES_PER_PAYLOAD_CHARACTER * result.payloads().stream().mapToLong(String::length).sum());
     }
     return result;
   }

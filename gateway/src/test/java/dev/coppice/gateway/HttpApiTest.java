@@ -1,11 +1,11 @@
 package dev.coppice.gateway;
 
-import dev.coppice.client.QueryOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.QueryOptions;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
@@ -261,7 +261,14 @@ class HttpApiTest {
     call("POST /v1/search", "{'id':4}", "Coppice-Time: 1234", "Coppice-Clock-Id: a1");
     assertThat(searches)
         .containsExactly(
-            new Search(null, 1, 20, true, Duration.ofMillis(70), Double.POSITIVE_INFINITY, QueryOptions.NONE),
+            new Search(
+                null,
+                1,
+                20,
+                true,
+                Duration.ofMillis(70),
+                Double.POSITIVE_INFINITY,
+                QueryOptions.NONE),
             new Search(null, 2, 5, false, null, Double.POSITIVE_INFINITY, QueryOptions.NONE),
             new Search(null, 3, 20, false, null, Double.POSITIVE_INFINITY, QueryOptions.NONE),
             new Search(null, 4, 20, false, null, Double.POSITIVE_INFINITY, QueryOptions.NONE));

@@ -1,8 +1,8 @@
 package dev.coppice.index;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Keeps the k smallest entries by (squared distance, unsigned id), with one entry per id: the
@@ -31,7 +31,7 @@ public final class NeighborCollector {
     ids = new long[k];
     squaredDistances = new double[k];
     originsById = new Long2LongOpenHashMap(k + 1, 0.5f);
- originsById.defaultReturnValue(NO_ORIGIN);
+    originsById.defaultReturnValue(NO_ORIGIN);
   }
 
   /** Removes all entries and makes the radius infinite. */

@@ -1,6 +1,7 @@
 package dev.coppice.index;
 
 import java.util.List;
+
 /**
  * The answer to one {@link ScanQuery}: distinct ids, ascending by squared distance and then by
  * unsigned id.
@@ -9,4 +10,5 @@ import java.util.List;
  * @param payloads those of the rows that gave the distances. Empty unless the query asks for them,
  *     or if they exceed {@link dev.coppice.payload.PayloadSelection#MAX_RESULT_BYTES}.
  */
-public record Neighbors(long[] ids, double[] squaredDistances, double squaredRadius, List<byte[]> payloads) {}
+public record Neighbors(
+    long[] ids, double[] squaredDistances, double squaredRadius, List<byte[]> payloads) {}

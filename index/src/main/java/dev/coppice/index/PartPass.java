@@ -46,11 +46,13 @@ final class PartPass {
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
-      int matchCount = scan.getMask().selectRows(viewIndex, part.firstRow(), part.firstRow() + rowCount);
+      int matchCount =
+          scan.getMask().selectRows(viewIndex, part.firstRow(), part.firstRow() + rowCount);
       if (part.isSortedTie()) {
         reranker.offerTiedRows(scan, view, viewIndex, part);
         scannedCount += Math.min(rowCount, scan.getRank());
-      } else if (matchCount < rowCount && matchCount <= MAX_UNFILTERED_ROW_COUNT + rowCount / ROWS_PER_DIRECT_ROW) {
+      } else if (matchCount < rowCount
+          && matchCount <= MAX_UNFILTERED_ROW_COUNT + rowCount / ROWS_PER_DIRECT_ROW) {
         reranker.rerankRange(scan, view, viewIndex, part.firstRow(), part.firstRow() + rowCount);
         scannedCount += matchCount;
       } else if (byteCodes != null

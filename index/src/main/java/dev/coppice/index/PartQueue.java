@@ -1,7 +1,5 @@
 package dev.coppice.index;
 
-import java.util.function.IntPredicate;
-import java.util.Arrays;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.PartKernels;
 import dev.coppice.index.part.PartBounds;
@@ -9,7 +7,9 @@ import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The parts of a snapshot that one query has yet to scan. Parts are numbered across the snapshot,
@@ -33,7 +33,8 @@ final class PartQueue {
   private float takenCentroidDistance;
 
   /** Fills the queue with the parts of the views whose indexes pass {@code isNeeded}. */
-  void addParts(List<RowView> views, float[] query, IntPredicate isNeeded, ByteCodes.Scratch scratch) {
+  void addParts(
+      List<RowView> views, float[] query, IntPredicate isNeeded, ByteCodes.Scratch scratch) {
     remainingCount = 0;
     takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
@@ -44,18 +45,19 @@ final class PartQueue {
     }
   }
 
-  private void addParts(Segment segment, float[] query, boolean areNeeded, ByteCodes.Scratch scratch) {
+  private void addParts(
+      Segment segment, float[] query, boolean areNeeded, ByteCodes.Scratch scratch) {
     int capacity = remainingCount + PartKernels.padCount(segment.getPartCount());
     lowerBounds = FloatArrays.grow(lowerBounds, capacity);
     centroidDistances = FloatArrays.grow(centroidDistances, capacity);
     remainingParts = IntArrays.grow(remainingParts, capacity);
     int end = remainingCount + segment.getPartCount();
     if (areNeeded) {
-    float minDistance =
-        segment
-            .getPartBounds()
-            .computeBounds(query, scratch, centroidDistances, lowerBounds, remainingCount);
-    minCentroidDistance = Math.min(minCentroidDistance, minDistance);
+      float minDistance =
+          segment
+              .getPartBounds()
+              .computeBounds(query, scratch, centroidDistances, lowerBounds, remainingCount);
+      minCentroidDistance = Math.min(minCentroidDistance, minDistance);
     } else {
       Arrays.fill(lowerBounds, remainingCount, end, Float.NaN);
     }

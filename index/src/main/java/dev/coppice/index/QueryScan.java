@@ -1,8 +1,9 @@
 package dev.coppice.index;
 
+import dev.coppice.geometry.NeighborPosition;
 import dev.coppice.index.segment.RowView;
 import java.util.List;
-import dev.coppice.geometry.NeighborPosition;
+
 /** The state of one query during a search. Reused from search to search. */
 final class QueryScan {
   private static final int MIN_BLOCK_LIMIT = 16;

@@ -1,11 +1,9 @@
 package dev.coppice.index;
 
-import java.util.ArrayList;
-import dev.coppice.payload.PayloadSelection;
-import dev.coppice.geometry.NeighborPosition;
 import static dev.coppice.index.Shortlist.BATCH_SIZE;
 
 import dev.coppice.geometry.Distance;
+import dev.coppice.geometry.NeighborPosition;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.segment.Part;
@@ -13,6 +11,8 @@ import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
+import dev.coppice.payload.PayloadSelection;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +53,8 @@ final class Reranker {
   }
 
   /**
-   * Does the same for the selected rows {@code [from, to)} of a view, without the codes of parts. In
-   * a write buffer, {@code from} must be a multiple of {@link ByteCodes#ROW_COUNT}.
+   * Does the same for the selected rows {@code [from, to)} of a view, without the codes of parts.
+   * In a write buffer, {@code from} must be a multiple of {@link ByteCodes#ROW_COUNT}.
    */
   void rerankRange(QueryScan scan, RowView view, int viewIndex, int from, int to) {
     RowMask mask = scan.getMask();
@@ -133,23 +133,31 @@ final class Reranker {
   void offerTiedRows(QueryScan scan, RowView view, int viewIndex, Part part) {
     float[] commonVector = part.model().featureMap().centroid();
     double squaredDistance = Distance.computeSquaredDistance(scan.getQuery(), commonVector);
-    if (squaredDistance > scan.getSquaredRadius() || squaredDistance < scan.getAfter().squaredDistance()) {
+    if (squaredDistance > scan.getSquaredRadius()
+        || squaredDistance < scan.getAfter().squaredDistance()) {
       return;
     }
     int end = part.firstRow() + part.model().rowCount();
     RowMask mask = scan.getMask();
-for (int row = mask.findRow(part.firstRow(), end); row < end; row = mask.findRow(row + 1, end)) {
+    for (int row = mask.findRow(part.firstRow(), end);
+        row < end;
+        row = mask.findRow(row + 1, end)) {
       verifier.copyVector(view.source(), row, vectors, 0);
       long id = view.source().getId(row);
       if (!scan.getCollector().isCandidate(id, squaredDistance)) {
         return;
       }
-      if (scan.getAfter().precedes(id, squaredDistance)) { scan.getCollector().offer(id, squaredDistance, toOrigin(viewIndex, row)); }
+      if (scan.getAfter().precedes(id, squaredDistance)) {
+        scan.getCollector().offer(id, squaredDistance, toOrigin(viewIndex, row));
+      }
     }
   }
 
   private void addToShortlist(QueryScan scan, int viewIndex, int[] rows, int from, int to) {
-    int end = scan.getAfter().squaredDistance() < 0 ? to : dropPrecedingRows(scan, viewIndex, rows, from, to);
+    int end =
+        scan.getAfter().squaredDistance() < 0
+            ? to
+            : dropPrecedingRows(scan, viewIndex, rows, from, to);
     scan.getShortlist().addRows(viewIndex, rows, from, end, estimates, scan.getSquaredRadius());
     if (scan.getShortlist().isFull()) {
       offerShortlist(scan);
@@ -166,9 +174,12 @@ for (int row = mask.findRow(part.firstRow(), end); row < end; row = mask.findRow
     for (int index = from; index < to; index++) {
       float estimate = estimates[index - from];
       boolean follows = estimate > maxEstimate;
-      if (!follows && FloatKernels.getUpperBound(estimate, query.length) >= after.squaredDistance()) {
+      if (!follows
+          && FloatKernels.getUpperBound(estimate, query.length) >= after.squaredDistance()) {
         verifier.copyVector(source, rows[index], vectors, 0);
-        follows = after.precedes(source.getId(rows[index]), Distance.computeSquaredDistance(query, vectors));
+        follows =
+            after.precedes(
+                source.getId(rows[index]), Distance.computeSquaredDistance(query, vectors));
       }
       if (follows) {
         estimates[end - from] = estimate;
@@ -246,7 +257,11 @@ for (int row = mask.findRow(part.firstRow(), end); row < end; row = mask.findRow
     }
     for (int index = 0; index < count; index++) {
       int position = from + first + index;
-      scan.getCollector().offer(ids[first + index], squaredDistances[index], toOrigin(shortlist.getViewIndex(position), shortlist.getRow(position)));
+      scan.getCollector()
+          .offer(
+              ids[first + index],
+              squaredDistances[index],
+              toOrigin(shortlist.getViewIndex(position), shortlist.getRow(position)));
     }
   }
 }

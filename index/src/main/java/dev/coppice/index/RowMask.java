@@ -1,12 +1,12 @@
 package dev.coppice.index;
 
-import java.util.function.IntPredicate;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.ConditionEvaluator;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +40,8 @@ final class RowMask {
   }
 
   /**
-   * Makes the other methods valid for the rows in {@code [from, to)} of a view, until the next call.
-   * Returns an upper bound on the number of those rows in the mask.
+   * Makes the other methods valid for the rows in {@code [from, to)} of a view, until the next
+   * call. Returns an upper bound on the number of those rows in the mask.
    */
   int selectRows(int viewIndex, int from, int to) {
     RowView view = views.get(viewIndex);
@@ -75,7 +75,9 @@ final class RowMask {
     return (int) (getWord(row >>> 6) >>> row) & 1;
   }
 
-  /** Returns the bits of the rows from {@code 64 * index}. Only those of selected rows are valid. */
+  /**
+   * Returns the bits of the rows from {@code 64 * index}. Only those of selected rows are valid.
+   */
   long getWord(int index) {
     return isFiltered ? words[index] : ~deletions.getWord(index);
   }

@@ -1,9 +1,10 @@
 package dev.coppice.index;
 
-import dev.coppice.payload.PayloadSelection;
-import dev.coppice.payload.Condition;
-import org.jspecify.annotations.Nullable;
 import dev.coppice.geometry.NeighborPosition;
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.PayloadSelection;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Everything that decides which rows of a snapshot one scan returns.
  *
@@ -14,7 +15,13 @@ import dev.coppice.geometry.NeighborPosition;
  * @param after only the rows that follow this position are returned
  * @param payloadSelection null for a result without payloads
  */
-public record ScanQuery(float[] vector, int k, double squaredRadius, @Nullable Condition filter, NeighborPosition after, @Nullable PayloadSelection payloadSelection) {
+public record ScanQuery(
+    float[] vector,
+    int k,
+    double squaredRadius,
+    @Nullable Condition filter,
+    NeighborPosition after,
+    @Nullable PayloadSelection payloadSelection) {
   /** Validates {@code k} and {@code squaredRadius}. */
   public ScanQuery {
     if (k < 1) {

@@ -80,7 +80,8 @@ public final class Searcher {
       long scannedCount = runScans(views, queryCount);
       var neighbors = new Neighbors[queryCount];
       for (int index = 0; index < queryCount; index++) {
-        neighbors[index] = reranker.createNeighbors(scansByQuery[index], queries.get(index).payloadSelection());
+        neighbors[index] =
+            reranker.createNeighbors(scansByQuery[index], queries.get(index).payloadSelection());
       }
       return new ScanResult(Arrays.asList(neighbors), scannedCount);
     } finally {
@@ -119,7 +120,10 @@ public final class Searcher {
     long scannedCount = 0;
     for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
       for (int index = 0; index < count; index++) {
-        scans[index].getParts().addParts(views, scans[index].getQuery(), scans[index].getMask().partsPredicate, scratch);
+        scans[index]
+            .getParts()
+            .addParts(
+                views, scans[index].getQuery(), scans[index].getMask().partsPredicate, scratch);
         startsWithBuffers[index] = isNearestToBuffer(scans[index], views);
       }
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);
@@ -247,7 +251,9 @@ public final class Searcher {
       int joinedCount = 0;
       for (int index = 0; index < count; index++) {
         RowMask mask = scans[index].getMask();
-        if (startsWithBuffers[index] == isStart && mask.mayMatch(viewIndex) && !mask.needsParts(viewIndex)) {
+        if (startsWithBuffers[index] == isStart
+            && mask.mayMatch(viewIndex)
+            && !mask.needsParts(viewIndex)) {
           partScans[joinedCount++] = scans[index];
         }
       }

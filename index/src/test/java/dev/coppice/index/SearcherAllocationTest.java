@@ -63,7 +63,8 @@ class SearcherAllocationTest {
           new Neighbors(
               neighbors.ids().clone(),
               neighbors.squaredDistances().clone(),
-              neighbors.squaredRadius(), List.of());
+              neighbors.squaredRadius(),
+              List.of());
     }
     return new ScanResult(Arrays.asList(copies), result.scannedRowCount());
   }

@@ -148,7 +148,8 @@ final class ReadConfirmationTest {
             /* demandCount= */ 0,
             /* isRetry= */ true,
             /* isLeaseForbidden= */ true,
-            /* window= */ null, null);
+            /* window= */ null,
+            null);
     return cluster.call(searchRpc, reader.address, request);
   }
 

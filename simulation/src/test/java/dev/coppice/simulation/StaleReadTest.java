@@ -126,7 +126,8 @@ final class StaleReadTest {
             /* demandCount= */ 1,
             /* isRetry= */ false,
             /* isLeaseForbidden= */ false,
-            /* window= */ null, null);
+            /* window= */ null,
+            null);
 
     checkReadAfterOverwrite(new Rpc(leader.process, transport, null), scan);
   }

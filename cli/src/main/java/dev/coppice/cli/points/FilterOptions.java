@@ -10,10 +10,16 @@ import picocli.CommandLine.Option;
 
 /** The two ways to give a command a filter. */
 final class FilterOptions {
-  @Option(names = "--filter", paramLabel = "JSON", description = "Only the points that match this filter.")
+  @Option(
+      names = "--filter",
+      paramLabel = "JSON",
+      description = "Only the points that match this filter.")
   private @Nullable String json;
 
-  @Option(names = "--filter-file", paramLabel = "FILE", description = "Read the filter from a file.")
+  @Option(
+      names = "--filter-file",
+      paramLabel = "FILE",
+      description = "Read the filter from a file.")
   private @Nullable Path file;
 
   /** Returns null if neither option is given. */
@@ -22,7 +28,9 @@ final class FilterOptions {
       throw Limits.createInvalidArgument("--filter and --filter-file exclude each other");
     }
     try {
-      return file != null ? Filter.parse(Files.readAllBytes(file)) : json != null ? Filter.parse(json) : null;
+      return file != null
+          ? Filter.parse(Files.readAllBytes(file))
+          : json != null ? Filter.parse(json) : null;
     } catch (IllegalArgumentException e) {
       throw Limits.createInvalidArgument(String.valueOf(e.getMessage()));
     }

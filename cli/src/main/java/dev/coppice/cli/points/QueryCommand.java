@@ -1,27 +1,27 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.protocol.message.CellProfile;
-import dev.coppice.client.QueryOptions;
-import java.util.ArrayList;
-import java.util.List;
 import dev.coppice.cli.common.Arguments;
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.cli.common.StandardOutput;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
+import dev.coppice.client.QueryOptions;
 import dev.coppice.client.SearchResult;
 import dev.coppice.formats.Table;
 import dev.coppice.formats.input.TextValues;
 import dev.coppice.formats.reader.PointReader;
 import dev.coppice.gateway.message.JsonResponses;
+import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -156,7 +156,9 @@ public final class QueryCommand implements Callable<Integer> {
     if (result instanceof SearchResult.Partial partial) {
       output.printf(
           "PARTIAL: cells %s are %s; the result is exact within distance %.7g.%n",
-          partial.missingCells(), queryOptions.maxCellCount() > 0 ? "unread" : "unavailable", partial.exactWithinDistance());
+          partial.missingCells(),
+          queryOptions.maxCellCount() > 0 ? "unread" : "unavailable",
+          partial.exactWithinDistance());
     } else if (Double.isFinite(maxDistance) && result.hasMore()) {
       output.printf(
           "MORE: over %d points are within distance %s; raise -k (at most %d) or lower"
@@ -167,10 +169,18 @@ public final class QueryCommand implements Callable<Integer> {
 
   private static Table createNeighborTable(SearchResult result) {
     List<String> payloads = result.payloads();
-    var table = payloads.isEmpty() ? new Table(">RANK", ">ID", ">DISTANCE") : new Table(">RANK", ">ID", ">DISTANCE", "PAYLOAD");
+    var table =
+        payloads.isEmpty()
+            ? new Table(">RANK", ">ID", ">DISTANCE")
+            : new Table(">RANK", ">ID", ">DISTANCE", "PAYLOAD");
     for (int index = 0; index < result.neighbors().size(); index++) {
       SearchResult.Neighbor neighbor = result.neighbors().get(index);
-      var cells = new ArrayList<Object>(List.of(index + 1, Long.toUnsignedString(neighbor.id()), "%.7g".formatted(neighbor.distance())));
+      var cells =
+          new ArrayList<Object>(
+              List.of(
+                  index + 1,
+                  Long.toUnsignedString(neighbor.id()),
+                  "%.7g".formatted(neighbor.distance())));
       if (!payloads.isEmpty()) {
         cells.add(payloads.get(index));
       }
@@ -182,7 +192,13 @@ public final class QueryCommand implements Callable<Integer> {
   private static Table createProfileTable(List<CellProfile> profile) {
     var table = new Table(">CELL", ">NODE", ">QUEUE MS", ">SCAN MS", ">VECTORS", ">NEIGHBORS");
     for (CellProfile scan : profile) {
-      table.addRow(scan.cell(), scan.nodeId(), "%.3f".formatted(scan.queueNanos() / 1e6), "%.3f".formatted(scan.scanNanos() / 1e6), scan.vectorsScanned(), scan.neighborCount());
+      table.addRow(
+          scan.cell(),
+          scan.nodeId(),
+          "%.3f".formatted(scan.queueNanos() / 1e6),
+          "%.3f".formatted(scan.scanNanos() / 1e6),
+          scan.vectorsScanned(),
+          scan.neighborCount());
     }
     return table;
   }

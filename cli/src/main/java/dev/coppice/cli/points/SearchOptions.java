@@ -13,16 +13,27 @@ import picocli.CommandLine.Option;
 final class SearchOptions {
   @Mixin private final FilterOptions filter = new FilterOptions();
 
-  @Option(names = "--with-payload", arity = "0..1", split = ",", paramLabel = "KEY", description = "Print each neighbor's payload, or only these keys of it.")
+  @Option(
+      names = "--with-payload",
+      arity = "0..1",
+      split = ",",
+      paramLabel = "KEY",
+      description = "Print each neighbor's payload, or only these keys of it.")
   private @Nullable List<String> payloadKeys;
 
-  @Option(names = "--cursor", paramLabel = "CURSOR", description = "Continue after the result whose --json output had this next_cursor.")
+  @Option(
+      names = "--cursor",
+      paramLabel = "CURSOR",
+      description = "Continue after the result whose --json output had this next_cursor.")
   private @Nullable String cursor;
 
   @Option(names = "--profile", description = "Print the time and rows of each cell's scan.")
   private boolean isProfiled;
 
-  @Option(names = "--max-cells", paramLabel = "COUNT", description = "Read at most this many cells, nearest first. Needs --allow-partial.")
+  @Option(
+      names = "--max-cells",
+      paramLabel = "COUNT",
+      description = "Read at most this many cells, nearest first. Needs --allow-partial.")
   private @Nullable Integer maxCellCount;
 
   QueryOptions toQueryOptions() throws IOException {
@@ -33,6 +44,11 @@ final class SearchOptions {
     if (payloadKeys != null) {
       selection = payloadKeys.isEmpty() ? PayloadSelection.ALL : PayloadSelection.of(payloadKeys);
     }
-    return new QueryOptions(filter.readFilter(), selection, cursor, isProfiled, maxCellCount == null ? 0 : maxCellCount);
+    return new QueryOptions(
+        filter.readFilter(),
+        selection,
+        cursor,
+        isProfiled,
+        maxCellCount == null ? 0 : maxCellCount);
   }
 }

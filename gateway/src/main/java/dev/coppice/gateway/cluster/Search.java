@@ -1,7 +1,7 @@
 package dev.coppice.gateway.cluster;
 
-import dev.coppice.client.QueryOptions;
 import dev.coppice.client.Query;
+import dev.coppice.client.QueryOptions;
 import dev.coppice.protocol.message.Limits;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,8 @@ public record Search(
     int k,
     boolean allowPartial,
     @Nullable Duration timeout,
-    double maxDistance, QueryOptions options) {
+    double maxDistance,
+    QueryOptions options) {
   public static final int DEFAULT_K = 20;
 
   public int getComponentCount() {

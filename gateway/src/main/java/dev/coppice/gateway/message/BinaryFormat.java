@@ -1,12 +1,11 @@
 package dev.coppice.gateway.message;
 
-import java.util.function.IntConsumer;
-import dev.coppice.client.QueryOptions;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.coppice.client.QueryOptions;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.gateway.cluster.Search;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 
 /**
@@ -47,8 +47,7 @@ public final class BinaryFormat {
   private static final int OPTIONS_VERSION = 3;
   private static final Pattern RESULTS_MEDIA_TYPE =
       Pattern.compile(
-          Pattern.quote(MEDIA_TYPE) + "\\s*;\\s*version=([23])\\b",
-          Pattern.CASE_INSENSITIVE);
+          Pattern.quote(MEDIA_TYPE) + "\\s*;\\s*version=([23])\\b", Pattern.CASE_INSENSITIVE);
   private static final int REQUEST_HEADER_BYTES = 28;
   private static final int RESULTS_HEADER_BYTES = 16;
   private static final SearchResult EMPTY_RESULT =
@@ -99,7 +98,11 @@ public final class BinaryFormat {
     List<QueryOptions> options = List.of(QueryOptions.NONE);
     if (shape.version() >= OPTIONS_VERSION && body.readableBytes() >= arrayBytes) {
       ByteBuf json = body.slice().skipBytes((int) arrayBytes);
-      options = JsonReader.readDocument(json, reserveComponents, reader -> SearchOptionFields.readList(reader, shape.rowCount()));
+      options =
+          JsonReader.readDocument(
+              json,
+              reserveComponents,
+              reader -> SearchOptionFields.readList(reader, shape.rowCount()));
     } else {
       checkRemainingBytes(body, arrayBytes);
     }
@@ -109,14 +112,22 @@ public final class BinaryFormat {
     for (int row = 0; row < shape.rowCount(); row++) {
       float[] vector = new float[shape.dimension()];
       readRow(body, rowBuffer, vector, 0);
-      searches.add(new Search(vector, 0, k, allowPartial, timeout, maxDistance, options.get(row % options.size())));
+      searches.add(
+          new Search(
+              vector, 0, k, allowPartial, timeout, maxDistance, options.get(row % options.size())));
     }
     return searches;
   }
 
   /** Returns the highest version that {@code acceptHeader} asks for, or version 1. */
   public static byte[] encodeBatch(List<SearchOutcome> outcomes, String acceptHeader) {
-    int version = RESULTS_MEDIA_TYPE.matcher(acceptHeader).results().mapToInt(match -> Integer.parseInt(match.group(1))).max().orElse(VERSION);
+    int version =
+        RESULTS_MEDIA_TYPE
+            .matcher(acceptHeader)
+            .results()
+            .mapToInt(match -> Integer.parseInt(match.group(1)))
+            .max()
+            .orElse(VERSION);
     boolean includesHasMore = version >= DISTANCE_VERSION;
     List<SearchResult> results =
         outcomes.stream()

@@ -1,22 +1,22 @@
 package dev.coppice.gateway.message;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import dev.coppice.payload.PayloadSelection;
-import dev.coppice.payload.Filter;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 
 import dev.coppice.formats.json.JsonErrors;
+import dev.coppice.payload.Filter;
+import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -173,7 +173,10 @@ public final class JsonReader {
     checkToken(JsonToken.START_ARRAY, name, "true, false or an array of keys");
     long startOffset = parser.currentLocation().getByteOffset();
     var keys = new ArrayList<String>();
-    readArray(name, PayloadSelection.MAX_KEY_COUNT, index -> keys.add(readString(name + "[" + index + "]")));
+    readArray(
+        name,
+        PayloadSelection.MAX_KEY_COUNT,
+        index -> keys.add(readString(name + "[" + index + "]")));
     reserveText(startOffset);
     try {
       return PayloadSelection.of(keys);

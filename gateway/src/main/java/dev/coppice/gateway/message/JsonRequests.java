@@ -1,6 +1,5 @@
 package dev.coppice.gateway.message;
 
-import java.util.stream.Stream;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 
 import dev.coppice.client.WriteIdentity;
@@ -15,13 +14,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the JSON request bodies. An invalid body throws a {@link CoppiceException}. */
 public final class JsonRequests {
   private static final List<String> POINT_FIELDS = List.of("id", "vector");
   private static final List<String> SEARCH_FIELDS =
-      Stream.concat(Stream.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance"), SearchOptionFields.NAMES.stream()).toList();
+      Stream.concat(
+              Stream.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance"),
+              SearchOptionFields.NAMES.stream())
+          .toList();
 
   private JsonRequests() {}
 
@@ -145,7 +148,8 @@ public final class JsonRequests {
       if ((vector == null) == (id == null)) {
         throw createInvalidArgument("a search needs exactly one of the fields 'vector' and 'id'");
       }
-      return new Search(vector, id == null ? 0 : id, k, allowPartial, timeout, maxDistance, options.toOptions());
+      return new Search(
+          vector, id == null ? 0 : id, k, allowPartial, timeout, maxDistance, options.toOptions());
     }
 
     private void readField(String field) {

@@ -1,11 +1,11 @@
 package dev.coppice.gateway.message;
 
-import java.util.Iterator;
-import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.client.SearchResult;
+import dev.coppice.protocol.message.CellProfile;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.SerializableString;
@@ -75,7 +75,10 @@ public final class JsonResponses {
         });
   }
 
-  /** Returns an array with one object, which has {@code index}, per failed or partial search, or with {@code includesDetails} per search. */
+  /**
+   * Returns an array with one object, which has {@code index}, per failed or partial search, or
+   * with {@code includesDetails} per search.
+   */
   static byte[] encodeTrailer(List<SearchOutcome> outcomes, boolean includesDetails) {
     return Json.encode(
         json -> {
@@ -85,10 +88,15 @@ public final class JsonResponses {
             if (outcome instanceof SearchOutcome.Failure(ApiError error)) {
               json.writeStartObject().writeNumberProperty("index", index);
               startError(json, error).writeEndObject().writeEndObject();
-            } else if (outcome instanceof SearchOutcome.Success(SearchResult result) && (includesDetails || result instanceof SearchResult.Partial)) {
+            } else if (outcome instanceof SearchOutcome.Success(SearchResult result)
+                && (includesDetails || result instanceof SearchResult.Partial)) {
               json.writeStartObject().writeNumberProperty("index", index);
-              if (result instanceof SearchResult.Partial partial) { writePartialFields(json, partial); }
-              if (includesDetails) { writeDetails(json, result); }
+              if (result instanceof SearchResult.Partial partial) {
+                writePartialFields(json, partial);
+              }
+              if (includesDetails) {
+                writeDetails(json, result);
+              }
               json.writeEndObject();
             }
           }
@@ -148,14 +156,19 @@ public final class JsonResponses {
 
   private static void writeProfile(JsonGenerator json, List<CellProfile> profile) {
     if (!profile.isEmpty()) {
-      Json.writeArray(json, "profile", profile, scan -> json.writeStartObject()
-          .writeStringProperty("cell", Long.toString(scan.cell()))
-          .writeStringProperty("node_id", Long.toString(scan.nodeId()))
-          .writeNumberProperty("queue_ms", scan.queueNanos() / 1e6)
-          .writeNumberProperty("scan_ms", scan.scanNanos() / 1e6)
-          .writeNumberProperty("vectors_scanned", scan.vectorsScanned())
-          .writeNumberProperty("neighbor_count", scan.neighborCount())
-          .writeEndObject());
+      Json.writeArray(
+          json,
+          "profile",
+          profile,
+          scan ->
+              json.writeStartObject()
+                  .writeStringProperty("cell", Long.toString(scan.cell()))
+                  .writeStringProperty("node_id", Long.toString(scan.nodeId()))
+                  .writeNumberProperty("queue_ms", scan.queueNanos() / 1e6)
+                  .writeNumberProperty("scan_ms", scan.scanNanos() / 1e6)
+                  .writeNumberProperty("vectors_scanned", scan.vectorsScanned())
+                  .writeNumberProperty("neighbor_count", scan.neighborCount())
+                  .writeEndObject());
     }
   }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the options of one search, which the JSON and the binary format share. */
 final class SearchOptionFields {
-  static final List<String> NAMES = List.of("filter", "with_payload", "cursor", "profile", "max_cells");
+  static final List<String> NAMES =
+      List.of("filter", "with_payload", "cursor", "profile", "max_cells");
 
   private final JsonReader reader;
   private @Nullable Filter filter;
@@ -26,13 +27,17 @@ final class SearchOptionFields {
   /** Reads an array with one object for each search, or with one for all. */
   static List<QueryOptions> readList(JsonReader reader, int searchCount) {
     var options = new ArrayList<QueryOptions>();
-    reader.readArray("options", Math.max(1, searchCount), index -> {
-      var fields = new SearchOptionFields(reader);
-      reader.readObject("options[" + index + "]", NAMES, fields::readField);
-      options.add(fields.toOptions());
-    });
+    reader.readArray(
+        "options",
+        Math.max(1, searchCount),
+        index -> {
+          var fields = new SearchOptionFields(reader);
+          reader.readObject("options[" + index + "]", NAMES, fields::readField);
+          options.add(fields.toOptions());
+        });
     if (options.size() != 1 && options.size() != searchCount) {
-      throw Limits.createInvalidArgument("options has %d elements; expected 1 or n=%d".formatted(options.size(), searchCount));
+      throw Limits.createInvalidArgument(
+          "options has %d elements; expected 1 or n=%d".formatted(options.size(), searchCount));
     }
     return options;
   }

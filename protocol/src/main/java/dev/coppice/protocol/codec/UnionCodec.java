@@ -1,8 +1,8 @@
 package dev.coppice.protocol.codec;
 
+import dev.coppice.protocol.message.Extensible;
 import java.util.HashMap;
 import java.util.Map;
-import dev.coppice.protocol.message.Extensible;
 import org.jspecify.annotations.Nullable;
 
 /** Sealed interfaces: the tag of the record's simple name, then the record. */

@@ -1,10 +1,10 @@
 package dev.coppice.protocol.message;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.coppice.payload.Payloads;
 import java.util.List;
 

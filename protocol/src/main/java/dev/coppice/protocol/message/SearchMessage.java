@@ -1,8 +1,8 @@
 package dev.coppice.protocol.message;
 
+import dev.coppice.protocol.codec.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.coppice.protocol.codec.Added;
 
 /** Searches and their replies. */
 public sealed interface SearchMessage extends ClientMessage {
@@ -32,7 +32,8 @@ public sealed interface SearchMessage extends ClientMessage {
       @Added int costClass,
       @Added boolean isLeaseForbidden,
       @Added int cellTimeoutMillis,
-      @Added boolean willRetry, @Added @Nullable SearchOptions options)
+      @Added boolean willRetry,
+      @Added @Nullable SearchOptions options)
       implements SearchMessage, Extensible {
     public SearchRequest(
         float[] vector,
@@ -56,7 +57,8 @@ public sealed interface SearchMessage extends ClientMessage {
           costClass,
           /* isLeaseForbidden= */ true,
           0,
-          false, null);
+          false,
+          null);
     }
 
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
@@ -116,7 +118,10 @@ public sealed interface SearchMessage extends ClientMessage {
       int pauseMicros,
       @Added float congestion,
       @Added boolean isOverloaded,
-      @Added int costClass, @Added List<byte[]> payloads, @Added List<CellProfile> profiles, @Added boolean isCellLimitReached)
+      @Added int costClass,
+      @Added List<byte[]> payloads,
+      @Added List<CellProfile> profiles,
+      @Added boolean isCellLimitReached)
       implements SearchMessage {
     /** Returns whether the query met more than half of the target delay. */
     public boolean isCongested() {

@@ -260,7 +260,8 @@ final class ReplicaCall {
         yield attempt.willRetry;
       }
       case ErrorReply _ -> false;
-      case SearchReply search when search.missingCells().length > 0 && !search.isCellLimitReached() -> {
+      case SearchReply search
+          when search.missingCells().length > 0 && !search.isCellLimitReached() -> {
         outageWait.recordFailure(attempt.sentNanos, nowNanos);
         unavailableCount++;
         caller.fallbacks.recordFailure(attempt.peer);

@@ -1,9 +1,9 @@
 package dev.coppice.server.cell;
 
-import java.util.function.Predicate;
 import dev.coppice.geometry.Distance;
 import dev.coppice.server.message.PointChanges;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,11 @@ public final class ChangeChain {
      * @param qualifies whether a point in that ball passes the filter and cursor of the scan
      */
     public boolean isResultOutdated(
-        long maxIndex, float[] query, double squaredRadius, Predicate<PointChanges.Insertion> qualifies, LongPredicate isInResult) {
+        long maxIndex,
+        float[] query,
+        double squaredRadius,
+        Predicate<PointChanges.Insertion> qualifies,
+        LongPredicate isInResult) {
       for (Link link = this, next;
           (next = link.next) != null && link.changeIndex <= maxIndex;
           link = next) {
@@ -47,7 +51,8 @@ public final class ChangeChain {
           return true;
         }
         for (PointChanges.Insertion insertion : changes.insertions()) {
-          if (Distance.computeSquaredDistance(query, insertion.vector()) <= squaredRadius && qualifies.test(insertion)) {
+          if (Distance.computeSquaredDistance(query, insertion.vector()) <= squaredRadius
+              && qualifies.test(insertion)) {
             return true;
           }
         }

@@ -1,6 +1,5 @@
 package dev.coppice.server.departure;
 
-import java.util.function.Predicate;
 import dev.coppice.server.departure.DepartureLog.NumberedDeparture;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.DepartureCursor;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The departures that one scan reply reports, and whether they reach back to the query's start. */
@@ -50,8 +50,11 @@ public final class ReplyDepartures {
             context.caches().departureCounter().findValueBefore(window), window.directoryCursor());
   }
 
-  /** Adds the departures of a cell that are in the ball and qualify. Call it after the cell's scan. */
-  public void addFromLog(DepartureLog log, float[] center, double squaredRadius, Predicate<Departure> qualifies) {
+  /**
+   * Adds the departures of a cell that are in the ball and qualify. Call it after the cell's scan.
+   */
+  public void addFromLog(
+      DepartureLog log, float[] center, double squaredRadius, Predicate<Departure> qualifies) {
     for (NumberedDeparture numbered : log.findInBall(horizon, center, squaredRadius)) {
       if (qualifies.test(numbered.departure())) {
         records.add(numbered);

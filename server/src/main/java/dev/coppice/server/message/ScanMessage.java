@@ -1,10 +1,10 @@
 package dev.coppice.server.message;
 
-import dev.coppice.protocol.message.Extensible;
-import dev.coppice.protocol.message.CellProfile;
-import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.Extensible;
+import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.raft.ProbeAnswer;
 import dev.coppice.server.message.ReplicationMessage.BatchStamp;
 import java.util.List;
@@ -37,7 +37,8 @@ public sealed interface ScanMessage extends NodeMessage {
       int demandCount,
       boolean isRetry,
       @Added boolean isLeaseForbidden,
-      @Added @Nullable DepartureWindow window, @Added @Nullable SearchOptions options)
+      @Added @Nullable DepartureWindow window,
+      @Added @Nullable SearchOptions options)
       implements ScanMessage, Extensible {
     @Override
     public boolean isExtended() {
@@ -78,7 +79,9 @@ public sealed interface ScanMessage extends NodeMessage {
       long scanNanos,
       long delayNanos,
       @Added @Nullable DepartureCursor cursor,
-      @Added boolean hasAllDepartures, @Added List<byte[]> payloads, @Added List<CellProfile> profiles)
+      @Added boolean hasAllDepartures,
+      @Added List<byte[]> payloads,
+      @Added List<CellProfile> profiles)
       implements ScanMessage {}
 
   /**

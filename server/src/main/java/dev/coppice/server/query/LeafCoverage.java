@@ -1,7 +1,5 @@
 package dev.coppice.server.query;
 
-import it.unimi.dsi.fastutil.longs.LongIterator;
-import it.unimi.dsi.fastutil.longs.LongList;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -11,6 +9,8 @@ import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,7 +89,11 @@ final class LeafCoverage {
   /** Removes the {@code labels} whose reads would bring the number of cells read past a limit. */
   void limitCellCount(LongList labels, int maxCellCount) {
     // A retired cell has no leaves, and does not count.
-    long remainingCount = maxCellCount - reads.values().stream().filter(read -> read.leafIds.length > 0 || read.inFlightScanNumber > 0).count();
+    long remainingCount =
+        maxCellCount
+            - reads.values().stream()
+                .filter(read -> read.leafIds.length > 0 || read.inFlightScanNumber > 0)
+                .count();
     for (LongIterator iterator = labels.iterator(); iterator.hasNext(); ) {
       CellRead read = reads.get(iterator.nextLong());
       if ((read == null || read.leafIds.length == 0) && remainingCount-- <= 0) {

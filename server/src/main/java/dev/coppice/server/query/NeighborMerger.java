@@ -1,15 +1,16 @@
 package dev.coppice.server.query;
 
 import static java.util.Objects.requireNonNull;
-import java.util.BitSet;
-import java.util.ArrayList;
-import java.util.List;
-import dev.coppice.payload.PayloadSelection;
+
 import dev.coppice.index.NeighborCollector;
+import dev.coppice.payload.PayloadSelection;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,9 @@ final class NeighborMerger {
       for (long id : collector.getIds()) {
         retained.set((int) collector.getOrigin(id));
       }
-      for (int index = retained.nextClearBit(0); index < payloads.size(); index = retained.nextClearBit(index + 1)) {
+      for (int index = retained.nextClearBit(0);
+          index < payloads.size();
+          index = retained.nextClearBit(index + 1)) {
         payloads.set(index, null);
       }
     }
@@ -90,7 +93,8 @@ final class NeighborMerger {
     return byteCount > PayloadSelection.MAX_RESULT_BYTES ? List.of() : result;
   }
 
-  private static void offerAll(NeighborCollector target, long[] ids, double[] squaredDistances, int firstOrigin) {
+  private static void offerAll(
+      NeighborCollector target, long[] ids, double[] squaredDistances, int firstOrigin) {
     for (int index = 0; index < ids.length; index++) {
       target.offer(ids[index], squaredDistances[index], (long) firstOrigin + index);
     }

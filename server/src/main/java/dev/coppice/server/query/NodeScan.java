@@ -1,15 +1,15 @@
 package dev.coppice.server.query;
 
-import dev.coppice.protocol.message.CellProfile;
-import dev.coppice.protocol.message.SearchOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.Neighbors;
 import dev.coppice.index.ScanQuery;
+import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.server.cell.ChangeChain;
 import dev.coppice.server.confirmation.PendingRead;
 import dev.coppice.server.confirmation.ScanConfirmer;
@@ -209,15 +209,29 @@ final class NodeScan {
       return null;
     }
     SearchOptions options = request.getOptions();
-    return new ScanQuery(request.query(), request.k(), squaredRadius, options.filter(), options.after(), options.payloadSelection());
+    return new ScanQuery(
+        request.query(),
+        request.k(),
+        squaredRadius,
+        options.filter(),
+        options.after(),
+        options.payloadSelection());
   }
 
   synchronized void addNeighbors(Neighbors found) {
     neighbors.addNeighbors(found.ids(), found.squaredDistances(), found.payloads());
   }
 
-  void addProfile(long label, long startNanos, long elapsedNanos, long vectorCount, int neighborCount) {
-    profiles.add(new CellProfile(label, context.nodeId(), startNanos - arrivalNanos, elapsedNanos, vectorCount, neighborCount));
+  void addProfile(
+      long label, long startNanos, long elapsedNanos, long vectorCount, int neighborCount) {
+    profiles.add(
+        new CellProfile(
+            label,
+            context.nodeId(),
+            startNanos - arrivalNanos,
+            elapsedNanos,
+            vectorCount,
+            neighborCount));
   }
 
   private synchronized double getSquaredRadius() {
@@ -232,7 +246,8 @@ final class NodeScan {
       cell.laterChanges = view.laterChanges();
       provisionalCount += cell.isConfirmed || cell.failure != null ? 0 : 1;
     }
-    departures.addFromLog(view.departures(), request.query(), getSquaredRadius(), qualifier::qualifies);
+    departures.addFromLog(
+        view.departures(), request.query(), getSquaredRadius(), qualifier::qualifies);
     vectorsScanned += vectorCount;
     scanNanos += elapsedNanos;
     outcomes.add(new CellOutcome(view.label(), view.leafIds(), null));
@@ -285,7 +300,8 @@ final class NodeScan {
                   cell.targetIndex,
                   request.query(),
                   neighbors.getSquaredRadius(),
-qualifier::qualifies, neighbors::contains))) {
+                  qualifier::qualifies,
+                  neighbors::contains))) {
         context.counters().increment(Counter.SCANS_OUTDATED);
         return true;
       }
@@ -321,6 +337,8 @@ qualifier::qualifies, neighbors::contains))) {
             scanNanos,
             scheduler.getDelayNanos(request.costClass(), nowNanos),
             context.caches().departureCounter().getCursor(),
-            departures.isComplete(), neighbors.getPayloads(), profiles));
+            departures.isComplete(),
+            neighbors.getPayloads(),
+            profiles));
   }
 }

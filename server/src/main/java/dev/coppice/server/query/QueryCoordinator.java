@@ -1,8 +1,8 @@
 package dev.coppice.server.query;
 
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.BusyReply;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
@@ -39,7 +39,11 @@ public final class QueryCoordinator {
   /** Runs a query that has been validated. */
   public void search(SearchRequest message, Request request) {
     if (message.isExtended() && hasOlderNode()) {
-      request.reply(new ErrorReply(ErrorCode.INVALID_ARGUMENT, "filter, with_payload, cursor, profile and max_cells need release 0.7.0 on every node; finish the upgrade"));
+      request.reply(
+          new ErrorReply(
+              ErrorCode.INVALID_ARGUMENT,
+              "filter, with_payload, cursor, profile and max_cells need release 0.7.0 on every"
+                  + " node; finish the upgrade"));
       return;
     }
     context.counters().increment(Counter.QUERIES);
@@ -63,7 +67,8 @@ public final class QueryCoordinator {
 
   /** Such a node would refuse the scans, so that only some searches would work. */
   private boolean hasOlderNode() {
-    return context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE && FeatureLevel.getClusterLevel(context.map().getNodes()) < FeatureLevel.CLOCK_FREE;
+    return context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
+        && FeatureLevel.getClusterLevel(context.map().getNodes()) < FeatureLevel.CLOCK_FREE;
   }
 
   private final class ActiveQuery implements QueryExecution.Listener {
@@ -78,7 +83,9 @@ public final class QueryCoordinator {
       this.message = message;
       byteCount =
           QUERY_BYTES
-              + (long) message.k() * (NEIGHBOR_BYTES + (message.getOptions().payloadSelection() == null ? 0 : PAYLOAD_BYTES))
+              + (long) message.k()
+                  * (NEIGHBOR_BYTES
+                      + (message.getOptions().payloadSelection() == null ? 0 : PAYLOAD_BYTES))
               + (long) message.vector().length * Float.BYTES;
     }
 

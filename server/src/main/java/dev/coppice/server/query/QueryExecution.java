@@ -1,11 +1,10 @@
 package dev.coppice.server.query;
 
-import java.util.List;
-import dev.coppice.payload.PayloadSelection;
-import dev.coppice.protocol.message.CellProfile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -28,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One attempt to answer one query.
@@ -234,13 +234,14 @@ final class QueryExecution implements ScanDispatcher.Owner {
         isRetry ? 0 : demandCount,
         isRetry,
         /* isLeaseForbidden= */ true,
-        window.getCursors(address), message.options());
+        window.getCursors(address),
+        message.options());
   }
 
   @Override
   public void mergeReply(ScanReply reply, long nowNanos) {
     neighbors.addNeighbors(reply.ids(), reply.squaredDistances(), reply.payloads());
- profiles.addAll(reply.profiles());
+    profiles.addAll(reply.profiles());
     vectorsScanned += reply.vectorsScanned();
     scanNanos += reply.scanNanos();
     if (coverage.getScanCount() == 1) {
@@ -546,7 +547,11 @@ final class QueryExecution implements ScanDispatcher.Owner {
     long[] ids = neighbors.getIds();
     List<byte[]> payloads = neighbors.getPayloads();
     if (message.getOptions().payloadSelection() != null && payloads.size() < ids.length) {
-      failQuery(new ErrorReply(ErrorCode.TOO_LARGE, "the payloads of the neighbors exceed the limit of %d bytes; lower k, or list fewer keys in with_payload".formatted(PayloadSelection.MAX_RESULT_BYTES)));
+      failQuery(
+          new ErrorReply(
+              ErrorCode.TOO_LARGE,
+              "the payloads of the neighbors exceed the limit of %d bytes; lower k, or list fewer keys in with_payload"
+                  .formatted(PayloadSelection.MAX_RESULT_BYTES)));
       return;
     }
     var addresses = new ObjectOpenHashSet<String>(4);
@@ -579,7 +584,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
             feedback.pauseMicros(),
             feedback.congestion(),
             feedback.isOverloaded(),
-            feedback.costClass(), payloads, profiles, isCellLimitReached));
+            feedback.costClass(),
+            payloads,
+            profiles,
+            isCellLimitReached));
   }
 
   private void failQuery(ErrorReply error) {

@@ -1,7 +1,5 @@
 package dev.coppice.server.query;
 
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.Neighbors;
 import dev.coppice.index.ScanQuery;
@@ -12,6 +10,8 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.Counters.Counter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -43,7 +43,7 @@ final class ScanPass {
   private @Nullable CorruptSegmentException corruption;
 
   ScanPass(CellView view, List<QueuedScan> scans, long startNanos) {
- this.startNanos = startNanos;
+    this.startNanos = startNanos;
     this.view = view;
     this.scans = scans;
     outcomesByScan = new Outcome[scans.size()];
@@ -97,7 +97,9 @@ final class ScanPass {
     }
     long nanos = workers.readWorkClockNanos(result.scannedRowCount()) - startClockNanos;
     for (int index = 0; index < count; index++) {
-      outcomesByScan[scanIndexes[index]] = new Outcome(result.neighbors().get(index), result.scannedRowCount() / count, nanos / count);
+      outcomesByScan[scanIndexes[index]] =
+          new Outcome(
+              result.neighbors().get(index), result.scannedRowCount() / count, nanos / count);
     }
     searchCount += count;
     vectorsScanned += result.scannedRowCount();
@@ -126,7 +128,12 @@ final class ScanPass {
       }
       Neighbors neighbors = outcome.neighbors();
       if (nodeScan.request.getOptions().isProfiled()) {
-        nodeScan.addProfile(view.label(), startNanos, outcome.elapsedNanos(), outcome.vectorCount(), neighbors.ids().length);
+        nodeScan.addProfile(
+            view.label(),
+            startNanos,
+            outcome.elapsedNanos(),
+            outcome.vectorCount(),
+            neighbors.ids().length);
       }
       // No boundary helps the most expensive queries, so they stay out of the cell's sample.
       boolean isSampled = !CostClass.isMostExpensive(nodeScan.request.costClass());
@@ -140,7 +147,8 @@ final class ScanPass {
           scans.get(index).cellIndex(),
           view,
           isViewConfirmedByScan[index],
-outcome.vectorCount(), outcome.elapsedNanos());
+          outcome.vectorCount(),
+          outcome.elapsedNanos());
     }
   }
 }

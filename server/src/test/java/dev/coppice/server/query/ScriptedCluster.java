@@ -233,7 +233,9 @@ final class ScriptedCluster implements Transport {
               scanNanos + workNanos,
               0,
               hasTimedDepartures ? null : new DepartureCursor(1, departureValue),
-              !hasTimedDepartures && hasAllDepartures(scan), List.of(), List.of());
+              !hasTimedDepartures && hasAllDepartures(scan),
+              List.of(),
+              List.of());
         }
         default -> new OkReply();
       };
@@ -261,7 +263,10 @@ final class ScriptedCluster implements Transport {
           pauseMicros,
           pauseMicros > 0 ? 2 : 0,
           pauseMicros > 0,
-          search.k() > 1 ? 1 : 0, List.of(), List.of(), false);
+          search.k() > 1 ? 1 : 0,
+          List.of(),
+          List.of(),
+          false);
     }
 
     @Override
