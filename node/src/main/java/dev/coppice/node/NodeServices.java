@@ -33,6 +33,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.repair.RepairService;
 import dev.coppice.repair.eviction.EvictionService;
+import dev.coppice.server.cache.CacheManager;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.confirmation.OwnerReadBarriers;
@@ -51,6 +52,7 @@ import dev.coppice.server.loop.OwnerServices;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.message.CacheMessage;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
@@ -124,6 +126,7 @@ final class NodeServices implements GroupFactory {
   private final ProbeResponder probeResponder;
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
+  private final CacheManager caches;
   private final MapServer mapServer;
   private final Purger purger;
   final EvictionService eviction;
@@ -158,11 +161,8 @@ final class NodeServices implements GroupFactory {
             context.caches().recentWrites());
     cellWriter = new CellWriter(context, replicas.getContacts());
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
-    var scanScheduler =
-        new ScanScheduler(
-            context,
-            new ScanConfirmer(context, new OwnerReadBarriers(replicas)),
-            replicas.getScrubber()::removeUsers);
+    var confirmer = new ScanConfirmer(context, new OwnerReadBarriers(replicas));
+    var scanScheduler = new ScanScheduler(context, confirmer, replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
     coordinator = new QueryCoordinator(context, scanService, admission);
@@ -173,6 +173,9 @@ final class NodeServices implements GroupFactory {
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
+    caches =
+        new CacheManager(
+            replicas, snapshotServer, confirmer, this::createCell, reporter::scheduleReport);
     eviction = new EvictionService(context, store, replicas, this::dispatchRequest, onEvicted);
     repair = new RepairService(context, store, self, replicas, eviction);
     health.setSiblingAddressSupplier(eviction::getSiblingAddresses);
@@ -190,6 +193,7 @@ final class NodeServices implements GroupFactory {
                   replicas.onPlacementChanged(placement);
                 }
               }
+              caches.onMapChanged(facts);
               // An operator can then start a node on the data that is set aside, to export it.
               if (!eviction.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
                 store.saveMapChange(facts);
@@ -243,12 +247,22 @@ final class NodeServices implements GroupFactory {
   public StateMachine createMachine(long groupId, byte[] metadata, List<PointStore> stores) {
     CollectionSpec collection = context.map().getCollectionOf(groupId);
     if (Ids.isCell(groupId)) {
-      return new Cell(
-          context, collection, groupId, metadata, stores, replicas.getScrubber()::removeUsers);
+      return createCell(context, groupId, metadata, stores);
     }
     return Ids.isShard(groupId)
         ? new IdShard(context, collection, Ids.getShardIndex(groupId), metadata, stores)
         : new Directory(context, metadata);
+  }
+
+  private Cell createCell(
+      NodeContext cellContext, long label, byte[] metadata, List<PointStore> stores) {
+    return new Cell(
+        cellContext,
+        context.map().getCollectionOf(label),
+        label,
+        metadata,
+        stores,
+        replicas.getScrubber()::removeUsers);
   }
 
   @Override
@@ -316,10 +330,11 @@ final class NodeServices implements GroupFactory {
       case DrainRequest drain -> callDirectory(drain, DIRECTORY_TIMEOUT_NANOS, request::reply);
       case HandoffReadiness readiness ->
           request.reply(
-              HandoffWarmUp.answerProbe(readiness, replicas.getServing(readiness.label())));
+              HandoffWarmUp.answerProbe(readiness, replicas.getServingCopy(readiness.label())));
       case PrepareGroup prepare -> replicas.getFounder().prepareGroup(prepare, request);
       case GroupInquiry inquiry -> replicas.getFounder().answerInquiry(inquiry, request);
       case CreateGroup create -> replicas.bootstrapGroup(create.placement());
+      case CacheMessage cache -> caches.handleRequest(cache, request);
       case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
@@ -365,6 +380,7 @@ final class NodeServices implements GroupFactory {
     replicas.getSoleVoterCheck().tick();
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());
     replicas.tick();
+    caches.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());

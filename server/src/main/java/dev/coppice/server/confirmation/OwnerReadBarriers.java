@@ -1,6 +1,7 @@
 package dev.coppice.server.confirmation;
 
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.ProbeStates;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
@@ -24,12 +25,12 @@ public record OwnerReadBarriers(ReplicaSet replicas) implements ReadBarriers {
 
   @Override
   public void awaitReadIndex(long label, Consumer<@Nullable ClientMessage> onDone) {
-    Replica replica = replicas.find(label);
-    if (replica == null) {
+    GroupCopy copy = replicas.findCopy(label);
+    if (copy == null) {
       onDone.accept(replicas.createRedirect(label));
     } else {
-      replica.read(
-          isReady -> onDone.accept(isReady ? null : (ClientMessage) replica.createReadFailure()));
+      copy.read(
+          isReady -> onDone.accept(isReady ? null : (ClientMessage) copy.createReadFailure()));
     }
   }
 }

@@ -9,7 +9,7 @@ import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
-import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -58,7 +58,7 @@ public final class HandoffWarmUp {
   }
 
   /** Answers {@code probe}. {@code replica} is null if none is serving on this node. */
-  public static HandoffReply answerProbe(HandoffReadiness probe, @Nullable Replica replica) {
+  public static HandoffReply answerProbe(HandoffReadiness probe, @Nullable GroupCopy replica) {
     boolean isReady =
         replica != null
             && replica.getMachine() instanceof Cell cell
