@@ -2,7 +2,6 @@ package dev.coppice.gateway;
 
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.rpc.SearchWindow;
-import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.Search;
 import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.SearchOutcome;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -37,7 +37,7 @@ final class SearchBatch {
               "the search did not start within %d ms of its batch"
                   .formatted(Limits.MAX_TIMEOUT_MILLIS)));
 
-  private final Cluster cluster;
+  private final Function<Search, CompletableFuture<SearchResult>> runSearch;
   private final List<Search> searches;
   private final BooleanSupplier isCancelled;
   private final SearchOutcome[] outcomes;
@@ -50,8 +50,11 @@ final class SearchBatch {
   private int finishedCount;
 
   private SearchBatch(
-      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
-    this.cluster = cluster;
+      Function<Search, CompletableFuture<SearchResult>> runSearch,
+      List<Search> searches,
+      BooleanSupplier isCancelled,
+      LongSupplier clock) {
+    this.runSearch = runSearch;
     this.searches = searches;
     this.isCancelled = isCancelled;
     outcomes = new SearchOutcome[searches.size()];
@@ -61,11 +64,14 @@ final class SearchBatch {
 
   /** Returns the outcomes in the order of {@code searches}. No search starts after cancellation. */
   static CompletableFuture<List<SearchOutcome>> runSearches(
-      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
+      Function<Search, CompletableFuture<SearchResult>> runSearch,
+      List<Search> searches,
+      BooleanSupplier isCancelled,
+      LongSupplier clock) {
     if (searches.isEmpty()) {
       return CompletableFuture.completedFuture(new ArrayList<>());
     }
-    var batch = new SearchBatch(cluster, searches, isCancelled, clock);
+    var batch = new SearchBatch(runSearch, searches, isCancelled, clock);
     batch.startSearches();
     return batch.completion;
   }
@@ -105,7 +111,7 @@ final class SearchBatch {
       return CompletableFuture.completedFuture(NOT_STARTED);
     }
     CompletableFuture<SearchResult> result =
-        CompletableFuture.completedFuture(search).thenCompose(cluster::search);
+        CompletableFuture.completedFuture(search).thenCompose(runSearch);
     return result
         .<SearchOutcome>thenApply(SearchOutcome.Success::new)
         .exceptionally(failure -> new SearchOutcome.Failure(ApiError.fromFailure(failure)));

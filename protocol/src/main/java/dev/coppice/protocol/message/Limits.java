@@ -2,6 +2,9 @@ package dev.coppice.protocol.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import dev.coppice.payload.Payloads;
 import java.util.List;
 
@@ -150,6 +153,25 @@ public final class Limits {
   public static void checkMaxDistance(double maxDistance) {
     if (!(maxDistance >= 0)) {
       throw createInvalidArgument("max_distance=%s must be at least 0".formatted(maxDistance));
+    }
+  }
+
+  /** Throws a {@link CoppiceException} unless {@code filter} is valid for these fields. */
+  public static Condition bindFilter(Filter filter, Fields fields) {
+    try {
+      return filter.bind(fields);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** {@code maxCellCount} is 0 for no limit. */
+  public static void checkMaxCellCount(int maxCellCount, boolean allowPartial) {
+    if (maxCellCount < 0) {
+      throw createInvalidArgument("max_cells=%d must be at least 1".formatted(maxCellCount));
+    }
+    if (maxCellCount > 0 && !allowPartial) {
+      throw createInvalidArgument("max_cells=%d needs allow_partial".formatted(maxCellCount));
     }
   }
 
