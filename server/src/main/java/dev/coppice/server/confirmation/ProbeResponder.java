@@ -1,6 +1,5 @@
 package dev.coppice.server.confirmation;
 
-
 import dev.coppice.raft.ProbeAnswer;
 import dev.coppice.raft.ProbeState;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
