@@ -77,6 +77,9 @@ public final class BulkImporter {
   /** The rows until the current run ends. Each run decides anew whether to sort. */
   private long remainingRunRowCount;
 
+  /** A sorted run also ends once its file has this size. */
+  private long maxRunBytes;
+
   /** The exception that ended the import. */
   private @Nullable Throwable failure;
 
@@ -87,7 +90,7 @@ public final class BulkImporter {
     this(client, onAcknowledged, /* forbidsOverwrite= */ false);
   }
 
-  /** With {@code forbidsOverwrite}, the import fails at an id that already has another vector. */
+  /** With {@code forbidsOverwrite}, the import fails at an id that already has another vector or payload. */
   public BulkImporter(CoppiceClient client, LongConsumer onAcknowledged, boolean forbidsOverwrite) {
     this(
         client,
@@ -168,18 +171,25 @@ public final class BulkImporter {
 
   /** Copies the rows and sends them in the background. Blocks while too many are in flight. */
   public void add(long[] ids, float[] vectors) {
-    Limits.checkVectors(ids, vectors, dimension);
+    add(new PointBatch(ids, vectors));
+  }
+
+  /** Like the other form, for points that may have payloads. */
+  public void add(PointBatch batch) {
+    long[] ids = batch.ids();
+    Limits.checkVectors(ids, batch.vectors(), dimension);
+    PointBatch points = batch.normalizePayloads();
     runStep(
         ids,
         () -> {
-          if (remainingRunRowCount <= 0) {
+          if (remainingRunRowCount <= 0 || (sorter != null && sorter.getByteCount() >= maxRunBytes)) {
             endRun();
             startRun();
           }
           if (sorter == null) {
-            batcher.add(ids, vectors);
+            batcher.add(points);
           } else {
-            sorter.add(ids, vectors);
+            sorter.add(points);
           }
           remainingRunRowCount -= ids.length;
         });
@@ -222,7 +232,7 @@ public final class BulkImporter {
     String clientId = UUID.randomUUID().toString();
     return (batch, sequence) ->
         client.upsertAsync(
-            batch.ids(), batch.vectors(), new WriteIdentity(clientId, sequence), caller);
+            batch, new WriteIdentity(clientId, sequence), caller);
   }
 
   /** Runs {@code step}, which adds {@code newIds}. A failed step drops rows, so it is the last. */
@@ -286,7 +296,7 @@ public final class BulkImporter {
       remainingRunRowCount = (long) client.getSettings().shardCount() * batcher.getMaxRowCount();
       return;
     }
-    long maxRunBytes =
+    maxRunBytes =
         Math.min(MAX_RUN_BYTES, Files.getFileStore(TEMPORARY_DIRECTORY).getUsableSpace() / 4);
     sorter = new CellSorter(dimension, TEMPORARY_DIRECTORY);
     remainingRunRowCount =

@@ -1,5 +1,9 @@
 package dev.coppice.client;
 
+import java.lang.foreign.ValueLayout;
+import dev.coppice.payload.Payloads;
+import java.util.ArrayList;
+import java.util.function.Consumer;
 import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -27,21 +31,24 @@ import java.util.stream.LongStream;
 
 /**
  * Sorts one run of an import's rows by cell, so that a batch concerns few cells however many there
- * are (journal/bulk-import.md). The vectors wait in a temporary file.
+ * are (journal/bulk-import.md). The vectors and payloads wait in a temporary file.
  */
 final class CellSorter implements AutoCloseable {
-  /** The ids, the sort keys and a permutation, with the unused capacity of a list. */
-  static final int HEAP_BYTES_PER_ROW = 32;
+  /** The ids, offsets, sort keys and a permutation, with the unused capacity of a list. */
+  static final int HEAP_BYTES_PER_ROW = 44;
 
   /** Each routing task needs a copy of the tree. */
   private static final int MAX_TASK_COUNT = 8;
 
-  private static final int CHUNK_COMPONENT_COUNT = 1 << 18;
+  private static final int CHUNK_BYTES = 1 << 20;
   private static final long CELL_MASK = -1L << Integer.SIZE;
 
   private final int dimension;
   private final FileChannel file;
   private final LongArrayList ids = new LongArrayList();
+
+/** The start of each row in the file, and then the end of the last. */
+private final LongArrayList offsets = LongArrayList.of(0);
 
   CellSorter(int dimension, Path temporaryDirectory) throws IOException {
     this.dimension = dimension;
@@ -50,17 +57,39 @@ final class CellSorter implements AutoCloseable {
   }
 
   /** Appends rows whose vectors are finite. A failed call adds none. */
-  void add(long[] newIds, float[] vectors) throws IOException {
-    int chunkBytes = Math.min(CHUNK_COMPONENT_COUNT, vectors.length) * Float.BYTES;
-    ByteBuffer bytes = ByteBuffer.allocate(chunkBytes).order(ByteOrder.nativeOrder());
-    for (long first = 0; first < vectors.length; first += CHUNK_COMPONENT_COUNT) {
-      int count = (int) Math.min(CHUNK_COMPONENT_COUNT, vectors.length - first);
-      bytes.clear().limit(count * Float.BYTES).asFloatBuffer().put(vectors, (int) first, count);
-      while (bytes.hasRemaining()) {
-        file.write(bytes, getOffset(ids.size()) + first * Float.BYTES + bytes.position());
+  void add(PointBatch points) throws IOException {
+    int rowCount = points.ids().length;
+    long[] rowEnds = new long[rowCount];
+    long position = getByteCount();
+    ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, points.getByteCount())).order(ByteOrder.nativeOrder());
+    for (int row = 0; row < rowCount; row++) {
+      byte[] payload = points.getPayload(row);
+      if (bytes.remaining() < getVectorBytes() + payload.length) {
+        position = writeBytes(bytes, position);
       }
+      bytes.asFloatBuffer().put(points.vectors(), row * dimension, dimension);
+      bytes.position(bytes.position() + getVectorBytes()).put(payload);
+      rowEnds[row] = position + bytes.position();
     }
-    ids.addElements(ids.size(), newIds);
+    writeBytes(bytes, position);
+    ids.addElements(ids.size(), points.ids());
+    offsets.addElements(offsets.size(), rowEnds);
+  }
+
+  /** Returns the size of the file. */
+  long getByteCount() {
+    return getOffset(ids.size());
+  }
+
+  /** Empties {@code bytes} into the file at {@code position}, and returns the position after them. */
+  private long writeBytes(ByteBuffer bytes, long position) throws IOException {
+    bytes.flip();
+    while (bytes.hasRemaining()) {
+      file.write(bytes, position + bytes.position());
+    }
+    long endPosition = position + bytes.limit();
+    bytes.clear();
+    return endPosition;
   }
 
   LongStream streamIds() {
@@ -68,24 +97,33 @@ final class CellSorter implements AutoCloseable {
   }
 
   /** Passes all rows to {@code onRows}, cell by cell. The rows of one id keep their order. */
-  void emitRows(List<TreeNode> treeNodes, BiConsumer<long[], float[]> onRows) throws IOException {
+  void emitRows(List<TreeNode> treeNodes, Consumer<PointBatch> onRows) throws IOException {
     try (Arena arena = Arena.ofShared()) {
       MemorySegment rows = file.map(FileChannel.MapMode.READ_ONLY, 0, getOffset(ids.size()), arena);
       long[] keys = computeKeys(treeNodes, rows);
       assignRepeatedIdsToLastCell(keys);
       Arrays.sort(keys);
-      int chunkRowCount = Math.max(1, CHUNK_COMPONENT_COUNT / dimension);
-      for (int first = 0; first < keys.length; first += chunkRowCount) {
-        long[] chunkIds = new long[Math.min(chunkRowCount, keys.length - first)];
-        float[] vectors = new float[chunkIds.length * dimension];
-        for (int index = 0; index < chunkIds.length; index++) {
-          int row = (int) keys[first + index];
-          chunkIds[index] = ids.getLong(row);
-          copyRow(rows, row, vectors, index * dimension);
+      for (int start = 0, end; start < keys.length; start = end) {
+        long byteCount = 0;
+        for (end = start; end < keys.length && byteCount < CHUNK_BYTES; end++) {
+          byteCount += getOffset((int) keys[end] + 1) - getOffset((int) keys[end]);
         }
-        onRows.accept(chunkIds, vectors);
+        onRows.accept(readRows(rows, Arrays.copyOfRange(keys, start, end)));
       }
     }
+  }
+
+  private PointBatch readRows(MemorySegment rows, long[] keys) {
+    var points = new PointBatch(new long[keys.length], new float[keys.length * dimension], new ArrayList<>());
+    for (int index = 0; index < keys.length; index++) {
+      int row = (int) keys[index];
+      points.ids()[index] = ids.getLong(row);
+      copyRow(rows, row, points.vectors(), index * dimension);
+      long payloadOffset = getOffset(row) + getVectorBytes();
+      long payloadBytes = getOffset(row + 1) - payloadOffset;
+      points.payloads().add(payloadBytes == 0 ? Payloads.NONE : rows.asSlice(payloadOffset, payloadBytes).toArray(ValueLayout.JAVA_BYTE));
+    }
+    return points;
   }
 
   @Override
@@ -134,6 +172,9 @@ final class CellSorter implements AutoCloseable {
   }
 
   private long getOffset(int row) {
-    return (long) row * dimension * Float.BYTES;
+    return offsets.getLong(row);
+}
+
+private int getVectorBytes() { return dimension * Float.BYTES;
   }
 }

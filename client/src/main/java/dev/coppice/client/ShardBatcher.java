@@ -1,5 +1,7 @@
 package dev.coppice.client;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
@@ -25,6 +27,8 @@ final class ShardBatcher {
   private static final class Buffer {
     final LongArrayList ids = new LongArrayList();
     final FloatArrayList vectors = new FloatArrayList();
+    final List<byte[]> payloads = new ArrayList<>();
+    long payloadBytes;
 
     /** The size of the next batch; 0 before the shard's first row. */
     int targetRowCount;
@@ -32,6 +36,7 @@ final class ShardBatcher {
 
   private final int dimension;
   private final int maxRowCount;
+  private final int maxPayloadBytes;
   private final IntSupplier preferredRowCount;
   private final ObjIntConsumer<PointBatch> onBatch;
   private final Buffer[] buffers;
@@ -50,6 +55,7 @@ final class ShardBatcher {
     dimension = collection.dimension();
     int maxComponentCount =
         Math.min(MAX_BATCH_COMPONENT_COUNT, MAX_BUFFERED_COMPONENT_COUNT / collection.shardCount());
+    maxPayloadBytes = Float.BYTES * maxComponentCount;
     maxRowCount = Math.clamp(maxComponentCount / dimension, 1, MAX_BATCH_ROW_COUNT);
     buffers = new Buffer[collection.shardCount()];
     Arrays.setAll(buffers, _ -> new Buffer());
@@ -60,7 +66,8 @@ final class ShardBatcher {
     return maxRowCount;
   }
 
-  void add(long[] ids, float[] vectors) {
+  void add(PointBatch points) {
+long[] ids = points.ids();
     for (int row = 0; row < ids.length; row++) {
       int shardIndex = Ids.findShardIndex(ids[row], buffers.length);
       Buffer buffer = buffers[shardIndex];
@@ -70,8 +77,10 @@ final class ShardBatcher {
         buffer.targetRowCount = Math.ceilDiv(computeTargetRowCount() * (rank + 1), buffers.length);
       }
       buffer.ids.add(ids[row]);
-      buffer.vectors.addElements(buffer.vectors.size(), vectors, row * dimension, dimension);
-      if (buffer.ids.size() >= buffer.targetRowCount) {
+      buffer.vectors.addElements(buffer.vectors.size(), points.vectors(), row * dimension, dimension);
+      buffer.payloads.add(points.getPayload(row));
+buffer.payloadBytes += points.getPayload(row).length;
+if (buffer.ids.size() >= buffer.targetRowCount || buffer.payloadBytes >= maxPayloadBytes) {
         emitBatch(shardIndex);
         buffer.targetRowCount = computeTargetRowCount();
       }
@@ -99,9 +108,11 @@ final class ShardBatcher {
 
   private void emitBatch(int shardIndex) {
     Buffer buffer = buffers[shardIndex];
-    var batch = new PointBatch(buffer.ids.toLongArray(), buffer.vectors.toFloatArray());
+    var batch = new PointBatch(buffer.ids.toLongArray(), buffer.vectors.toFloatArray(), buffer.payloadBytes == 0 ? List.of() : List.copyOf(buffer.payloads));
     onBatch.accept(batch, shardIndex);
     buffer.ids.clear();
     buffer.vectors.clear();
+buffer.payloads.clear();
+buffer.payloadBytes = 0;
   }
 }

@@ -31,7 +31,7 @@ final class CellSorterTest {
     List<Float> cellIndexes = new ArrayList<>();
     try (var sorter = new CellSorter(2, directory)) {
       for (int id = 0; id < 1000; id++) {
-        sorter.add(new long[] {id}, new float[] {id % CELL_COUNT, id});
+        sorter.add(new PointBatch(new long[] {id}, new float[] {id % CELL_COUNT, id}));
       }
       sorter.emitRows(
           createTreeNodes(),
@@ -60,7 +60,7 @@ final class CellSorterTest {
       for (int index = 0; index < 70_000; index++) {
         long[] ids = random.longs(2, -20_000, 20_000).toArray();
         float[] vectors = {random.nextInt(CELL_COUNT), index, random.nextInt(CELL_COUNT), -index};
-        sorter.add(ids, vectors);
+        sorter.add(new PointBatch(ids, vectors));
         collectRows(expected).accept(ids, vectors);
       }
       sorter.emitRows(createTreeNodes(), collectRows(actual));
@@ -77,8 +77,8 @@ final class CellSorterTest {
     }
     var emittedVectors = new FloatArrayList();
     try (var sorter = new CellSorter(2, directory)) {
-      sorter.add(ids, vectors);
-      sorter.emitRows(createTreeNodes(), (_, rows) -> emittedVectors.addAll(FloatList.of(rows)));
+      sorter.add(new PointBatch(ids, vectors));
+      sorter.emitRows(createTreeNodes(), batch -> emittedVectors.addAll(FloatList.of(batch.vectors())));
     }
     assertThat(emittedVectors.toFloatArray()).isEqualTo(vectors);
   }
@@ -90,7 +90,7 @@ final class CellSorterTest {
     var vectors = new float[4096 * 1024];
     try (var sorter = new CellSorter(1024, directory)) {
       long initialBytes = threads.getCurrentThreadAllocatedBytes();
-      sorter.add(new long[4096], vectors);
+      sorter.add(new PointBatch(new long[4096], vectors));
       assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(4 << 20);
     }
   }

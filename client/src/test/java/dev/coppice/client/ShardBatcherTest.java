@@ -22,7 +22,7 @@ final class ShardBatcherTest {
             3,
             () -> 1000,
             (_, shardIndex) -> shardIndexes.add(shardIndex));
-    batcher.add(LongStream.range(0, 100).toArray(), new float[100]);
+    batcher.add(new PointBatch(LongStream.range(0, 100).toArray(), new float[100]));
     batcher.flush();
     assertThat(shardIndexes).containsExactly(3, 4, 0, 1, 2);
   }
@@ -48,7 +48,7 @@ final class ShardBatcherTest {
     var random = new Random(1);
     for (int index = 0; index < 1000; index++) {
       long[] ids = random.longs(2, 0, 300).toArray();
-      batcher.add(ids, new float[] {0, index, 0, -index});
+      batcher.add(new PointBatch(ids, new float[] {0, index, 0, -index}));
       expected.computeIfAbsent(ids[0], _ -> new ArrayList<>()).add((float) index);
       expected.computeIfAbsent(ids[1], _ -> new ArrayList<>()).add((float) -index);
     }

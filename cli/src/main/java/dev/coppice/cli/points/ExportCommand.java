@@ -51,7 +51,7 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "OUTPUT",
-      description = "A new directory, or a file name that ends in .npy or .jsonl.")
+      description = "A new directory, or a file name that ends in .npy, .jsonl, .parquet or .csv.")
   private Path output;
 
   @Option(

@@ -1,5 +1,6 @@
 package dev.coppice.cli.points;
 
+import dev.coppice.formats.input.PayloadOptions;
 import dev.coppice.formats.input.ComponentOrder;
 import dev.coppice.formats.input.FileFormat;
 import dev.coppice.formats.input.ReadOptions;
@@ -60,7 +61,7 @@ final class FileOptions {
 
   /** A query stores nothing, so it may drop ids and columns, and round integers. */
   ReadOptions toQueryOptions(int dimension) {
-    return toReadOptions(dimension, null, true, "test", true, true);
+    return toReadOptions(dimension, null, true, "test", true, true, PayloadOptions.DEFAULT);
   }
 
   ReadOptions toReadOptions(
@@ -69,7 +70,7 @@ final class FileOptions {
       boolean ignoresIds,
       String defaultDataset,
       boolean ignoresOtherColumns,
-      boolean roundsIntegers) {
+      boolean roundsIntegers, PayloadOptions payloads) {
     return new ReadOptions(
         dimension,
         format,
@@ -83,6 +84,6 @@ final class FileOptions {
         ignoredColumns,
         ignoresOtherColumns,
         componentOrder,
-        roundsIntegers);
+        roundsIntegers, payloads);
   }
 }

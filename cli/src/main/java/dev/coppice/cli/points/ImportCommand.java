@@ -1,5 +1,6 @@
 package dev.coppice.cli.points;
 
+import dev.coppice.formats.input.PayloadOptions;
 import static dev.coppice.formats.Counts.formatCount;
 
 import dev.coppice.cli.common.ConnectionOptions;
@@ -36,7 +37,8 @@ import picocli.CommandLine.Spec;
       "  coppice import vectors.npy",
       "  coppice import vectors.npy --ids ids.npy --seeds db1:7400",
       "  coppice import backup --checkpoint restore.json",
-      "  coppice import products.csv --id-column sku --vector-column embedding --ignore-columns url"
+      "  coppice import products.csv --id-column sku --vector-column embedding --ignore-columns url",
+"  coppice import drive.parquet --payload-columns captured_at,url --geo-column location=lat,lon"
     })
 public final class ImportCommand implements Callable<Integer> {
   /** The point count is that of the distinct ids. */
@@ -96,8 +98,19 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--ignore-other-columns",
-      description = "Drop all columns, keys, datasets or arrays beside the ids and the vectors.")
+      description = "Drop all columns, keys, datasets or arrays beside the ids, vectors and payloads.")
   private boolean ignoresOtherColumns;
+
+  @Option(names = "--payload-columns", paramLabel = "NAME", split = ",",
+      description = "The columns or keys that are stored in each point's payload, under their names. One that is named payload holds whole payloads, and needs no option.")
+  private List<String> payloadColumns = List.of();
+
+  @Option(names = "--geo-column", paramLabel = "KEY=LAT,LON",
+      description = "Store two columns of degrees as the location under KEY. It may be repeated.")
+  private List<String> geoColumns = List.of();
+
+  @Option(names = "--store-other-columns", description = "Store all columns or keys beside the ids and the vectors in the payload.")
+  private boolean storesOtherColumns;
 
   @Option(
       names = "--round-integers",
@@ -131,7 +144,7 @@ public final class ImportCommand implements Callable<Integer> {
                     ignoresIds,
                     "train",
                     ignoresOtherColumns,
-                    roundsIntegers))) {
+                    roundsIntegers, new PayloadOptions(payloadColumns, geoColumns.stream().map(PayloadOptions.GeoColumn::parse).toList(), storesOtherColumns, client.getFields())))) {
       long skippedCount;
       try (ProgressBar progress = ProgressBars.start("Importing", source.getRowCount())) {
         skippedCount = new ImportRun(client, source, progress, checkpointFile).importPoints();

@@ -1,5 +1,6 @@
 package dev.coppice.cli.points;
 
+import dev.coppice.payload.FieldReader;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -128,15 +129,27 @@ final class ImportRun {
     var sampler =
         new RowSampler(
             rowCount, importer.getSampleSize(rowCount), client.getSettings().dimension());
+    var fieldReader = new FieldReader(client.getFields().list());
     source.forEachBatch(
         0,
         batch -> {
+          checkTypes(batch, fieldReader);
           sampler.addRows(batch.vectors());
           if (checkpointFile != null) {
             updateChecksum(batch);
           }
         });
     return sampler.getSample();
+  }
+
+  private static void checkTypes(PointBatch batch, FieldReader fieldReader) {
+    for (int row = 0; row < batch.payloads().size(); row++) {
+      try {
+        fieldReader.check(batch.getPayload(row));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("id=%s: %s".formatted(Long.toUnsignedString(batch.ids()[row]), e.getMessage()), e);
+      }
+    }
   }
 
   private void updateChecksum(PointBatch batch) {
@@ -146,10 +159,14 @@ final class ImportRun {
     bytes.asLongBuffer().put(batch.ids());
     bytes.position(idBytes).asFloatBuffer().put(batch.vectors());
     inputChecksum.update(bytes.array());
+    for (byte[] payload : batch.payloads()) {
+      inputChecksum.update(payload);
+      inputChecksum.update('\n');
+    }
   }
 
   private void storeBatch(PointBatch batch) {
-    importer.add(batch.ids(), batch.vectors());
+    importer.add(batch);
     addedRowCount += batch.ids().length;
     if (checkpoint == null
         || checkpointFile == null

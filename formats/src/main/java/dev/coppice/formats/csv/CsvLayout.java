@@ -1,5 +1,6 @@
 package dev.coppice.formats.csv;
 
+import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.ComponentOrder;
 import dev.coppice.formats.input.IdColumn;
@@ -145,9 +146,7 @@ record CsvLayout(
                   || (options.ignoresOtherColumns() && options.vectorColumn() != null)
               ? recordSize
               : firstRow.size();
-      List<String> numbers =
-          IntStream.rangeClosed(1, columnCount).mapToObj(Integer::toString).toList();
-      CsvLayout layout = parseHeader(numbers, columns);
+      CsvLayout layout = parseHeader(listNumbers(columnCount), columns);
       return new CsvLayout(
           List.of(),
           columnCount,
@@ -179,6 +178,16 @@ record CsvLayout(
         && vectorColumns.size() + (idColumn == Columns.NONE ? 0 : 1) < columnCount;
   }
 
+  /** Assigns the payload columns. Without a header, their names are their numbers. */
+  PayloadLayout createPayloadLayout(Columns columns) {
+    List<String> names = header.isEmpty() ? listNumbers(columnCount) : header;
+    return new PayloadLayout(names, columns, name -> names.indexOf(name) != idColumn && !vectorColumns.contains(names.indexOf(name)), /* allowsAbsentNames= */ false);
+  }
+
+  private static List<String> listNumbers(int columnCount) {
+    return IntStream.rangeClosed(1, columnCount).mapToObj(Integer::toString).toList();
+  }
+
   /** Returns the vector components in {@code field}. */
   String[] splitComponents(String field) {
     return isListColumn ? TextValues.splitList(field) : splitField(field);
@@ -187,7 +196,7 @@ record CsvLayout(
   private static List<String> listSelectedNames(ReadOptions options) {
     return Stream.concat(
             Stream.of(options.idColumn(), options.vectorColumn()).filter(Objects::nonNull),
-            options.ignoredColumns().stream())
+Stream.concat(options.ignoredColumns().stream(), options.payloads().streamNames()))
         .toList();
   }
 

@@ -1,5 +1,7 @@
 package dev.coppice.formats.csv;
 
+import org.jspecify.annotations.Nullable;
+import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.IntegerRounding;
 import dev.coppice.formats.input.ReadOptions;
@@ -24,6 +26,7 @@ public final class CsvParser {
   private final CsvNumbers numbers;
   private final EmptyColumnCheck emptyColumnCheck;
   private final EvenSpacingCheck evenSpacingCheck = new EvenSpacingCheck();
+  private @Nullable PayloadLayout payloadLayout;
   private long lineNumber;
   private long rowCount;
   private boolean hasListField;
@@ -42,8 +45,8 @@ public final class CsvParser {
       throws IOException {
     // An ignored column may hold any text, also at the start of a line.
     ReadOptions options = columns.getOptions();
-    boolean allowsComments = options.vectorColumn() == null && options.ignoredColumns().isEmpty();
-    var parser = new CsvParser(columns, spool, new CsvRows(input, allowsComments));
+    boolean allowsComments = options.vectorColumn() == null && options.ignoredColumns().isEmpty() && !options.payloads().selectsColumns();
+    var parser = new CsvParser(columns, spool, new CsvRows(input, allowsComments, options.payloads().selectsColumns()));
     try {
       parser.parseFile();
     } catch (IllegalArgumentException e) {
@@ -67,6 +70,7 @@ public final class CsvParser {
     long firstLineNumber = rows.getLineNumber();
     lineNumber = firstLineNumber;
     boolean followsEmptyRecord = rows.pollSkippedRecord();
+    List<String> firstRecord = rows.getRecord();
     List<String> row = rows.readRow();
     List<String> commentedHeader =
         CsvLayout.findCommentedHeader(rows.getLeadingComment(), firstRow, options);
@@ -84,7 +88,7 @@ public final class CsvParser {
       checkRowIndex(layout, followsEmptyRecord);
       checkFieldCount(layout, firstRow.size());
       checkNoMissingField(layout, firstRecordSize);
-      parseDataRow(layout, firstRow);
+      parseDataRow(layout, firstRow, firstRecord);
       emptyColumnCheck.addRow(layout, firstRow, firstRowHasTrailingDelimiter);
     }
     for (; !row.isEmpty(); row = rows.readRow()) {
@@ -95,7 +99,7 @@ public final class CsvParser {
       checkFieldCount(
           layout, rows.getRecordSize() > firstRecordSize ? rows.getRecordSize() : row.size());
       checkNoMissingField(layout, rows.getRecordSize());
-      parseDataRow(layout, row);
+      parseDataRow(layout, row, rows.getRecord());
       emptyColumnCheck.addRow(layout, row, rows.hasTrailingDelimiter());
     }
     emptyColumnCheck.checkRows();
@@ -172,7 +176,8 @@ public final class CsvParser {
     }
   }
 
-  private void parseDataRow(CsvLayout layout, List<String> fields) throws IOException {
+  /** {@code record} has the same fields with their surrounding spaces. */
+private void parseDataRow(CsvLayout layout, List<String> fields, List<String> record) throws IOException {
     if (layout.idColumn() >= fields.size()) {
       throw new IllegalArgumentException(
           "the id in column %d is missing".formatted(layout.idColumn() + 1));
@@ -196,7 +201,8 @@ public final class CsvParser {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("column %d: %s".formatted(column + 1, e.getMessage()), e);
     }
-    spool.addRow(id, vector);
+    if (payloadLayout == null) { payloadLayout = layout.createPayloadLayout(columns); }
+spool.addRow(id, vector, payloadLayout.createPayload((index, type) -> index < record.size() ? CsvValues.convertField(record.get(index), type) : null));
     evenSpacingCheck.addRow(vector);
     rowCount++;
     float lastValue = vector.getFloat(vector.size() - 1);

@@ -33,12 +33,14 @@ final class CsvRows {
   private String leadingComment = "";
   private boolean hasSkippedRecord;
   private int lastFieldCount;
-  private int recordSize;
+  private List<String> lastRecord = List.of();
   private boolean hasTrailingDelimiter;
   private boolean isOnlyFirstRowQuoted;
 
-  /** Reads up to the first row, which determines the delimiter. */
-  CsvRows(BufferedReader input, boolean hasCommentsBetweenRows) throws IOException {
+  /** Reads up to the first row, which determines the delimiter.
+ *
+ * @param keepsText whether {@link #getRecord} must have the spaces and line ends of the file */
+  CsvRows(BufferedReader input, boolean hasCommentsBetweenRows, boolean keepsText) throws IOException {
     int leadingLineCount = 0;
     var blankLines = new ArrayList<String>();
     String line = input.readLine();
@@ -73,10 +75,10 @@ final class CsvRows {
         CSVFormat.DEFAULT
             .builder()
             .setDelimiter(delimiter)
-            .setIgnoreSurroundingSpaces(delimiter != ' ')
+            .setIgnoreSurroundingSpaces(delimiter != ' ' && !keepsText)
             .setIgnoreEmptyLines(false)
             .get()
-            .parse(new LineFilter(leadingLineCount, firstLine, input, hasCommentsBetweenRows));
+            .parse(new LineFilter(leadingLineCount, firstLine, input, hasCommentsBetweenRows, keepsText));
     records = parser.iterator();
   }
 
@@ -111,7 +113,12 @@ final class CsvRows {
 
   /** Returns the field count of the last row, including its trailing empty fields. */
   int getRecordSize() {
-    return recordSize;
+    return lastRecord.size();
+  }
+
+  /** Returns the fields of the last row, with their spaces and the trailing empty ones. */
+  List<String> getRecord() {
+    return lastRecord;
   }
 
   /** Returns whether the last row ends with an empty field, also if the delimiter is a space. */
@@ -130,12 +137,13 @@ final class CsvRows {
     while (fields.isEmpty() && records.hasNext()) {
       CSVRecord record = records.next();
       checkQuotes(record);
+      lastRecord = new ArrayList<>(record.size());
       for (String field : record) {
         if (delimiter != ' ' || !field.isEmpty()) {
-          fields.add(field.strip());
+          lastRecord.add(field);
+fields.add(field.strip());
         }
       }
-      recordSize = fields.size();
       hasTrailingDelimiter = record.get(record.size() - 1).isBlank();
       while (!fields.isEmpty() && fields.getLast().isEmpty()) {
         fields.removeLast();
@@ -183,12 +191,14 @@ final class CsvRows {
   private final class LineFilter extends Reader {
     private final BufferedReader input;
     private final boolean removesComments;
+    private final boolean keepsLineEnds;
     private String text;
     private int position;
     private long lineNumber;
 
     LineFilter(
-        int leadingLineCount, String firstLine, BufferedReader input, boolean removesComments) {
+        int leadingLineCount, String firstLine, BufferedReader input, boolean removesComments, boolean keepsLineEnds) {
+this.keepsLineEnds = keepsLineEnds;
       text = "\n".repeat(leadingLineCount) + firstLine + "\n";
       lineNumber = leadingLineCount + 1L;
       this.input = input;
@@ -198,6 +208,10 @@ final class CsvRows {
     @Override
     public int read(char[] target, int offset, int length) throws IOException {
       if (position == text.length()) {
+        if (keepsLineEnds) {
+          isOnlyFirstRowQuoted = false;
+          return input.read(target, offset, length);
+        }
         String line = input.readLine();
         if (line == null) {
           return -1;

@@ -23,11 +23,12 @@ import org.apache.commons.io.FilenameUtils;
  * CRC32C of the preceding bytes u32 | CRC32C of the ids file u32 | version u32 | "COPPICE-EXPORT"
  * </pre>
  *
- * Integers are little-endian.
+ * Integers are little-endian. An export with payloads has version 2. Its payloads follow the elements, one JSON object per line, and then their size as a u64.
  */
-public record ExportTrailer(int vectorChecksum, int idChecksum) {
+public record ExportTrailer(int vectorChecksum, int idChecksum, boolean hasPayloads) {
   private static final byte[] MAGIC = "COPPICE-EXPORT".getBytes(US_ASCII);
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+private static final int VERSION_WITHOUT_PAYLOADS = 1;
   private static final int MAX_BUFFER_BYTES = 1 << 24;
   public static final int BYTES = 3 * Integer.BYTES + MAGIC.length;
 
@@ -42,7 +43,7 @@ public record ExportTrailer(int vectorChecksum, int idChecksum) {
             .order(LITTLE_ENDIAN)
             .putInt(vectorChecksum)
             .putInt(idChecksum)
-            .putInt(VERSION)
+            .putInt(hasPayloads ? VERSION : VERSION_WITHOUT_PAYLOADS)
             .put(MAGIC);
     Files.write(vectorPath, buffer.array(), APPEND);
   }
@@ -60,16 +61,31 @@ public record ExportTrailer(int vectorChecksum, int idChecksum) {
     long offset = file.byteSize() - BYTES;
     byte[] bytes = file.asSlice(offset).toArray(ValueLayout.JAVA_BYTE);
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
-    var trailer = new ExportTrailer(buffer.getInt(), buffer.getInt());
-    int version = buffer.getInt();
-    if (version != VERSION) {
+    int version = buffer.getInt(2 * Integer.BYTES);
+var trailer = new ExportTrailer(buffer.getInt(), buffer.getInt(), version == VERSION);
+    if (version != VERSION && version != VERSION_WITHOUT_PAYLOADS) {
       throw new IllegalArgumentException(
-          "the export has version=%d; this release reads version=%d".formatted(version, VERSION));
+          "the export has version=%d; this release reads up to version=%d".formatted(version, VERSION));
     }
     if (computeChecksum(file.asSlice(0, offset)) != trailer.vectorChecksum) {
       throw new IllegalArgumentException("the export is corrupt: its checksum does not match");
     }
     return Optional.of(trailer);
+  }
+
+  /** Returns the .npy array of the verified {@code file}. */
+  public MemorySegment getArray(MemorySegment file) {
+    return file.asSlice(0, file.byteSize() - BYTES - (hasPayloads ? getPayloadLines(file).byteSize() + Long.BYTES : 0));
+  }
+
+  /** Returns the payloads of the verified {@code file}, which must have some. */
+  public MemorySegment getPayloadLines(MemorySegment file) {
+    long endOffset = file.byteSize() - BYTES - Long.BYTES;
+    long byteCount = endOffset < 0 ? -1 : file.get(ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN), endOffset);
+    if (byteCount < 0 || byteCount > endOffset) {
+      throw new IllegalArgumentException("the export is corrupt: its payloads do not fit the file");
+    }
+    return file.asSlice(endOffset - byteCount, byteCount);
   }
 
   /** Returns whether {@code idFile} was exported with these vectors. */

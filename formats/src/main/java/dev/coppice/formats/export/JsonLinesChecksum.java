@@ -7,22 +7,24 @@ import java.util.zip.CRC32C;
 
 /**
  * Protects a JSON Lines export. Its first line has the key {@code export_version}, and its last
- * {@code export_checksum}: the CRC32C of each row's id and components, little-endian. The keys
+ * {@code export_checksum}: the CRC32C of each row's id and components, little-endian, and its payload. The keys
  * share their lines with points, so that other programs still find one point per line.
  */
 public final class JsonLinesChecksum {
   public static final String VERSION_KEY = "export_version";
   public static final String CHECKSUM_KEY = "export_checksum";
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
+ public static final int VERSION_WITHOUT_PAYLOADS = 1;
 
   private final CRC32C checksum = new CRC32C();
   private boolean isChecksumExpected;
 
-  public void addRow(long id, float[] vector) {
+  public void addRow(long id, float[] vector, byte[] payload) {
     ByteBuffer bytes =
         ByteBuffer.allocate(Long.BYTES + vector.length * Float.BYTES).order(LITTLE_ENDIAN);
     bytes.putLong(id).asFloatBuffer().put(vector);
     checksum.update(bytes.array());
+checksum.update(payload);
   }
 
   public long getValue() {
@@ -32,9 +34,9 @@ public final class JsonLinesChecksum {
   /** Handles {@link #VERSION_KEY}, before the row of its line. Exports may be concatenated. */
   public void startExport(String version) {
     checkComplete();
-    if (!String.valueOf(VERSION).equals(version)) {
+    if (!String.valueOf(VERSION).equals(version) && !String.valueOf(VERSION_WITHOUT_PAYLOADS).equals(version)) {
       throw new IllegalArgumentException(
-          "the export has version=%s; this release reads version=%d".formatted(version, VERSION));
+          "the export has version=%s; this release reads up to version=%d".formatted(version, VERSION));
     }
     checksum.reset();
     isChecksumExpected = true;
@@ -47,6 +49,11 @@ public final class JsonLinesChecksum {
     }
     checksum.reset();
     isChecksumExpected = false;
+  }
+
+  /** Returns whether the rows belong to an export that has not ended. */
+  public boolean isChecksumExpected() {
+    return isChecksumExpected;
   }
 
   public void checkComplete() {

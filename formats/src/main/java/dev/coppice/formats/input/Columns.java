@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the named columns, keys or arrays of one file, by the same rules for every format. Each
- * is the ids, a part of the vectors, or ignored on request.
+ * is the ids, a part of the vectors or of the payloads, or ignored on request.
  */
 public final class Columns {
   public static final int NONE = -1;
@@ -110,13 +110,27 @@ public final class Columns {
     ignoreColumns(
         IntStream.range(0, names.size())
             .filter(other -> other != column && other != vectorColumn)
-            .mapToObj(names::get)
+            .mapToObj(names::get).filter(name -> !isStored(name))
             .toList());
     return column;
   }
 
+  /** Returns whether a column that holds neither the ids nor the vectors goes into the payloads. */
+  public boolean isStored(String name) {
+    return isNamedForPayload(name)
+        || (options.payloads().storesOtherColumns() && !options.isIgnored(name) && !IS_UNNAMED_INDEX.test(name));
+  }
+
+  private boolean isNamedForPayload(String name) {
+    return options.payloads().streamNames().anyMatch(name::equalsIgnoreCase)
+        || (name.equalsIgnoreCase(PayloadLayout.PAYLOAD_NAME) && !options.isIgnored(name));
+  }
+
   /** Assigns the columns of a table in which all but the ids hold the vector. */
   public Components selectComponents(List<String> names) {
+    if (options.payloads().storesOtherColumns()) {
+      throw new IllegalArgumentException("--store-other-columns needs the vectors in one column; pass --vector-column NAME, or --payload-columns NAME,...");
+    }
     int declaredColumn = findDeclaredId(names, "id");
     var vectorColumns = new ArrayList<Integer>();
     var idColumns = new ArrayList<Integer>();
@@ -124,6 +138,8 @@ public final class Columns {
       String name = names.get(column);
       if (column == declaredColumn) {
         idColumns.add(column);
+      } else if (isNamedForPayload(name)) {
+        continue;
       } else if (options.isIgnored(name)
           || (declaredColumn != NONE && IS_UNNAMED_INDEX.test(name))) {
         addIgnoredName(name);
@@ -139,7 +155,7 @@ public final class Columns {
       throw new IllegalArgumentException(
           ("the header %s has %d columns, of which %d look like ids and %d like components, but the"
                   + " cluster has dimension=%d; remove any title, or pass --id-column NAME,"
-                  + " --vector-column NAME or --ignore-columns NAME,...")
+                  + " --vector-column NAME, --payload-columns NAME,... or --ignore-columns NAME,...")
               .formatted(
                   quoteNames(names),
                   names.size(),
@@ -191,11 +207,15 @@ public final class Columns {
             || (vectorName.equals("test") && names.contains("train"));
     Predicate<String> isBenchmarkData = name -> isBenchmark && BENCHMARK_DATASETS.contains(name);
     names.stream().filter(isBenchmarkData).forEach(this::addIgnoredName);
-    ignoreColumns(names.stream().filter(isBenchmarkData.negate()).toList());
+    ignoreNames(names.stream().filter(isBenchmarkData.negate()).toList(), /* areTableColumns= */ false);
   }
 
   /** Throws unless the values of all {@code names} may be dropped. Select the ids first. */
   public void ignoreColumns(List<String> names) {
+    ignoreNames(names, /* areTableColumns= */ true);
+  }
+
+  private void ignoreNames(List<String> names, boolean areTableColumns) {
     List<String> lostNames = names.stream().filter(name -> !canIgnore(name)).toList();
     if (lostNames.isEmpty()) {
       names.forEach(this::addIgnoredName);
@@ -207,9 +227,8 @@ public final class Columns {
                 ",", lostNames.subList(0, Math.min(lostNames.size(), MAX_LISTED_NAME_COUNT))));
     throw new IllegalArgumentException(
         hasIds()
-            ? ("%1$s would not be stored, because a point has only an id and a vector; pass"
-                    + " --ignore-columns %1$s, or --ignore-other-columns")
-                .formatted(list)
+            ? "%1$s would not be stored; pass %2$s--ignore-columns %1$s, or --ignore-other-columns"
+                .formatted(list, areTableColumns ? "--payload-columns %s, --store-other-columns, ".formatted(list) : "")
             : ("%1$s could hold the ids, and would not be stored; pass --id-column NAME or --ids"
                     + " FILE, or --ignore-columns %1$s to use the row index as the id")
                 .formatted(list));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param ignoresOtherColumns whether that holds for all but the ids and the vectors
  * @param componentOrder decides if the names of the components contradict their positions
  * @param roundsIntegers whether a component may be an integer that float32 cannot represent
+ * @param payloads the columns that are stored as payloads
  */
 public record ReadOptions(
     int dimension,
@@ -33,22 +34,33 @@ public record ReadOptions(
     List<String> ignoredColumns,
     boolean ignoresOtherColumns,
     @Nullable ComponentOrder componentOrder,
-    boolean roundsIntegers) {
+    boolean roundsIntegers, PayloadOptions payloads) {
 
   public ReadOptions {
     if (ignoresIds && idsFile != null) {
       throw new IllegalArgumentException("--ids and --row-ids exclude each other");
     }
+    if (ignoresOtherColumns && payloads.storesOtherColumns()) {
+      throw new IllegalArgumentException("--ignore-other-columns and --store-other-columns exclude each other");
+    }
   }
 
   public static ReadOptions createDefault(int dimension) {
+    return createDefault(dimension, PayloadOptions.DEFAULT);
+  }
+
+  private static ReadOptions createDefault(int dimension, PayloadOptions payloads) {
     return new ReadOptions(
-        dimension, null, null, false, null, "train", null, null, null, List.of(), false, null,
-        false);
+        dimension, null, null, false, null, "train", null, null, null, List.of(), false, null, false, payloads);
+  }
+
+  /** Returns whether no option says how to read the file. */
+  public boolean isDefault() {
+    return !payloads.selectsColumns() && equals(createDefault(dimension, payloads));
   }
 
   public boolean hasColumnNames() {
-    return idColumn != null || vectorColumn != null;
+    return idColumn != null || vectorColumn != null || payloads.selectsColumns();
   }
 
   /** Returns whether --ignore-columns has {@code name}, which may itself contain commas. */

@@ -10,6 +10,8 @@ public final class RowSpool implements Closeable {
   private final ReadOptions options;
   private final SpoolFile vectorFile = new SpoolFile();
   private final SpoolFile idFile = new SpoolFile();
+  private final SpoolFile payloadFile = new SpoolFile();
+  private final PayloadLines.Writer payloads = new PayloadLines.Writer(payloadFile);
   private long rowCount;
   private boolean hasIds;
   private boolean isEmptyAllowed;
@@ -18,13 +20,14 @@ public final class RowSpool implements Closeable {
     this.options = options;
   }
 
-  public void addRow(OptionalLong id, FloatArrayList vector) throws IOException {
+  public void addRow(OptionalLong id, FloatArrayList vector, byte[] payload) throws IOException {
     options.checkDimension(vector.size());
     if (rowCount > 0 && id.isPresent() != hasIds) {
       throw new IllegalArgumentException(
           hasIds ? "the id is missing" : "the row has an id, but earlier rows have none");
     }
     rowCount++;
+payloads.addPayload(payload);
     hasIds = id.isPresent();
     if (hasIds) {
       idFile.appendLong(id.getAsLong());
@@ -45,12 +48,12 @@ public final class RowSpool implements Closeable {
     }
     return new FileContent(
         BinaryMatrices.openFloats(vectorFile.mapContent(), options.dimension()),
-        hasIds ? idFile.mapLongs() : null);
+        hasIds ? idFile.mapLongs() : null, payloads.hasPayloads() ? new PayloadLines(payloadFile.mapContent(), rowCount) : null);
   }
 
   @Override
   public void close() throws IOException {
-    try (vectorFile) {
+    try (vectorFile; payloadFile) {
       idFile.close();
     }
   }

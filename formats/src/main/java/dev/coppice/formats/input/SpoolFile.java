@@ -1,5 +1,7 @@
 package dev.coppice.formats.input;
 
+import java.nio.file.Path;
+import java.io.OutputStream;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -21,21 +23,37 @@ import java.util.function.LongUnaryOperator;
  * A temporary file that is written once and then mapped. The JDK unlinks it on opening, so a killed
  * process leaves nothing behind. Numbers are little-endian.
  */
-public final class SpoolFile implements Closeable {
+public final class SpoolFile extends OutputStream {
   private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG.withOrder(LITTLE_ENDIAN);
 
   private final FileChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16).order(LITTLE_ENDIAN);
 
   public SpoolFile() throws IOException {
-    channel =
-        FileChannel.open(Files.createTempFile("coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
+    this(Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  public SpoolFile(Path directory) throws IOException {
+    channel = FileChannel.open(Files.createTempFile(directory, "coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
   static MemorySegment copyAndMap(InputStream input) throws IOException {
     try (var file = new SpoolFile()) {
       input.transferTo(Channels.newOutputStream(file.channel));
       return file.mapContent();
+    }
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    reserveBytes(1).put((byte) value);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int start = 0; start < length; start += buffer.capacity()) {
+      int count = Math.min(buffer.capacity(), length - start);
+      reserveBytes(count).put(bytes, offset + start, count);
     }
   }
 
@@ -48,7 +66,7 @@ public final class SpoolFile implements Closeable {
   }
 
   /** Returns the content, which stays readable after {@link #close}. */
-  MemorySegment mapContent() throws IOException {
+  public MemorySegment mapContent() throws IOException {
     flushBuffer();
     return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
   }

@@ -1,5 +1,10 @@
 package dev.coppice.formats.json;
 
+import org.apache.commons.lang3.StringUtils;
+import java.util.HashMap;
+import java.util.Map;
+import dev.coppice.payload.Payloads;
+import dev.coppice.formats.input.PayloadLayout;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.formats.Json;
@@ -22,11 +27,13 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.ObjectReader;
 
-/** Parses lines that are each {@code {"id": ..., "vector": [...]}} or a bare array. */
+/** Parses lines that are each {@code {"id": ..., "vector": [...], "payload": {...}}} or a bare array. */
 public final class JsonLinesParser {
   /** Python writes NaN and Infinity, which are parsed so that the error names the value. */
   private static final ObjectReader READER =
       Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+
+  private static final int MAX_CACHED_KEY_COUNT = 10_000;
 
   private final Columns columns;
   private final ReadOptions options;
@@ -38,10 +45,17 @@ public final class JsonLinesParser {
 
   private int idIndex;
 
+  /** Whether each key goes into the payload, and the layout for the stored keys of the last line. */
+  private final Map<String, Boolean> isStoredByKey = new HashMap<>();
+
+  private List<String> storedKeys = List.of();
+  private PayloadLayout payloadLayout;
+
   private JsonLinesParser(Columns columns, RowSpool spool) {
     this.columns = columns;
     this.spool = spool;
     options = columns.getOptions();
+    payloadLayout = createPayloadLayout();
   }
 
   public static void parseRows(BufferedReader input, Columns columns, RowSpool spool)
@@ -55,7 +69,7 @@ public final class JsonLinesParser {
       lineNumber++;
       try (JsonParser parser = READER.createParser(line)) {
         while (parser.nextToken() != null) {
-          parseRow(parser);
+          parseRow(parser, line);
         }
       } catch (JacksonException e) {
         throw TextValues.addLineNumber(
@@ -68,23 +82,36 @@ public final class JsonLinesParser {
     checksum.checkComplete();
   }
 
-  private void parseRow(JsonParser parser) throws IOException {
+  private void parseRow(JsonParser parser, String line) throws IOException {
     String vectorKey = requireNonNullElse(options.vectorColumn(), "vector");
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       if (options.hasColumnNames()) {
         throw new IllegalArgumentException(
-            "--id-column and --vector-column need an object on each line");
+            "options that name columns need an object on each line");
       }
-      spool.addRow(OptionalLong.empty(), parseVector(parser));
+      spool.addRow(OptionalLong.empty(), parseVector(parser), Payloads.NONE);
       return;
     }
     var keys = new ArrayList<String>();
     var values = new ArrayList<String>();
+    var payloadKeys = new ArrayList<String>();
+    var payloadValues = new ArrayList<String>();
+    String ignoredPayload = "";
     FloatArrayList vector = null;
     for (String key = parser.nextName(); key != null; key = parser.nextName()) {
       parser.nextToken();
       if (!key.equalsIgnoreCase(vectorKey)) {
-        collectFields(parser, key, keys, values);
+        int startOffset = (int) parser.currentTokenLocation().getCharOffset();
+        boolean isStored = isStored(key);
+        if (!isStored || isIdRoot(key)) {
+          collectFields(parser, key, keys, values);
+        }
+        if (isStored) {
+          payloadKeys.add(key);
+          payloadValues.add(readJson(parser, line, startOffset));
+        } else if (key.equals(PayloadLayout.PAYLOAD_NAME)) {
+          ignoredPayload = readJson(parser, line, startOffset);
+        }
       } else if (vector == null) {
         vector = parseVector(parser);
       } else {
@@ -104,8 +131,14 @@ public final class JsonLinesParser {
           idIndex == Columns.NONE
               ? OptionalLong.empty()
               : OptionalLong.of(TextValues.parseId(values.get(idIndex)));
-      spool.addRow(id, vector);
-      checksum.addRow(id.orElse(0), vector.toFloatArray());
+      if (!payloadKeys.equals(storedKeys)) {
+        storedKeys = payloadKeys;
+        payloadLayout = createPayloadLayout();
+      }
+      byte[] payload = payloadLayout.createPayload((column, _) -> payloadValues.get(column));
+      spool.addRow(id, vector, payload);
+      boolean hasIgnoredPayload = checksum.isChecksumExpected() && !ignoredPayload.isEmpty();
+      checksum.addRow(id.orElse(0), vector.toFloatArray(), hasIgnoredPayload ? Payloads.normalize(ignoredPayload) : payload);
     } else if (versionIndex >= 0 && checksumIndex >= 0) {
       spool.allowEmpty();
     } else {
@@ -117,6 +150,40 @@ public final class JsonLinesParser {
     }
   }
 
+  private boolean isStored(String key) {
+    if (isStoredByKey.size() > MAX_CACHED_KEY_COUNT) {
+      isStoredByKey.clear();
+    }
+    return isStoredByKey.computeIfAbsent(
+        key,
+        _ -> isIdRoot(key)
+                ? options.payloads().columns().stream().anyMatch(key::equalsIgnoreCase) || (key.equalsIgnoreCase(PayloadLayout.PAYLOAD_NAME) && columns.isStored(key))
+                : columns.isStored(key) && !key.equals(JsonLinesChecksum.VERSION_KEY) && !key.equals(JsonLinesChecksum.CHECKSUM_KEY));
+  }
+
+  /** Returns whether the id is the value of the top-level {@code key}, or lies inside it. */
+  private boolean isIdRoot(String key) {
+    String idPath = requireNonNullElse(options.idColumn(), "id");
+    return idPath.regionMatches(true, 0, key, 0, key.length()) && (idPath.length() == key.length() || idPath.charAt(key.length()) == '.');
+  }
+
+  private PayloadLayout createPayloadLayout() {
+    return new PayloadLayout(storedKeys, columns, _ -> true, /* allowsAbsentNames= */ true);
+  }
+
+  /** Returns the text of the value that starts at {@code startOffset}, which keeps every digit. */
+  private static String readJson(JsonParser parser, String line, int startOffset) {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      return PayloadLayout.quoteText(parser.getString());
+    }
+    if (parser.currentToken().isScalarValue()) {
+      // Python writes NaN for the missing values of a data frame.
+      return parser.getString().equals("NaN") ? "null" : parser.getString();
+    }
+    parser.skipChildren();
+    return line.substring(startOffset, (int) parser.currentTokenLocation().getCharOffset() + 1);
+  }
+
   private void assignKeys(List<String> keys) {
     if (keys.equals(assignedKeys)) {
       return;
@@ -126,8 +193,9 @@ public final class JsonLinesParser {
     var unusedKeys = new ArrayList<String>();
     String unusedPrefix = null;
     for (String key : keys) {
+      String rootKey = StringUtils.substringBefore(key, '.');
       boolean isUsed =
-          (idPath != null && (idPath + ".").startsWith(key + "."))
+          (idPath != null && (idPath + ".").startsWith(key + ".")) || (isIdRoot(rootKey) && isStored(rootKey))
               || key.equals(JsonLinesChecksum.VERSION_KEY)
               || key.equals(JsonLinesChecksum.CHECKSUM_KEY);
       // The key of an object stands for its fields, which follow it.

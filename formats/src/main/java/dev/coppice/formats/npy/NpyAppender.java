@@ -50,6 +50,12 @@ public final class NpyAppender implements Closeable {
     appendElements(buffer.array());
   }
 
+  /** Appends bytes after the last element. NumPy ignores them, and the checksum covers them. */
+  public void appendTrailingBytes(byte[] bytes) throws IOException {
+    file.write(bytes);
+    elementChecksum.update(bytes);
+  }
+
   /**
    * Completes the file, makes it durable and returns its CRC32C. It reads the file back, and throws
    * unless that has the appended elements.
@@ -76,9 +82,8 @@ public final class NpyAppender implements Closeable {
   }
 
   private void appendElements(byte[] bytes) throws IOException {
-    file.write(bytes);
-    elementChecksum.update(bytes);
-    elementCount += bytes.length / type.getByteCount();
+appendTrailingBytes(bytes);
+elementCount += bytes.length / type.getByteCount();
   }
 
   private byte[] writeHeader() throws IOException {

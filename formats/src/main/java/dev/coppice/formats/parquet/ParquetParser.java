@@ -1,5 +1,6 @@
 package dev.coppice.formats.parquet;
 
+import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.InputFiles;
@@ -34,10 +35,20 @@ import tools.jackson.databind.JsonNode;
 
 /** Parses a Parquet file whose vectors are one list column, or one column per component. */
 public final class ParquetParser {
-  private record Layout(@Nullable SchemaNode idField, List<SchemaNode> vectorFields) {
+  private record Layout(@Nullable SchemaNode idField, List<SchemaNode> vectorFields, List<SchemaNode> fields, PayloadLayout payloads) {
+    static Layout create(@Nullable SchemaNode idField, List<SchemaNode> vectorFields, List<SchemaNode> fields, Columns columns) {
+      List<String> usedNames = streamPointFields(idField, vectorFields).map(SchemaNode::name).toList();
+      List<String> names = fields.stream().map(SchemaNode::name).toList();
+      return new Layout(idField, vectorFields, fields, new PayloadLayout(names, columns, name -> !usedNames.contains(name), /* allowsAbsentNames= */ false));
+    }
+
+    private static Stream<SchemaNode> streamPointFields(@Nullable SchemaNode idField, List<SchemaNode> vectorFields) {
+      return Stream.concat(Stream.ofNullable(idField), vectorFields.stream());
+    }
+
     List<String> listNames() {
-      return Stream.concat(Stream.ofNullable(idField), vectorFields.stream())
-          .map(SchemaNode::name)
+      return Stream.concat(streamPointFields(idField, vectorFields), payloads.streamColumns().mapToObj(fields::get))
+          .map(SchemaNode::name).distinct()
           .toList();
     }
   }
@@ -126,13 +137,12 @@ public final class ParquetParser {
     List<String> names = fields.stream().map(SchemaNode::name).toList();
     List<SchemaNode> lists =
         fields.stream()
-            .filter(field -> findElement(field) != null && !options.isIgnored(field.name()))
+            .filter(field -> findElement(field) != null && !options.isIgnored(field.name())).filter(field -> options.payloads().columns().stream().noneMatch(field.name()::equalsIgnoreCase))
             .toList();
     if (options.vectorColumn() == null && lists.isEmpty()) {
       Columns.Components components = columns.selectComponents(names);
-      return new Layout(
-          columns.getIdColumn() == null ? null : fields.get(components.idColumn()),
-          components.vectorColumns().stream().map(fields::get).toList());
+      return Layout.create(columns.getIdColumn() == null ? null : fields.get(components.idColumn()),
+          components.vectorColumns().stream().map(fields::get).toList(), fields, columns);
     }
     if (options.vectorColumn() == null && lists.size() > 1) {
       throw new IllegalArgumentException(
@@ -144,7 +154,7 @@ public final class ParquetParser {
             ? lists.getFirst()
             : fields.get(Columns.findNamed(names, "--vector-column", options.vectorColumn()));
     int idColumn = columns.selectIdBesideList(names, fields.indexOf(vectorField));
-    return new Layout(idColumn == Columns.NONE ? null : fields.get(idColumn), List.of(vectorField));
+    return Layout.create(idColumn == Columns.NONE ? null : fields.get(idColumn), List.of(vectorField), fields, columns);
   }
 
   /** pandas stores an evenly spaced index in the metadata only, and any other as a column. */
@@ -178,18 +188,19 @@ public final class ParquetParser {
       SchemaNode element = findElement(field);
       if (element != null && value instanceof PqList list) {
         for (Object component : list.values()) {
-          vector.add(parseComponent(field, applySign(element, component), options));
+          vector.add(parseComponent(field, ParquetValues.applySign(element, component), options));
         }
       } else {
-        vector.add(parseComponent(field, applySign(field, value), options));
+        vector.add(parseComponent(field, ParquetValues.applySign(field, value), options));
       }
     }
     SchemaNode idField = layout.idField();
     spool.addRow(
         idField == null
             ? OptionalLong.empty()
-            : OptionalLong.of(parseId(applySign(idField, row.getValue(idField.name())))),
-        vector);
+            : OptionalLong.of(parseId(ParquetValues.applySign(idField, row.getValue(idField.name())))),
+        vector,
+layout.payloads().createPayload((column, _) -> { SchemaNode field = layout.fields().get(column); return ParquetValues.convertToJson(field, row.getValue(field.name())); }));
   }
 
   private static long parseId(@Nullable Object value) {
@@ -209,19 +220,6 @@ public final class ParquetParser {
     throw new IllegalArgumentException(
         "column %s: %s is not a number"
             .formatted(field.name(), TextValues.quote(String.valueOf(value))));
-  }
-
-  /** The library returns the bits of an unsigned integer in a signed type. */
-  private static @Nullable Object applySign(SchemaNode field, @Nullable Object value) {
-    if (value != null
-        && field instanceof PrimitiveNode node
-        && node.logicalType() instanceof LogicalType.IntType type
-        && !type.isSigned()) {
-      return value instanceof Integer bits
-          ? Long.valueOf(Integer.toUnsignedLong(bits))
-          : new BigInteger(Long.toUnsignedString((Long) value));
-    }
-    return value;
   }
 
   private static @Nullable SchemaNode findElement(SchemaNode field) {

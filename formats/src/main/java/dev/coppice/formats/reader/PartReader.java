@@ -23,9 +23,9 @@ public final class PartReader implements PointSource {
   /** Verifies the checksums of all parts, in parallel. */
   PartReader(Path directory, ReadOptions options) throws IOException {
     manifest = ExportManifest.read(directory);
-    if (!options.equals(ReadOptions.createDefault(options.dimension()))) {
+    if (!options.isDefault()) {
       throw new IllegalArgumentException(
-          directory + ": an export takes no options for ids or formats");
+          directory + ": an export takes no options for ids, payloads or formats");
     }
     if (manifest.parts().size() != manifest.partCount()) {
       throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package dev.coppice.formats.reader;
 
+import dev.coppice.formats.input.PayloadLines;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -48,11 +49,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PointReader implements PointSource {
   private static final int COMPONENTS_PER_BATCH = 1 << 20;
+ private static final int PAYLOAD_BYTES_PER_BATCH = 16 << 20;
 
   private final Path path;
   private final ReadOptions options;
   private final Columns columns;
   private final Matrix matrix;
+  private final @Nullable PayloadLines payloads;
   private final SourceSummary summary;
   private final ChangeDetector changeDetector = new ChangeDetector();
   private LongUnaryOperator ids = LongUnaryOperator.identity();
@@ -73,6 +76,7 @@ public final class PointReader implements PointSource {
       FileFormat format = findFormat();
       FileContent content = openContent(format);
       matrix = content.vectors();
+payloads = content.payloads();
       options.checkDimension(matrix.columnCount());
       selectIds(content.ids(), format);
       summary = createSummary();
@@ -104,8 +108,11 @@ public final class PointReader implements PointSource {
   @Override
   public void forEachBatch(long firstRow, Consumer<PointBatch> consumer) {
     int rowsPerBatch = COMPONENTS_PER_BATCH / matrix.columnCount();
-    for (long row = firstRow; row < matrix.rowCount(); row += rowsPerBatch) {
-      consumer.accept(readBatch(row, (int) Math.min(rowsPerBatch, matrix.rowCount() - row)));
+    for (long row = firstRow; row < matrix.rowCount(); ) {
+      int maxCount = (int) Math.min(rowsPerBatch, matrix.rowCount() - row);
+      int count = payloads == null ? maxCount : payloads.countFittingRows(row, maxCount, PAYLOAD_BYTES_PER_BATCH);
+      consumer.accept(readBatch(row, count));
+      row += count;
     }
   }
 
@@ -125,15 +132,17 @@ public final class PointReader implements PointSource {
     var vectors = new float[count * matrix.columnCount()];
     try {
       long[] batchIds;
+List<byte[]> batchPayloads;
       try {
         matrix.reader().readRows(firstRow, count, vectors);
         batchIds = LongStream.range(firstRow, firstRow + count).map(ids).toArray();
+batchPayloads = payloads == null ? List.of() : payloads.readPayloads(firstRow, count);
       } finally {
         // This also explains the InternalError from a mapped file that has been truncated.
         changeDetector.checkUnchanged();
       }
       checkFinite(firstRow, vectors);
-      return new PointBatch(batchIds, vectors);
+      return new PointBatch(batchIds, vectors, batchPayloads);
     } catch (IllegalArgumentException e) {
       throw addPath(String.valueOf(e.getMessage()), e);
     } catch (InternalError e) {
@@ -162,6 +171,9 @@ public final class PointReader implements PointSource {
     if (options.vectorColumn() != null && !format.hasColumns()) {
       throw new IllegalArgumentException("--vector-column applies to CSV, JSON Lines and Parquet");
     }
+    if (options.payloads().selectsColumns() && !format.hasColumns()) {
+      throw new IllegalArgumentException("only CSV, JSON Lines and Parquet have columns for payloads");
+    }
     if (options.idColumn() != null && !format.hasColumns() && !format.hasNamedArrays()) {
       throw new IllegalArgumentException("the format has no column for --id-column; pass --ids");
     }
@@ -182,8 +194,9 @@ public final class PointReader implements PointSource {
         trailer = ExportTrailer.read(file).orElse(null);
         NpyArray array =
             InputFiles.parseNpy(
-                trailer == null ? file : file.asSlice(0, file.byteSize() - ExportTrailer.BYTES));
-        yield new FileContent(BinaryMatrices.openNpy(array, options), null);
+                trailer == null ? file : trailer.getArray(file));
+        Matrix vectors = BinaryMatrices.openNpy(array, options);
+yield new FileContent(vectors, null, trailer != null && trailer.hasPayloads() ? new PayloadLines(trailer.getPayloadLines(file), vectors.rowCount()) : null);
       }
       case NPZ -> NpzFiles.openContent(path, columns);
       case FVECS -> new FileContent(BinaryMatrices.openFvecs(InputFiles.mapContent(path)), null);

@@ -1,5 +1,11 @@
 package dev.coppice.formats.writer;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import java.lang.foreign.ValueLayout;
+import java.lang.foreign.MemorySegment;
+import dev.coppice.formats.input.PayloadLines;
+import dev.coppice.formats.input.SpoolFile;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.export.ExportTrailer;
 import dev.coppice.formats.npy.NpyAppender;
@@ -8,17 +14,26 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** Appends float32 vectors to one .npy file and their uint64 ids to another. */
+/** Appends float32 vectors and their payloads to one .npy file and their uint64 ids to another. */
 final class NpyArrayPair implements Closeable {
+  private static final int COPY_BYTES = 1 << 20;
+
   private final Path vectorPath;
   private final NpyAppender vectors;
   private final NpyAppender ids;
+
+  /** Holds the payloads until the vectors have ended. It is beside the export, which has space. */
+  private final SpoolFile payloadFile;
+
+  private final PayloadLines.Writer payloads;
   private long rowCount;
 
   NpyArrayPair(Path vectorPath, Path idPath, int dimension) throws IOException {
     this.vectorPath = vectorPath;
     vectors = new NpyAppender(vectorPath, NpyType.FLOAT32, dimension);
     ids = new NpyAppender(idPath, NpyType.UINT64);
+ payloadFile = new SpoolFile(vectorPath.toAbsolutePath().resolveSibling(""));
+payloads = new PayloadLines.Writer(payloadFile);
   }
 
   long getRowCount() {
@@ -28,19 +43,29 @@ final class NpyArrayPair implements Closeable {
   void appendBatch(PointBatch batch) throws IOException {
     vectors.appendFloats(batch.vectors());
     ids.appendLongs(batch.ids());
+    for (int row = 0; row < batch.ids().length; row++) { payloads.addPayload(batch.getPayload(row)); }
     rowCount += batch.ids().length;
   }
 
   /** Completes both files, and returns the trailer. The trailer itself is not yet durable. */
   ExportTrailer finishFiles() throws IOException {
-    var trailer = new ExportTrailer(vectors.finishFile(), ids.finishFile());
+    if (payloads.hasPayloads()) { appendPayloads(); }
+var trailer = new ExportTrailer(vectors.finishFile(), ids.finishFile(), payloads.hasPayloads());
     trailer.appendTo(vectorPath);
     return trailer;
   }
 
+  private void appendPayloads() throws IOException {
+    MemorySegment lines = payloadFile.mapContent();
+    for (long offset = 0; offset < lines.byteSize(); offset += COPY_BYTES) {
+      vectors.appendTrailingBytes(lines.asSlice(offset, Math.min(COPY_BYTES, lines.byteSize() - offset)).toArray(ValueLayout.JAVA_BYTE));
+    }
+    vectors.appendTrailingBytes(ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(lines.byteSize()).array());
+  }
+
   @Override
   public void close() throws IOException {
-    try (ids) {
+    try (ids; payloadFile) {
       vectors.close();
     }
   }

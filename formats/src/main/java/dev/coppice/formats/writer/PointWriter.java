@@ -1,5 +1,7 @@
 package dev.coppice.formats.writer;
 
+import org.apache.commons.lang3.Strings;
+import org.apache.commons.io.function.IOFunction;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.AtomicFile;
 import dev.coppice.formats.OutputFiles;
@@ -59,12 +61,25 @@ public interface PointWriter extends Closeable {
             && !OutputFiles.startsWithKey(path, JsonLinesChecksum.VERSION_KEY)) {
           throw createOverwriteError(path);
         }
-        yield new JsonLinesPointWriter(path, dimension);
+        yield new SingleFileWriter(path, JsonLinesEncoder::new);
+      }
+      case PARQUET -> createTableWriter(path, overwrites, ParquetEncoder::new);
+      case CSV -> {
+        char delimiter = Strings.CI.endsWith(path.toString(), ".tsv") ? '\t' : ',';
+        yield createTableWriter(path, overwrites, file -> new CsvEncoder(file, delimiter));
       }
       case null, default ->
           throw new IllegalArgumentException(
-              path + ": an export is a directory, or a file that ends in .npy or .jsonl");
+              path + ": an export is a directory, or a file that ends in .npy, .jsonl, .parquet or .csv");
     };
+  }
+
+  /** A table has no mark of an export, so it may be anyone's. */
+  private static PointWriter createTableWriter(Path path, boolean overwrites, IOFunction<Path, PointEncoder> openEncoder) throws IOException {
+    if (!overwrites && OutputFiles.hasData(path)) {
+      throw new IllegalArgumentException(path + " exists; choose another name, or pass --overwrite");
+    }
+    return new SingleFileWriter(path, openEncoder);
   }
 
   private static IllegalArgumentException createOverwriteError(Path path) {

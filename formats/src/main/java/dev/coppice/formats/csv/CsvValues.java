@@ -1,0 +1,68 @@
+package dev.coppice.formats.csv;
+
+import dev.coppice.formats.Json;
+import dev.coppice.formats.input.PayloadLayout;
+import dev.coppice.formats.input.TextValues;
+import dev.coppice.payload.FieldType;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Converts a CSV field to the value of a payload key. CSV has no types, so a field is text, exactly
+ * as written, unless its key is declared with another type: {@code 00123} and {@code NA} stay as they are.
+ */
+final class CsvValues {
+  private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,4})?");
+
+  /** pandas, R and databases put a space between the date and the time. */
+  private static final Pattern SPACED_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) (\\d.*)");
+
+  private CsvValues() {}
+
+  /** Returns JSON text, or null for an empty field. */
+  static @Nullable String convertField(String field, @Nullable FieldType type) {
+    if (type == null || type == FieldType.KEYWORD) {
+      return field.isEmpty() ? null : PayloadLayout.quoteText(field);
+    }
+    String text = field.strip();
+    if (text.isEmpty()) {
+      return null;
+    }
+    if (text.startsWith("[") || type == FieldType.GEO) {
+      return checkJson(text);
+    }
+    return switch (type) {
+      case DATETIME -> PayloadLayout.quoteText(SPACED_TIME.matcher(text).replaceFirst("$1T$2"));
+      case BOOLEAN -> convertBoolean(text);
+      default -> convertNumber(text);
+    };
+  }
+
+  private static String convertBoolean(String text) {
+    String lowerCase = text.toLowerCase(Locale.ROOT);
+    if (!lowerCase.equals("true") && !lowerCase.equals("false")) {
+      throw new IllegalArgumentException(TextValues.quote(text) + " is neither true nor false");
+    }
+    return lowerCase;
+  }
+
+  private static String convertNumber(String text) {
+    if (!NUMBER.matcher(text).matches()) {
+      throw new IllegalArgumentException(TextValues.quote(text) + " is not a number");
+    }
+    return new BigDecimal(text).toString();
+  }
+
+  /** The text becomes part of an object, so it must be exactly one value. */
+  private static String checkJson(String text) {
+    try {
+      var _ = Json.MAPPER.readTree(text);
+      return text;
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(TextValues.quote(text) + " is not valid JSON", e);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.coppice.formats.input;
+
+import org.apache.commons.lang3.math.NumberUtils;
+import tools.jackson.core.io.JsonStringEncoder;
+import dev.coppice.formats.Json;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Payloads;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles the payload of a row from its columns, by the same rules for every format. */
+public final class PayloadLayout {
+  /** The column or key that holds whole payloads, as objects or as their JSON text. */
+  public static final String PAYLOAD_NAME = "payload";
+
+  /** One row of a file. */
+  public interface RowValues {
+    /**
+     * Returns the JSON text of a column's value, or null if the row has none.
+     *
+     * @param type the type that the value should have, if that is known
+     */
+    @Nullable String readJson(int column, @Nullable FieldType type);
+  }
+
+  /** {@code longitudeColumn} is {@link Columns#NONE} unless the two columns form a location. */
+  private record Entry(String quotedKey, @Nullable FieldType type, int column, int longitudeColumn) {}
+
+  private final List<String> names;
+  private final List<Entry> entries = new ArrayList<>();
+  private int payloadColumn = Columns.NONE;
+
+  /**
+   * Assigns the columns {@code names}.
+   *
+   * @param isAvailable whether a name is neither that of the ids nor that of the vectors
+   * @param allowsAbsentNames whether the options may name a column that is not among them
+   */
+  public PayloadLayout(
+      List<String> names, Columns columns, Predicate<String> isAvailable, boolean allowsAbsentNames) {
+    this.names = names;
+    PayloadOptions options = columns.getOptions().payloads();
+    for (String key : options.columns()) {
+      int column = findColumn("--payload-columns", key, allowsAbsentNames);
+      if (column != Columns.NONE) {
+        addEntry(key, options.findType(key), column, Columns.NONE);
+      }
+    }
+    for (PayloadOptions.GeoColumn geo : options.geoColumns()) {
+      boolean mayBeAbsent =
+          allowsAbsentNames && !hasName(geo.latitudeColumn()) && !hasName(geo.longitudeColumn());
+      int column = findColumn("--geo-column", geo.latitudeColumn(), mayBeAbsent);
+      if (column != Columns.NONE) {
+        addEntry(geo.key(), FieldType.FLOAT, column, findColumn("--geo-column", geo.longitudeColumn(), false));
+      }
+    }
+    for (int column = 0; column < names.size(); column++) {
+      String name = names.get(column);
+      if (isAvailable.test(name) && columns.isStored(name) && options.streamNames().noneMatch(name::equalsIgnoreCase)) {
+        if (name.equalsIgnoreCase(PAYLOAD_NAME)) {
+          payloadColumn = findColumn("the column", PAYLOAD_NAME, false);
+        } else {
+          addEntry(name, options.findType(name), column, Columns.NONE);
+        }
+      }
+    }
+  }
+
+  /** Returns the columns that {@link #createPayload} reads. */
+  public IntStream streamColumns() {
+    return IntStream.concat(
+            IntStream.of(payloadColumn),
+            entries.stream().flatMapToInt(entry -> IntStream.of(entry.column(), entry.longitudeColumn())))
+        .filter(column -> column != Columns.NONE)
+        .distinct();
+  }
+
+  /** Returns the normalized payload of a row. Single columns replace the keys of a whole payload. */
+  public byte[] createPayload(RowValues row) {
+    byte[] payload = payloadColumn == Columns.NONE ? Payloads.NONE : readWholePayload(row);
+    if (entries.isEmpty()) {
+      return payload;
+    }
+    var json = new StringBuilder("{");
+    for (Entry entry : entries) {
+      String value =
+          entry.longitudeColumn() == Columns.NONE ? readValue(row, entry.column(), entry.type()) : readLocation(row, entry);
+      if (value != null) {
+        json.append(json.length() == 1 ? "" : ",").append(entry.quotedKey()).append(':').append(value);
+      }
+    }
+    byte[] columnValues = Payloads.normalize(json.append('}').toString());
+    return payload.length == 0 ? columnValues : Payloads.merge(payload, columnValues);
+  }
+
+  /** Returns {@code text} as a JSON string. */
+  public static String quoteText(String text) {
+    var json = new StringBuilder(text.length() + 2).append('"');
+    JsonStringEncoder.getInstance().quoteAsString(text, json);
+    return json.append('"').toString();
+  }
+
+  private byte[] readWholePayload(RowValues row) {
+    String json = readValue(row, payloadColumn, null);
+    try {
+      return json == null
+          ? Payloads.NONE
+          : Payloads.normalize(json.startsWith("\"") ? Json.MAPPER.readValue(json, String.class) : json);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s; pass --payload-columns %2$s to store the column under its name, or --ignore-columns %2$s"
+              .formatted(e.getMessage(), names.get(payloadColumn)),
+          e);
+    }
+  }
+
+  private @Nullable String readLocation(RowValues row, Entry entry) {
+    String latitude = readValue(row, entry.column(), entry.type());
+    String longitude = readValue(row, entry.longitudeColumn(), entry.type());
+    if (isMissing(latitude) && isMissing(longitude)) {
+      return latitude;
+    }
+    if (!isWithin(latitude, 90) || !isWithin(longitude, 180)) {
+      throw new IllegalArgumentException(
+          "%s=%s and %s=%s are not a latitude from -90 to 90 and a longitude from -180 to 180"
+              .formatted(
+                  names.get(entry.column()), TextValues.quote(String.valueOf(latitude)),
+                  names.get(entry.longitudeColumn()), TextValues.quote(String.valueOf(longitude))));
+    }
+    return "{\"lat\":" + latitude + ",\"lon\":" + longitude + "}";
+  }
+
+  private static boolean isMissing(@Nullable String json) {
+    return json == null || json.equals("null");
+  }
+
+  private static boolean isWithin(@Nullable String json, double maxDegrees) {
+    return json != null && Math.abs(NumberUtils.toDouble(json, Double.NaN)) <= maxDegrees;
+  }
+
+  private @Nullable String readValue(RowValues row, int column, @Nullable FieldType type) {
+    try {
+      return row.readJson(column, type);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "column %s: %s".formatted(Columns.quoteArgument(names.get(column)), e.getMessage()), e);
+    }
+  }
+
+  private void addEntry(String key, @Nullable FieldType type, int column, int longitudeColumn) {
+    String quotedKey = quoteText(key);
+    if (entries.stream().anyMatch(entry -> entry.quotedKey().equals(quotedKey))) {
+      throw new IllegalArgumentException("two columns would have the payload key " + Columns.quoteArgument(key));
+    }
+    entries.add(new Entry(quotedKey, type, column, longitudeColumn));
+  }
+
+  private boolean hasName(String name) {
+    return names.stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  private int findColumn(String option, String name, boolean mayBeAbsent) {
+    return mayBeAbsent && !hasName(name) ? Columns.NONE : Columns.findNamed(names, option, name);
+  }
+}

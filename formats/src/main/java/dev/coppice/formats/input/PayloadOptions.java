@@ -1,0 +1,52 @@
+package dev.coppice.formats.input;
+
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Fields;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which columns or keys of a file go into the payloads, besides the one named {@code payload},
+ * which holds whole payloads.
+ *
+ * @param columns each becomes the payload key of that name
+ * @param storesOtherColumns whether that holds for all columns that have no other use
+ * @param fields the declared fields, whose types say how to read CSV text
+ */
+public record PayloadOptions(
+    List<String> columns, List<GeoColumn> geoColumns, boolean storesOtherColumns, Fields fields) {
+  public static final PayloadOptions DEFAULT = new PayloadOptions(List.of(), List.of(), false, Fields.NONE);
+
+  /** Two columns of degrees that become the location under {@code key}. */
+  public record GeoColumn(String key, String latitudeColumn, String longitudeColumn) {
+    /** Parses {@code KEY=LAT,LON}. */
+    public static GeoColumn parse(String text) {
+      if (!text.matches("[^=]+=[^,]+,[^,]+")) {
+        throw new IllegalArgumentException("--geo-column=%s does not have the form KEY=LAT,LON".formatted(text));
+      }
+      int equalsIndex = text.indexOf('=');
+      int commaIndex = text.lastIndexOf(',');
+      return new GeoColumn(
+          text.substring(0, equalsIndex), text.substring(equalsIndex + 1, commaIndex), text.substring(commaIndex + 1));
+    }
+  }
+
+  /** Returns whether an option asks for a column. */
+  public boolean selectsColumns() {
+    return storesOtherColumns || !columns.isEmpty() || !geoColumns.isEmpty();
+  }
+
+  /** Returns the names of the columns that the options mention. */
+  public Stream<String> streamNames() {
+    return Stream.concat(
+        columns.stream(),
+        geoColumns.stream().flatMap(geo -> Stream.of(geo.latitudeColumn(), geo.longitudeColumn())));
+  }
+
+  @Nullable FieldType findType(String key) {
+    Field field = fields.find(key);
+    return field == null ? null : field.type();
+  }
+}
