@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -35,7 +36,7 @@ final class CellSorterTest {
       }
       sorter.emitRows(
           createTreeNodes(),
-          (ids, vectors) -> {
+          batch -> { long[] ids = batch.ids(); float[] vectors = batch.vectors();
             for (int row = 0; row < ids.length; row++) {
               assertThat(vectors[2 * row + 1]).isEqualTo((float) ids[row]);
               cellIndexes.add(vectors[2 * row]);
@@ -104,8 +105,8 @@ final class CellSorterTest {
     assertThat(actual).isEmpty();
   }
 
-  private static BiConsumer<long[], float[]> collectRows(Map<Long, List<Float>> componentsById) {
-    return (ids, vectors) -> {
+  private static Consumer<PointBatch> collectRows(Map<Long, List<Float>> componentsById) {
+    return batch -> { long[] ids = batch.ids(); float[] vectors = batch.vectors();
       for (int row = 0; row < ids.length; row++) {
         componentsById
             .computeIfAbsent(ids[row], _ -> new ArrayList<>())

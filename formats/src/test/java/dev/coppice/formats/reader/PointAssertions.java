@@ -1,5 +1,11 @@
 package dev.coppice.formats.reader;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Field;
+import dev.coppice.formats.input.PayloadOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -15,6 +21,8 @@ import java.util.Locale;
 
 /** Reads whole files of dimension 3, and checks the outcome. */
 public final class PointAssertions {
+  private static final Fields FIELDS = Fields.of(new Field("count", FieldType.INTEGER), new Field("is_new", FieldType.BOOLEAN), new Field("time", FieldType.DATETIME));
+
   private PointAssertions() {}
 
   public static ReadOptions parseOptions(String text) {
@@ -22,6 +30,8 @@ public final class PointAssertions {
     String idsFile = findValue(arguments, "--ids");
     String ignoredColumns = findValue(arguments, "--ignore-columns");
     String order = findValue(arguments, "--component-order");
+    String payloadColumns = findValue(arguments, "--payload-columns");
+    String geoColumn = findValue(arguments, "--geo-column");
     return new ReadOptions(
         3,
         null,
@@ -35,7 +45,7 @@ public final class PointAssertions {
         ignoredColumns == null ? List.of() : List.of(ignoredColumns.split(",", -1)),
         arguments.contains("--ignore-other-columns"),
         order == null ? null : ComponentOrder.valueOf(order.toUpperCase(Locale.ROOT)),
-        arguments.contains("--round-integers"));
+        arguments.contains("--round-integers"), new PayloadOptions(payloadColumns == null ? List.of() : List.of(payloadColumns.split(",", -1)), geoColumn == null ? List.of() : List.of(PayloadOptions.GeoColumn.parse(geoColumn)), arguments.contains("--store-other-columns"), FIELDS));
   }
 
   public static PointBatch read(Path path, ReadOptions options) throws IOException {
@@ -46,15 +56,17 @@ public final class PointAssertions {
       throws IOException {
     var ids = new LongArrayList();
     var vectors = new FloatArrayList();
+var payloads = new ArrayList<byte[]>();
     try (PointSource source = PointSource.open(path, options)) {
       source.forEachBatch(
           firstRow,
           batch -> {
             ids.addElements(ids.size(), batch.ids());
             vectors.addElements(vectors.size(), batch.vectors());
+IntStream.range(0, batch.ids().length).forEach(row -> payloads.add(batch.getPayload(row)));
           });
     }
-    return new PointBatch(ids.toLongArray(), vectors.toFloatArray());
+    return new PointBatch(ids.toLongArray(), vectors.toFloatArray(), payloads);
   }
 
   public static void assertPoints(PointBatch actual, long[] expectedIds, float[] expectedVectors) {

@@ -1,0 +1,144 @@
+package dev.coppice.client.lookup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.coppice.client.collection.CollectionRoute;
+import dev.coppice.client.rpc.Replies;
+import dev.coppice.payload.Condition;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.LookupMessage.GetPointsReply;
+import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
+import dev.coppice.protocol.message.LookupMessage.PointRows;
+import dev.coppice.protocol.message.LookupMessage.ScrollReply;
+import dev.coppice.protocol.message.LookupMessage.ScrollRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.Projection;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.ReadTarget;
+import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests of one lookup to the ID shards of one collection. A node does bounded work for each,
+ * and each has its own timeout, so a lookup of any size continues while it makes progress.
+ */
+public final class ShardLookups {
+  private final Scheduler scheduler;
+  private final GroupCaller groupCaller;
+  private final CollectionRoute route;
+  private final Duration timeout;
+  private final LookupCaller caller;
+  private final Long2ObjectMap<PointReference> foundPoints = new Long2ObjectOpenHashMap<>();
+  private long foundBytes;
+  private long matchCount;
+
+  public ShardLookups(
+      Scheduler scheduler, GroupCaller groupCaller, CollectionRoute route, Duration timeout, LookupCaller caller) {
+    this.scheduler = scheduler;
+    this.groupCaller = groupCaller;
+    this.route = route;
+    this.timeout = timeout;
+    this.caller = caller;
+  }
+
+  /** Yields the points that exist, in the order in which their ids first occur. */
+  public CompletableFuture<PointRows> getPoints(long[] ids, Projection projection) {
+    var distinctIds = new LongLinkedOpenHashSet(ids);
+    var idsByShard = new TreeMap<Integer, LongList>();
+    distinctIds.forEach(
+        (long id) -> idsByShard.computeIfAbsent(route.getSpec().findShardIndex(id), _ -> new LongArrayList()).add(id));
+    return TaskWindow.runTasks(idsByShard.entrySet(), entry -> getShardPoints(entry.getKey(), entry.getValue(), 0, projection))
+        .thenApply(
+            _ -> PointReference.copyPoints(distinctIds.longStream().mapToObj(foundPoints::get).filter(Objects::nonNull).toList()));
+  }
+
+  private CompletableFuture<@Nullable Void> getShardPoints(int shardIndex, LongList ids, int startIndex, Projection projection) {
+    if (startIndex == ids.size()) {
+      return completedFuture(null);
+    }
+    checkCallerWaits();
+    long[] requestIds = ids.subList(startIndex, Math.min(ids.size(), startIndex + Limits.MAX_IDS_PER_SHARD_GET)).toLongArray();
+    Message request = route.wrap(new GetPointsRequest(shardIndex, requestIds, projection));
+    var future = new CompletableFuture<GetPointsReply>();
+    groupCaller.callReplica(
+        Ids.getShardGroupId(shardIndex),
+        /* costClass= */ 0,
+        ReadTarget.REPLICA,
+        (_, _, _, _) -> request,
+        createDeadline(),
+        outcome -> Replies.complete(future, outcome.reply(), GetPointsReply.class, Function.identity()));
+    return future.<@Nullable Void>thenCompose(
+        reply -> {
+          for (int row = 0; row < reply.points().ids().length; row++) {
+            var point = new PointReference(reply.points(), row);
+            foundPoints.put(point.getId(), point);
+            foundBytes += point.getByteCount();
+          }
+          caller.reserveMemory(foundBytes);
+          return getShardPoints(shardIndex, ids, startIndex + reply.readCount(), projection);
+        });
+  }
+
+  /** Yields the number of points that match {@code condition}, or of all if it is null. */
+  public CompletableFuture<Long> countPoints(@Nullable Condition condition) {
+    return TaskWindow.runTasks(listShardIndexes(), shardIndex -> countShardPoints(shardIndex, condition, 0))
+        .thenApply(_ -> matchCount);
+  }
+
+  private CompletableFuture<@Nullable Void> countShardPoints(int shardIndex, @Nullable Condition condition, long firstId) {
+    return readPage(new ScrollRequest(shardIndex, condition, firstId, Integer.MAX_VALUE, null))
+        .<@Nullable Void>thenCompose(
+            reply -> {
+              matchCount += reply.matchCount();
+              return reply.hasMore() ? countShardPoints(shardIndex, condition, reply.nextId()) : completedFuture(null);
+            });
+  }
+
+  /** Yields up to {@code limit} matches of all shards, in the order of their ids. */
+  public CompletableFuture<ScrollReply> scrollPoints(@Nullable Condition condition, long firstId, int limit, Projection projection) {
+    return new PageMerge(this, caller, condition, firstId, limit, projection).readPage();
+  }
+
+  public List<Integer> listShardIndexes() {
+    return route.getSpec().streamShardIndexes().boxed().toList();
+  }
+
+  /** Asks the shard's leader, which alone knows at once when the cells have its latest writes. */
+  public CompletableFuture<ScrollReply> readPage(ScrollRequest request) {
+    checkCallerWaits();
+    Message message = route.wrap(request);
+    var future = new CompletableFuture<ScrollReply>();
+    groupCaller.callLeader(
+        Ids.getShardGroupId(request.shardIndex()),
+        () -> message,
+        scheduler.nanoTime(),
+        createDeadline(),
+        caller::isAbandoned,
+        outcome -> Replies.complete(future, outcome.reply(), ScrollReply.class, Function.identity()));
+    return future;
+  }
+
+  private void checkCallerWaits() {
+    if (caller.isAbandoned()) {
+      throw new CoppiceException(ErrorCode.UNAVAILABLE, "the caller has stopped waiting");
+    }
+  }
+
+  private long createDeadline() {
+    return scheduler.nanoTime() + timeout.toNanos();
+  }
+}
