@@ -1,0 +1,94 @@
+package dev.coppice.gateway;
+
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.gateway.cluster.Cluster;
+import dev.coppice.gateway.cluster.ClusterConnector;
+import dev.coppice.gateway.message.ApiError;
+import dev.coppice.gateway.message.BinaryFormat;
+import dev.coppice.gateway.message.PointJson;
+import dev.coppice.gateway.message.Request;
+import dev.coppice.gateway.message.Response;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Projection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** Gets, counts and scrolls. */
+final class LookupEndpoint {
+  /** A component takes up to 16 bytes of JSON, and a point is held while its response is written. */
+  private static final int JSON_BYTES_PER_POINT_BYTE = 4;
+
+  private static final int BINARY_BYTES_PER_POINT_BYTE = 2;
+
+  /** The id in the sets of the lookup, and in the list of missing ids. */
+  private static final int BYTES_PER_REQUESTED_ID = 64;
+
+  private record HttpLookupCaller(Request request) implements LookupCaller {
+    @Override
+    public boolean isAbandoned() {
+      return request.isCancelled();
+    }
+
+    @Override
+    public void reserveMemory(long byteCount) {
+      request.reserveMemory(byteCount * (acceptsBinary(request) ? BINARY_BYTES_PER_POINT_BYTE : JSON_BYTES_PER_POINT_BYTE));
+    }
+  }
+
+  private final ClusterConnector connector;
+  private final Executor workers;
+
+  LookupEndpoint(ClusterConnector connector, Executor workers) {
+    this.connector = connector;
+    this.workers = workers;
+  }
+
+  /** {@code executor} encodes the response. */
+  CompletableFuture<Response> getPoint(Request request, long id, Executor executor) {
+    return callCollection(request, cluster -> cluster.getPoint(id))
+        .thenApplyAsync(
+            points ->
+                points.ids().length > 0
+                    ? Response.createJson(PointJson.encodePoint(points))
+                    : Response.createError(
+                        ApiError.create(ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id))),
+            executor);
+  }
+
+  CompletableFuture<Response> getPoints(Request request, PointJson.Get get) {
+    request.reserveMemory((long) get.ids().length * BYTES_PER_REQUESTED_ID);
+    return callCollection(request, cluster -> cluster.getPoints(get.ids(), get.projection(), new HttpLookupCaller(request)))
+        .thenApplyAsync(
+            points -> createResponse(request, points, get.projection(), PointJson.describeMissingIds(points.findMissingIds(get.ids()))),
+            workers);
+  }
+
+  CompletableFuture<Response> countPoints(Request request, PointJson.Count count) {
+    return callCollection(request, cluster -> cluster.countPoints(count.filter(), new HttpLookupCaller(request)))
+        .thenApply(pointCount -> Response.createJson(PointJson.encodeCount(pointCount)));
+  }
+
+  CompletableFuture<Response> scrollPoints(Request request, Scroll scroll) {
+    return callCollection(request, cluster -> cluster.scrollPoints(scroll, new HttpLookupCaller(request)))
+        .thenApplyAsync(
+            page -> createResponse(request, page.points(), scroll.projection(), PointJson.describeCursor(page.nextCursor())),
+            workers);
+  }
+
+  private <T> CompletableFuture<T> callCollection(Request request, Function<Cluster, CompletableFuture<T>> call) {
+    return connector.callCollection(request.getCollectionName(), call);
+  }
+
+  private static Response createResponse(Request request, PointBatch points, Projection projection, PointJson.Details details) {
+    return acceptsBinary(request)
+        ? Response.create(BinaryFormat.MEDIA_TYPE, BinaryFormat.encodePoints(points, projection, details))
+        : Response.createJson(PointJson.encodePoints(points, projection, details));
+  }
+
+  private static boolean acceptsBinary(Request request) {
+    return request.getAcceptHeader().contains(BinaryFormat.MEDIA_TYPE);
+  }
+}

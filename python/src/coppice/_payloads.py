@@ -1,0 +1,99 @@
+"""Converts the caller's payloads to JSON. pandas and Arrow are recognized without importing them."""
+
+import datetime
+import decimal
+import json
+import math
+import uuid
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+
+from coppice._errors import InvalidArgumentError
+
+MAX_PAYLOAD_BYTES = 64 * 1024
+
+Payload = Mapping[str, Any] | None
+
+
+def encode_payloads(payloads: Payload | Iterable[Payload] | Any, row_count: int) -> list[bytes]:
+    """Returns one JSON object per row, from a mapping, a sequence of mappings, a data frame or an Arrow table."""
+    rows = _list_rows(payloads)
+    if len(rows) != row_count:
+        raise InvalidArgumentError(f"ids has {row_count} elements, but payloads has {len(rows)}")
+    encoded = []
+    for index, row in enumerate(rows):
+        if not (isinstance(row, dict | Mapping) or _is_missing(row)):
+            raise InvalidArgumentError(f"payloads[{index}] has type {type(row).__name__}; expected a mapping or None")
+        try:
+            text = _ENCODER.encode(row).encode() if isinstance(row, dict | Mapping) else b"{}"
+        except (TypeError, ValueError, RecursionError) as error:
+            raise InvalidArgumentError(f"payloads[{index}] is not JSON: {error}") from None
+        if len(text) > MAX_PAYLOAD_BYTES:
+            raise InvalidArgumentError(f"payloads[{index}] has {len(text)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
+        encoded.append(text)
+    return encoded
+
+
+def _list_rows(payloads: Any) -> list[Any]:
+    if isinstance(payloads, Mapping):
+        return [payloads]
+    if hasattr(payloads, "column_names"):
+        return _join_columns(payloads.column_names, [column.to_pylist() for column in payloads.columns], len(payloads))
+    if hasattr(payloads, "iloc") and hasattr(payloads, "columns"):
+        # By column, because a row of a frame with a float column would round its integers.
+        columns = [payloads.iloc[:, index].tolist() for index in range(len(payloads.columns))]
+        return _join_columns(list(payloads.columns), columns, len(payloads))
+    if hasattr(payloads, "to_pylist"):
+        return list(payloads.to_pylist())
+    if isinstance(payloads, str | bytes) or not isinstance(payloads, Iterable):
+        raise InvalidArgumentError(f"payloads has type {type(payloads).__name__}; expected mappings or a table")
+    return list(payloads)
+
+
+def _join_columns(names: list[Any], columns: list[list[Any]], row_count: int) -> list[dict[str, Any]]:
+    """Returns the rows of a table, in which NaN marks a missing value."""
+    keys = [str(name) for name in names]
+    if len(set(keys)) < len(keys):
+        raise InvalidArgumentError(f"payloads repeats a name among its columns {keys}")
+    if not keys:
+        return [{}] * row_count
+    columns = [[None if _is_nan(value) else value for value in column] for column in columns]
+    return [dict(zip(keys, values, strict=True)) for values in zip(*columns, strict=True)]
+
+
+def _is_nan(value: object) -> bool:
+    return isinstance(value, float) and math.isnan(value)
+
+
+def _is_missing(value: object) -> bool:
+    return value is None or _is_nan(value) or type(value).__name__ in ("NAType", "NaTType")
+
+
+def _convert_value(value: Any) -> Any:
+    """Returns the JSON form of a value that the `json` module does not know."""
+    if _is_missing(value):
+        return None
+    if isinstance(value, datetime.date | datetime.time):
+        return value.isoformat()
+    if isinstance(value, np.datetime64):
+        return None if np.isnat(value) else str(value)
+    if isinstance(value, np.ndarray):
+        return list(value)
+    if isinstance(value, np.bool_ | np.integer | np.float16 | np.float32):
+        return value.item()
+    if isinstance(value, Mapping):
+        return dict(value)
+    if isinstance(value, uuid.UUID):
+        return str(value)
+    if isinstance(value, decimal.Decimal) and value.is_finite():
+        if value == value.to_integral_value():
+            return int(value)
+        if decimal.Decimal(repr(float(value))) == value:
+            return float(value)
+        raise ValueError(f"a float would round {value}; convert it to float or str")
+    raise TypeError(f"it has a value of type {type(value).__name__}")
+
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_value)
