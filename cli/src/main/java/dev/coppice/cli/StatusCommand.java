@@ -110,7 +110,7 @@ final class StatusCommand implements Callable<Integer> {
         formatCount(totals.splitCount(), "split"),
         formatCount(totals.mergeCount(), "merge"),
         formatCount(totals.moveCount(), "move"),
-        formatCount(totals.readReplicaChangeCount(), "read replica change"),
+        formatCount(totals.readReplicaChangeCount(), "cache change"),
         formatCount(status.pendingOperationCount(), "operation"));
   }
 
@@ -165,7 +165,7 @@ final class StatusCommand implements Callable<Integer> {
             ">SCANS/S",
             ">CORES",
             ">WRITES/S",
-            ">READ REPLICAS",
+            ">CACHES",
             "LEADER",
             "VOTERS");
     cells.stream()

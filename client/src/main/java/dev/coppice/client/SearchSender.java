@@ -137,16 +137,14 @@ final class SearchSender {
 
   /** Fetches a newer map at once if it routes this query differently, and otherwise rarely. */
   private void updateMap(long homeLabel, SearchReply reply, @Nullable String address) {
-    if (reply.mapVersion() <= map.getVersion()) {
-      return;
-    }
-    Placement placement = map.getPlacement(homeLabel);
     long nowNanos = scheduler.nanoTime();
-    if (reply.homeLabel() != homeLabel
-        || placement == null
-        || reply.homePlacementVersion() > placement.version()
-        || nowNanos >= nextBackgroundSyncNanos) {
-      nextBackgroundSyncNanos = nowNanos + BACKGROUND_SYNC_INTERVAL_NANOS;
+    // Nodes hear of a cache set before their map has the version that publishes it.
+    boolean hasNewerCopies =
+        reply.homeLabel() == homeLabel && reply.homePlacementVersion() > map.getCopiesVersion(homeLabel);
+    if (hasNewerCopies
+        || (reply.mapVersion() > map.getVersion()
+            && (reply.homeLabel() != homeLabel || map.getPlacement(homeLabel) == null || nowNanos >= nextBackgroundSyncNanos))) {
+nextBackgroundSyncNanos = nowNanos + BACKGROUND_SYNC_INTERVAL_NANOS;
       synchronizer.refresh(address);
     }
   }

@@ -41,7 +41,7 @@ final class Allocator {
   /** The affinities of the nodes for one group, by node index. */
   private double[] affinities = new double[0];
 
-  /** {@link #affinities} without the bonus of the group's read replicas; 0 without co-visits. */
+  /** {@link #affinities} without the bonus of the group's learners; 0 without co-visits. */
   private double[] coVisitAffinities = new double[0];
 
   Allocator(ClusterModel model) {
@@ -91,7 +91,7 @@ final class Allocator {
     // Without co-visits, the striped voter of a split's donor looks like the other two.
     coVisitAffinities =
         group.coVisits.getShares().isEmpty() ? new double[affinities.length] : affinities.clone();
-    // Read replicas need no copy, or would get the new cell as well.
+    // Learners need no copy.
     addAffinity(group.members.learners(), 1);
   }
 

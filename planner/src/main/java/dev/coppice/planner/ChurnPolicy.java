@@ -10,7 +10,7 @@ import java.util.List;
 final class ChurnPolicy {
   private static final String REASON = "The operation was chosen at random.";
   private static final int MAX_ATTEMPTS_PER_ROUND = 8;
-  private static final int MAX_LEARNER_COUNT = 3;
+  private static final int MAX_CACHE_COUNT = 3;
   private static final int MAX_REBUILD_OWNER_COUNT = 4;
 
   /** Random splits stop at this relative size, so the cell count stays bounded. */
@@ -18,19 +18,20 @@ final class ChurnPolicy {
 
   private final ClusterModel model;
   private final OperationTracker tracker;
-  private final SplitPolicy splitPolicy;
+  private final CacheTracker caches;
+ private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
   private final TreePolicy treePolicy;
   private long lastOperationNanos;
 
   ChurnPolicy(
       ClusterModel model,
-      OperationTracker tracker,
-      SplitPolicy splitPolicy,
+      OperationTracker tracker, CacheTracker caches, SplitPolicy splitPolicy,
       MergePolicy mergePolicy,
       TreePolicy treePolicy) {
     this.model = model;
     this.tracker = tracker;
+ this.caches = caches;
     this.splitPolicy = splitPolicy;
     this.mergePolicy = mergePolicy;
     this.treePolicy = treePolicy;
@@ -55,11 +56,9 @@ final class ChurnPolicy {
   private boolean tryRandomOperation(GroupModel group, ClusterView view) {
     return switch (model.random.nextInt(group.isCell() ? 7 : 2)) {
       case 0 -> tryTransferLeader(group);
-      case 1 -> tryAddMember(group, EventKind.MOVE);
-      case 2 ->
-          group.members.learners().size() < MAX_LEARNER_COUNT
-              && tryAddMember(group, EventKind.ADD_READ_REPLICA);
-      case 3 ->
+      case 1 -> tryMove(group);
+ case 2 -> view.areCachesEnabled() && tryAddCache(group);
+case 3 ->
           model.getRelativeSize(group) >= MIN_SPLIT_SIZE
               && splitPolicy.trySplit(group, Priority.OPTIONAL, view, REASON);
       case 4 -> tryMerge(group, view.getTree());
@@ -81,7 +80,7 @@ final class ChurnPolicy {
     return true;
   }
 
-  private boolean tryAddMember(GroupModel group, EventKind kind) {
+  private boolean tryMove(GroupModel group) {
     Membership members = group.members;
     List<NodeModel> candidates =
         model.eligibleNodes.stream().filter(node -> !members.includes(node)).toList();
@@ -89,11 +88,19 @@ final class ChurnPolicy {
       return false;
     }
     ReplicaModel added = pickRandom(candidates).getOrCreateReplica(group.id);
-    Membership target =
-        kind == EventKind.MOVE
-            ? members.remove(pickRandom(members.voters())).addVoter(added)
-            : members.addLearner(added);
-    tracker.orderReconfiguration(group, target, null, kind, Priority.OPTIONAL, REASON);
+    Membership target = members.remove(pickRandom(members.voters())).addVoter(added);
+    tracker.orderReconfiguration(group, target, null, EventKind.MOVE, Priority.OPTIONAL, REASON);
+    return true;
+  }
+
+  private boolean tryAddCache(GroupModel cell) {
+    List<NodeModel> candidates =
+        model.eligibleNodes.stream().filter(node -> !cell.hasCopyOn(node)).toList();
+    if (candidates.isEmpty() || cell.caches.size() >= MAX_CACHE_COUNT) {
+      return false;
+    }
+    caches.addCache(cell, pickRandom(candidates));
+    caches.recordEvent(cell, EventKind.ADD_READ_REPLICA, REASON);
     return true;
   }
 

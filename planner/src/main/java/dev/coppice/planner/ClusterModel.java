@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -155,6 +156,7 @@ final class ClusterModel {
     Collection<NodeRecord> records = view.getNodes();
     refreshNodes(records);
     refreshPlacements(view.getPlacements());
+ refreshCaches(view.getCacheSets());
     cells.clear();
     for (GroupModel group : groups) {
       group.aggregateReports(round, nowNanos);
@@ -196,7 +198,7 @@ final class ClusterModel {
     return downNodeCount >= 3 && 4 * downNodeCount > downNodeCount + liveNodeCount;
   }
 
-  /** Returns the utilization to which read replicas bring the nodes of a hotspot. */
+  /** Returns the utilization to which caches bring the nodes of a hotspot. */
   double getTargetUtilization() {
     return Math.max(meanUtilization, MIN_REFERENCE_UTILIZATION) + loadMargin;
   }
@@ -210,7 +212,7 @@ final class ClusterModel {
    * Returns whether {@code recipient} could take the load of all {@code cells}, its own included.
    */
   boolean canCombine(List<GroupModel> cells, GroupModel recipient) {
-    return cells.stream().allMatch(cell -> cell.members.learners().isEmpty())
+    return cells.stream().allMatch(cell -> cell.caches.isEmpty())
         && cells.stream().mapToDouble(cell -> Math.max(cell.scanCores, cell.steadyCores)).sum()
             <= 2 * loadMargin * recipient.members.sumVoterCores()
         && cells.stream().mapToDouble(cell -> cell.leaderWriteCores).sum()
@@ -304,6 +306,15 @@ final class ClusterModel {
     }
     if (groups.size() > placements.size()) {
       removeRetiredGroups();
+    }
+  }
+
+  private void refreshCaches(Collection<CacheSet> cacheSets) {
+    for (CacheSet cacheSet : cacheSets) {
+      GroupModel cell = groupsById.get(cacheSet.label());
+      if (cell != null && !cell.isCacheSetUnpublished) {
+        cell.caches = getReplicas(cell, cacheSet.nodeIds());
+      }
     }
   }
 

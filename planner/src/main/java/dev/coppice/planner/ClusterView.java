@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -18,6 +19,11 @@ public interface ClusterView {
 
   /** Returns the node of the cell's striped voter, as callers derive it, or 0 if it has none. */
   long findStripedNodeId(long label);
+
+  Collection<CacheSet> getCacheSets();
+
+  /** Returns false while a node of an earlier release, which has no caches, may remain. */
+  boolean areCachesEnabled();
 
   RoutingTree getTree();
 

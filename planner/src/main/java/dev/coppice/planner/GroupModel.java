@@ -1,5 +1,7 @@
 package dev.coppice.planner;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 
@@ -27,7 +29,13 @@ final class GroupModel {
   /** The members once the operations in flight have completed. */
   Membership target = Membership.EMPTY;
 
-  // The operations in flight. Only a repair or new read replicas overlap with a handoff.
+  /** The caches, in the order of the cell's cache set. */
+  List<ReplicaModel> caches = List.of();
+
+  /** Whether the planner has changed {@link #caches}, and the map does not show that yet. */
+  boolean isCacheSetUnpublished;
+
+  // The operations in flight. Only a repair overlaps with a handoff.
   @Nullable PendingReconfiguration reconfiguration;
   @Nullable PendingHandoff handoff;
 
@@ -35,22 +43,30 @@ final class GroupModel {
   @Nullable NodeModel leader;
   @Nullable LeaderReport leaderReport;
   long pointCount;
-  int leafCount;
+ long byteCount;
+ int leafCount;
   double scanRate;
 
   /** The cores that the offered scans need. */
   double scanCores;
 
+  /** {@link #scanCores} with the increase that {@link #trend} predicts. */
+  double forecastCores;
+
+  final DemandTrend trend = new DemandTrend();
   double writeRate;
+
+  /** The number of serving members. */
   int servingCount;
+
+  /** The cores of the nodes whose members and caches answer scans. */
+  double servingCores;
 
   /** What the writes cost the cheapest replica, and the leader. */
   double writeCores;
 
   double leaderWriteCores;
 
-  /** The latest prediction of a leader. It outlasts an election, which an overload can cause. */
-  int maxMemberCount = Integer.MAX_VALUE;
 
   /** {@link #scanCores}, averaged over the settle time. */
   double steadyCores;
@@ -82,14 +98,15 @@ final class GroupModel {
   final ConditionTimer unsplittableTimer = new ConditionTimer();
   final ConditionTimer writeLoadTimer = new ConditionTimer();
   final ConditionTimer mergeTimer = new ConditionTimer();
+ final ConditionTimer learnerTimer = new ConditionTimer();
 
   final TreePolicy.History treeHistory = new TreePolicy.History();
   @Nullable PlanPosition planPosition;
 
-  /** The demand that the read replicas were added for, or the highest since. */
+  /** The demand that the caches were added for, or the highest since. */
   double provisionedCores;
 
-  /** For how long the read replicas have been too many. */
+  /** For how long the caches have been too many. */
   final ConditionTimer surplusTimer = new ConditionTimer();
 
   private long highestTerm;
@@ -125,9 +142,6 @@ final class GroupModel {
     return reconfiguration == null && handoff == null;
   }
 
-  boolean isAddingReadReplicas() {
-    return reconfiguration != null && reconfiguration.kind == EventKind.ADD_READ_REPLICA;
-  }
 
   /** Returns whether the cell is the recipient of a split or merge in flight. */
   boolean isReceiving() {
@@ -138,17 +152,31 @@ final class GroupModel {
     return reconfiguration != null && reconfiguration.priority == Priority.REPAIR;
   }
 
-  boolean canStartHandoff() {
-    return handoff == null
-        && (reconfiguration == null || (isAddingReadReplicas() && !isRepairing()));
+
+  /** Returns the members, and then the caches. */
+  Stream<ReplicaModel> streamCopies() {
+    return Stream.concat(members.streamMembers(), caches.stream());
   }
 
-  /** Returns the demand up to what the members can serve. Beyond that it is an extrapolation. */
+  /** Returns whether {@code node} has a member, or gets one by an operation in flight. */
+  boolean hasMemberOn(NodeModel node) {
+    return members.includes(node) || target.includes(node);
+  }
+
+  boolean hasCopyOn(NodeModel node) {
+    return hasMemberOn(node) || node.cachedCells.contains(this);
+  }
+
+  boolean hasUnreadyCache() {
+    return !caches.isEmpty() && !caches.stream().allMatch(ReplicaModel::answersScans);
+  }
+
+  /** Returns the demand up to what the copies can serve. Beyond that it is an extrapolation. */
   double getServableCores() {
-    return Math.min(scanCores, members.getSize() * members.getMember(0).node.getCores());
+    return Math.min(scanCores, (members.getSize() + caches.size()) * members.getMember(0).node.getCores());
   }
 
-  /** Returns whether the demand is under half of what the read replicas were added for. */
+  /** Returns whether the demand is under half of what the caches were added for. */
   boolean hasLostDemand() {
     return 2 * scanCores < provisionedCores;
   }
@@ -169,10 +197,8 @@ final class GroupModel {
             });
     members.voters().forEach(voter -> voter.isDemoted = false);
     members = newMembers;
-    // The target of a split's new cell includes read replicas that its placement does not list yet.
-    if (reconfiguration == null
-        && !(isReceiving() && handoff != null && handoff.message instanceof Split)) {
-      target = newMembers;
+    if (reconfiguration == null) {
+target = newMembers;
     }
   }
 
@@ -186,6 +212,7 @@ final class GroupModel {
     writeCores = 0;
     leaderWriteCores = 0;
     servingCount = 0;
+ servingCores = 0;
     ReplicaReport sizeReport = null;
     double minCoresPerScan = Double.MAX_VALUE;
     for (int index = 0; index < members.getSize(); index++) {
@@ -196,12 +223,11 @@ final class GroupModel {
         continue;
       }
       servingCount++;
-      scanRate += report.scanRate();
-      scanCores += report.scanCores();
-      if (report.scanCores() >= ClusterModel.MIN_USEFUL_CORES) {
+      addLoad(member.node, report);
+if (report.scanCores() >= ClusterModel.MIN_USEFUL_CORES) {
         minCoresPerScan = Math.min(minCoresPerScan, report.scanCores() / report.scanRate());
       }
-      member.node.offeredCores += report.scanCores() + report.writeCores();
+      
       // A new replica has no rates yet.
       if (report.writeCores() > 0 && (writeCores == 0 || report.writeCores() < writeCores)) {
         writeCores = report.writeCores();
@@ -214,15 +240,21 @@ final class GroupModel {
         leaderReport = claim;
         leaderWriteCores = report.writeCores();
         leafCount = claim.leafCount();
-        maxMemberCount = claim.maxMemberCount() == 0 ? Integer.MAX_VALUE : claim.maxMemberCount();
         sizeReport = report;
       } else if (leader == null
           && (sizeReport == null || report.pointCount() > sizeReport.pointCount())) {
         sizeReport = report;
       }
     }
-    // A voter that is cold or busy with other work needs no read replicas: callers avoid it.
-    if (members.learners().isEmpty() && scanRate > 0) {
+    for (ReplicaModel cache : caches) {
+      cache.markMember(round, nowNanos);
+      cache.node.cachedCells.add(this);
+      if (cache.report != null && cache.answersScans() && !members.includes(cache.node)) {
+        addLoad(cache.node, cache.report);
+      }
+    }
+    // A voter that is cold or busy with other work needs no caches: callers avoid it.
+    if (caches.isEmpty() && scanRate > 0) {
       scanCores = Math.min(scanCores, 2 * minCoresPerScan * scanRate);
     }
     if (!isIdle()) {
@@ -230,8 +262,16 @@ final class GroupModel {
     }
     if (sizeReport != null) {
       pointCount = sizeReport.pointCount();
+ byteCount = sizeReport.byteCount();
       peakPointCount = Math.max(peakPointCount, pointCount);
     }
+  }
+
+  private void addLoad(NodeModel node, ReplicaReport report) {
+    scanRate += report.scanRate();
+    scanCores += report.scanCores();
+    servingCores += node.getCores();
+    node.offeredCores += report.scanCores() + report.writeCores();
   }
 
   /**

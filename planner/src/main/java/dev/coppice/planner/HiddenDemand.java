@@ -6,30 +6,33 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Adds the demand that the serving replicas of a hot cell do not measure, so that one step covers
- * it. Clients report their waiting queries to read replicas that are still being copied, and a
- * query that is not admitted never reaches the other cells that it needs.
+ * Adds the demand that no node measures yet, so that one step covers it: that of the queries which
+ * a saturated cell has not admitted on the other cells that they need, and that of the trend.
  */
 final class HiddenDemand {
   private HiddenDemand() {}
 
   static void addTo(ClusterModel model) {
+    addImpliedScans(model);
     for (GroupModel cell : model.cells) {
-      if (cell.servingCount < cell.members.getSize() && cell.scanRate > 0) {
-        double rate =
-            cell.members.learners().stream().mapToDouble(ReplicaModel::getRefusedScanRate).sum();
-        addScans(cell, rate, cell.scanCores / cell.scanRate);
-      }
+      cell.trend.recordScanRate(cell.scanRate, model.nowNanos);
+      double trendCores =
+          cell.scanRate > 0 ? cell.trend.predictIncrease() * cell.scanCores / cell.scanRate : 0;
+      cell.forecastCores = cell.scanCores + trendCores;
+      addToNodes(cell, trendCores);
     }
+  }
+
+  private static void addImpliedScans(ClusterModel model) {
     record Implied(double scanRate, double coresPerScan) {}
     Map<GroupModel, Implied> impliedByCell = new LinkedHashMap<>();
     for (GroupModel cell : model.cells) {
-      if (!isSaturated(cell)) {
+      if (cell.scanRate == 0 || cell.scanCores <= cell.servingCores) {
         continue;
       }
       for (Long2DoubleMap.Entry entry : cell.coVisits.getShares().long2DoubleEntrySet()) {
         GroupModel other = model.findGroup(entry.getLongKey());
-        if (other != null) {
+        if (other != null && other.servingCount > 0) {
           impliedByCell.merge(
               other,
               new Implied(entry.getDoubleValue() * cell.scanRate, cell.scanCores / cell.scanRate),
@@ -38,28 +41,23 @@ final class HiddenDemand {
       }
     }
     impliedByCell.forEach(
-        (cell, implied) ->
-            addScans(cell, implied.scanRate() - cell.scanRate, implied.coresPerScan()));
+        (cell, implied) -> {
+          double scanRate = Math.max(0, implied.scanRate() - cell.scanRate);
+          cell.scanRate += scanRate;
+          cell.scanCores += scanRate * implied.coresPerScan();
+          addToNodes(cell, scanRate * implied.coresPerScan());
+        });
   }
 
-  private static boolean isSaturated(GroupModel cell) {
-    return cell.scanRate > 0
-        && cell.scanCores > cell.servingCount * cell.members.getMember(0).node.getCores();
-  }
-
-  /** Counts the scans as if the serving replicas had reported them in equal parts. */
-  private static void addScans(GroupModel cell, double scanRate, double coresPerScan) {
-    if (scanRate <= 0 || cell.servingCount == 0) {
+  /** Counts the scans as if the serving copies had reported them in equal parts. */
+  private static void addToNodes(GroupModel cell, double cores) {
+    if (cores == 0) {
       return;
     }
-    List<ReplicaModel> replicas =
-        cell.members.streamMembers().filter(ReplicaModel::isServing).toList();
-    double cores = scanRate * coresPerScan;
-    cell.scanRate += scanRate;
-    cell.scanCores += cores;
-    for (ReplicaModel replica : replicas) {
-      replica.hiddenScanCores += cores / replicas.size();
-      replica.node.offeredCores += cores / replicas.size();
+    List<ReplicaModel> copies = cell.streamCopies().filter(ReplicaModel::answersScans).toList();
+    for (ReplicaModel copy : copies) {
+      copy.hiddenScanCores += cores / copies.size();
+      copy.node.offeredCores += cores / copies.size();
     }
   }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** An immutable set of voters and learners. The learners of a cell are its read replicas. */
+/** An immutable set of voters and learners.  */
 record Membership(List<ReplicaModel> voters, List<ReplicaModel> learners) {
   static final Membership EMPTY = new Membership(List.of(), List.of());
 
@@ -82,9 +82,6 @@ record Membership(List<ReplicaModel> voters, List<ReplicaModel> learners) {
         Stream.concat(voters.stream(), Stream.of(voter)).toList(), removeReplica(learners, voter));
   }
 
-  Membership addLearner(ReplicaModel learner) {
-    return new Membership(voters, Stream.concat(learners.stream(), Stream.of(learner)).toList());
-  }
 
   Membership remove(ReplicaModel member) {
     return new Membership(removeReplica(voters, member), removeReplica(learners, member));

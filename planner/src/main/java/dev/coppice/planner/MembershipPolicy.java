@@ -80,6 +80,26 @@ final class MembershipPolicy {
     }
   }
 
+  /** Removes the learners that no operation needs: read replicas of 0.6.0, or those of a lost move. */
+  void planLearnerRemovals() {
+    for (GroupModel group : model.groups) {
+      Membership members = group.members;
+      if (group.learnerTimer.update(
+              !members.learners().isEmpty() && group.isReady(),
+              model.nowNanos,
+              model.options.settleTimeNanos() / 4)
+          && group.reconfigureBackoff.isElapsed(model.nowNanos)) {
+        tracker.orderReconfiguration(
+            group,
+            new Membership(members.voters(), List.of()),
+            null,
+            EventKind.DROP_READ_REPLICA,
+            Priority.OPTIONAL,
+            "No operation needs the group's %d learners.".formatted(members.learners().size()));
+      }
+    }
+  }
+
   /** A second loss does not wait for the copy of the first, which can take minutes. */
   private boolean hasLostAnotherVoter(GroupModel group) {
     return group.target.voters().stream()

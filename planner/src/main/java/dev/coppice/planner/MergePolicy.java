@@ -34,7 +34,7 @@ final class MergePolicy {
     for (GroupModel cell : model.cells) {
       boolean isSmallAndCold =
           model.getRelativeSize(cell) < ClusterModel.SMALL_CELL_SIZE
-              && cell.members.learners().isEmpty();
+              && cell.caches.isEmpty();
       if (cell.mergeTimer.update(isSmallAndCold, model.nowNanos, model.options.settleTimeNanos())
           && !model.isRecentlySplit(cell)
           && cell.mergeBackoff.isElapsed(model.nowNanos)) {

@@ -14,7 +14,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Moves a voter, or a leadership, where that raises the score by {@link Allocator#MIN_GAIN}. Load
- * only caps a destination: read replicas follow it faster than moves could. No voter returns within
+ * only caps a destination: caches follow it faster than moves could. No voter returns within
  * the cooldown to a node that it left.
  */
 final class MovePolicy {
@@ -123,11 +123,11 @@ final class MovePolicy {
     }
   }
 
-  /** A cell with read replicas stays as it is, so that it can react to its load at any time. */
+  /** A cell with caches stays as it is, so that it can react to its load at any time. */
   private boolean isChangeable(GroupModel group) {
     return group.id != Ids.DIRECTORY
         && group.isReadyAndHealthy()
-        && group.members.learners().isEmpty()
+        && group.caches.isEmpty()
         && group.reconfigureBackoff.isElapsed(model.nowNanos);
   }
 

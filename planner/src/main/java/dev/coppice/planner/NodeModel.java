@@ -1,5 +1,7 @@
 package dev.coppice.planner;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.NodeLoad;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -45,7 +47,8 @@ final class NodeModel {
 
   // Totals for the current round. They count operations in flight as complete.
   final List<GroupModel> votedGroups = new ArrayList<>();
-  double cellWeight;
+  final Set<GroupModel> cachedCells = new LinkedHashSet<>();
+ double cellWeight;
   int shardCount;
   int cellLeaderCount;
   int shardLeaderCount;
@@ -56,7 +59,7 @@ final class NodeModel {
   /** The cores that the scans and writes offered to the node need, by its last reports. */
   double offeredCores;
 
-  /** {@link #offeredCores} once callers use the read replicas that this round has examined. */
+  /** {@link #offeredCores} once callers use the caches that this round has examined. */
   double plannedCores;
 
   final ConditionTimer overloadTimer = new ConditionTimer();
@@ -78,6 +81,12 @@ final class NodeModel {
 
   double getCores() {
     return load == null ? 1 : load.capacityCores();
+  }
+
+  /** Returns the memory that further caches may take. It is negative if cached cells have grown. */
+  long getFreeCacheBytes() {
+    return (load == null ? 0 : load.maxCacheBytes())
+        - cachedCells.stream().mapToLong(cell -> cell.byteCount).sum();
   }
 
   /** Returns whether the node's replicas can store new entries. */
@@ -111,6 +120,7 @@ final class NodeModel {
 
   void resetTotals() {
     votedGroups.clear();
+ cachedCells.clear();
     cellWeight = 0;
     shardCount = 0;
     cellLeaderCount = 0;

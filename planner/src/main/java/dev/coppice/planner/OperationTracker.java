@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends operations and follows them to their end. Operations can be lost, declined or forgotten, so
  * every outcome is read from placements, reports and the tree. A group is locked while an operation
- * involves it, except against a repair or new read replicas.
+ * involves it, except against a repair.
  */
 final class OperationTracker {
   /** A leader that reports nothing for this many retry intervals has declined or lost a handoff. */
@@ -48,8 +48,7 @@ final class OperationTracker {
     budget.clear();
     for (PendingOperation operation : operations) {
       operation.chargeCopies(budget);
-      if (operation.priority == Priority.SCALE_OUT
-          || (operation instanceof PendingHandoff handoff && handoff.recipient != null)) {
+      if (operation instanceof PendingHandoff handoff && handoff.recipient != null) {
         lastUnsettledNanos = model.nowNanos;
       }
     }
@@ -70,6 +69,16 @@ final class OperationTracker {
   /** Counts an operation that is due but could not start in this round. */
   void addWaitingOperation() {
     waitingCount++;
+  }
+
+  /** Counts a cache that still copies its cell. */
+  void addCacheCopy() {
+    waitingCount++;
+    lastUnsettledNanos = model.nowNanos;
+  }
+
+  void addDecision(Decision decision) {
+    decisions.add(decision);
   }
 
   int getPendingCount() {
@@ -163,10 +172,6 @@ final class OperationTracker {
       endOperation(operation);
       rollBack(operation, "The voter has returned.");
     } else if (!failedMembers.isEmpty()
-        && group.target.learners().containsAll(failedMembers)
-        && group.members.hasLiveMajority()) {
-      dropFailedDestinations(operation, failedMembers);
-    } else if (!failedMembers.isEmpty()
         || operation.wouldRemoveRecoveredVoter()
         || model.nowNanos - operation.getLastProgressNanos() > timeoutNanos) {
       cancelOperation(operation);
@@ -187,21 +192,6 @@ final class OperationTracker {
                 > options.repairDelayNanos());
   }
 
-  /** The other copies go on: a hotspot cannot wait for them to start again. */
-  private void dropFailedDestinations(
-      PendingReconfiguration operation, List<ReplicaModel> failedMembers) {
-    GroupModel group = operation.group;
-    Membership target = group.target;
-    for (ReplicaModel member : failedMembers) {
-      member.node.suspectUntilNanos = model.nowNanos + options.operationTimeoutNanos();
-      target = target.remove(member);
-    }
-    sendOrder(
-        group,
-        startReconfiguration(group, target, null, operation.kind, operation.priority).message,
-        null,
-        "A destination has failed.");
-  }
 
   /** Cancels a membership change, and orders the leader to stop the copies that it started. */
   private void cancelOperation(PendingReconfiguration operation) {

@@ -29,7 +29,8 @@ public final class Planner {
   private final ClusterModel model;
   private final OperationTracker tracker;
   private final MembershipPolicy membershipPolicy;
-  private final ReadReplicaPolicy readReplicaPolicy;
+  private final CacheTracker cacheTracker;
+ private final CachePolicy cachePolicy;
   private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
   private final MovePolicy movePolicy;
@@ -48,12 +49,13 @@ public final class Planner {
     Allocator allocator = new Allocator(model);
     tracker = new OperationTracker(model, budget, leafOwners);
     membershipPolicy = new MembershipPolicy(model, tracker, budget, allocator);
-    readReplicaPolicy = new ReadReplicaPolicy(model, tracker, budget, allocator);
-    splitPolicy = new SplitPolicy(model, tracker, budget, allocator);
+    cacheTracker = new CacheTracker(model, tracker, budget);
+ cachePolicy = new CachePolicy(model, cacheTracker, budget, allocator);
+    splitPolicy = new SplitPolicy(model, tracker, cacheTracker, budget, allocator);
     mergePolicy = new MergePolicy(model, tracker, budget);
     movePolicy = new MovePolicy(model, tracker, budget, allocator);
     treePolicy = new TreePolicy(model, tracker, budget);
-    churnPolicy = new ChurnPolicy(model, tracker, splitPolicy, mergePolicy, treePolicy);
+    churnPolicy = new ChurnPolicy(model, tracker, cacheTracker, splitPolicy, mergePolicy, treePolicy);
   }
 
   /**
@@ -91,6 +93,7 @@ public final class Planner {
             || modelNanos >= WARM_UP_RETRY_INTERVALS * model.options.retryIntervalNanos();
     if (isWarm) {
       runPolicies(view);
+ cacheTracker.publishChanges(view);
     }
     return tracker.takeDecisions();
   }
@@ -103,22 +106,6 @@ public final class Planner {
     return isWarm ? tracker.getPendingCount() : 1;
   }
 
-  /** Returns the additions of read replicas that a node, as the leader, has yet to start. */
-  public List<Operation> findUrgentOrders(long nodeId) {
-    NodeModel node = model.findNode(nodeId);
-    var orders = new ArrayList<Operation>();
-    for (GroupModel group : node == null ? List.<GroupModel>of() : node.votedGroups) {
-      PendingReconfiguration pending = group.reconfiguration;
-      if (pending != null
-          && group.isAddingReadReplicas()
-          && group.leader != null
-          && group.leader.id == nodeId
-          && !group.members.hasSameMembers(group.target)) {
-        orders.add(pending.message);
-      }
-    }
-    return orders;
-  }
 
   /** Returns the state of a group as of the last call to {@link #planRound}. */
   public GroupLoad getGroupLoad(long groupId) {
@@ -133,14 +120,18 @@ public final class Planner {
     tracker.startRound(view.getTree());
     model.removeReleasedCells();
     membershipPolicy.planRepairs();
-    if (model.settings.isBalancerEnabled()) {
-      readReplicaPolicy.planAdditions();
+    cacheTracker.startRound();
+ if (model.settings.isBalancerEnabled() && view.areCachesEnabled()) {
+ cachePolicy.planAdditions();
     }
     splitPolicy.planSplits(view);
     if (model.isMassFailure()) {
       return;
     }
-    readReplicaPolicy.planRemovals();
+    cachePolicy.planRemovals();
+ if (view.areCachesEnabled()) {
+ membershipPolicy.planLearnerRemovals();
+}
     mergePolicy.planMerges(view.getTree());
     treePolicy.planTreeChanges(view.getTree());
     movePolicy.planMoves();

@@ -1,5 +1,7 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.planner.message.Operation;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -57,10 +59,6 @@ public final class PlannerRunner {
     }
   }
 
-  /** As {@link Planner#findUrgentOrders}, but empty during a round; a later report gets them. */
-  public List<Operation> findUrgentOrders(long nodeId) {
-    return isRoundRunning ? List.of() : planner.findUrgentOrders(nodeId);
-  }
 
   /**
    * Starts a round, unless one is running, and passes its decisions to {@code onDecisions} in a
@@ -133,6 +131,16 @@ public final class PlannerRunner {
     @Override
     public long findStripedNodeId(long label) {
       return map.findStripedNodeId(label);
+    }
+
+    @Override
+    public Collection<CacheSet> getCacheSets() {
+      return map.getCacheSets();
+    }
+
+    @Override
+    public boolean areCachesEnabled() {
+      return map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
     }
 
     @Override

@@ -4,7 +4,7 @@ package dev.coppice.planner;
 enum Priority {
   /** The replacement of a lost, draining or misplaced voter. */
   REPAIR(3),
-  /** Read replicas for a hotspot. The limit admits two sets of cells in one step. */
+  /** Caches for a hotspot. The limit admits two groups of cells in one step. */
   SCALE_OUT(8),
   /** The split of an oversized cell, which must keep up with bulk writes. */
   SPLIT(6),

@@ -3,7 +3,7 @@ package dev.coppice.planner;
 import dev.coppice.planner.message.ReplicaReport;
 import org.jspecify.annotations.Nullable;
 
-/** What the planner knows about one node's replica of one group, present or planned. */
+/** What the planner knows about one node's replica or cache of one group, present or planned. */
 final class ReplicaModel {
   final NodeModel node;
   @Nullable ReplicaReport report;
@@ -27,7 +27,13 @@ final class ReplicaModel {
     this.node = node;
   }
 
+  /** Returns whether the node has a serving member. Its cache of the same cell is none. */
   boolean isServing() {
+    return answersScans() && report != null && !report.isCache();
+  }
+
+  /** Returns whether the node has a serving member or a ready cache. */
+  boolean answersScans() {
     return node.isLive && report != null && report.isServing();
   }
 
@@ -37,13 +43,9 @@ final class ReplicaModel {
   }
 
   double getScanCores() {
-    return report != null && isServing() ? report.scanCores() + hiddenScanCores : 0;
+    return report != null && answersScans() ? report.scanCores() + hiddenScanCores : 0;
   }
 
-  /** Returns the scans that are offered to a replica that has no copy yet. */
-  double getRefusedScanRate() {
-    return report != null && node.isLive && !report.isServing() ? report.scanRate() : 0;
-  }
 
   void recordReport(ReplicaReport newReport, long nowNanos) {
     report = newReport;
@@ -53,9 +55,9 @@ final class ReplicaModel {
     }
   }
 
-  /** Notes that a group includes this replica, in its placement or in an operation's target. */
+  /** Notes that a group includes this replica, in its placement, its cache set or an operation's target. */
   void markMember(long round, long nowNanos) {
-    if (lastMemberRound < round - 1 || !node.isLive || isServing()) {
+    if (lastMemberRound < round - 1 || !node.isLive || answersScans()) {
       lastHealthyNanos = nowNanos;
     }
     hasServed = isServing() || (hasServed && lastMemberRound >= round - 1);

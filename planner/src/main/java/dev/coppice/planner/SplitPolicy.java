@@ -1,5 +1,7 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
+import java.util.stream.Stream;
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.Operation.SplitCause;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
@@ -21,7 +23,8 @@ final class SplitPolicy {
 
   private final ClusterModel model;
   private final OperationTracker tracker;
-  private final CopyBudget budget;
+  private final CacheTracker caches;
+ private final CopyBudget budget;
   private final Allocator allocator;
   private int remainingSelections;
 
@@ -32,9 +35,10 @@ final class SplitPolicy {
   private int minConflictCount;
 
   SplitPolicy(
-      ClusterModel model, OperationTracker tracker, CopyBudget budget, Allocator allocator) {
+      ClusterModel model, OperationTracker tracker, CacheTracker caches, CopyBudget budget, Allocator allocator) {
     this.model = model;
     this.tracker = tracker;
+ this.caches = caches;
     this.budget = budget;
     this.allocator = allocator;
   }
@@ -46,7 +50,7 @@ final class SplitPolicy {
         model.cells.stream()
             .filter(
                 cell -> cell.getPlannedCellCount() > 1 || isOversized(cell) || isWriteBound(cell))
-            .filter(cell -> cell.canStartHandoff() && cell.members.hasLiveMajority())
+            .filter(cell -> cell.isIdle() && cell.members.hasLiveMajority())
             .sorted(
                 Comparator.comparingInt(GroupModel::getPlannedCellCount)
                     .thenComparingLong(cell -> cell.pointCount)
@@ -65,7 +69,7 @@ final class SplitPolicy {
   /** Starts a split if the cell, the budget and the labels allow it. Returns whether it did. */
   boolean trySplit(GroupModel cell, Priority priority, ClusterView view, String reason) {
     if (remainingSelections <= 0
-        || (cell.isLeaderBusy() && !cell.isAddingReadReplicas())
+        || cell.isLeaderBusy()
         || !tracker.ensureLeader(cell)) {
       return false;
     }
@@ -96,10 +100,8 @@ final class SplitPolicy {
     newCell.isPlanned = isPlanned;
     newCell.planPosition = position;
     List<ReplicaModel> voters = nodes.stream().map(node -> node.getOrCreateReplica(label)).toList();
-    List<ReplicaModel> learners =
-        selectLearners(cell, nodes).stream().map(node -> node.getOrCreateReplica(label)).toList();
-    newCell.setTarget(new Membership(voters, learners), nodes.getFirst(), newWeight);
-    newCell
+    newCell.setTarget(new Membership(voters, List.of()), nodes.getFirst(), newWeight);
+newCell
         .target
         .streamMembers()
         .forEach(member -> member.markMember(model.round, model.nowNanos));
@@ -109,7 +111,8 @@ final class SplitPolicy {
             isPlanned ? SplitCause.PLANNED : SplitCause.SIZE,
             label,
             Membership.getNodeIds(voters),
-            Membership.getNodeIds(learners));
+            /* learnerNodeIds= */ new long[0]);
+ inheritCaches(cell, newCell);
     PendingHandoff.Listener listener = isSuccess -> recordOutcome(cell, newCell, isSuccess);
     tracker.handOff(
         new PendingHandoff(cell, split, newCell, priority, listener, model.nowNanos),
@@ -181,21 +184,21 @@ final class SplitPolicy {
             cell.leaderWriteCores);
   }
 
+
   /**
-   * Returns the nodes of the new cell's read replicas. Most queries need both halves, so these are
-   * the donor's nodes: their load stays as it was, and one node can answer a whole query.
+   * Most queries need both halves, so the new cell gets caches on the donor's nodes: their load
+   * stays as it was, and one node can answer a whole query.
    */
-  private List<NodeModel> selectLearners(GroupModel donor, List<NodeModel> voterNodes) {
+  private void inheritCaches(GroupModel donor, GroupModel newCell) {
     boolean isLight = donor.scanCores <= model.loadMargin * donor.members.sumVoterCores();
-    if (donor.target.learners().isEmpty() || (isLight && donor.hasLostDemand())) {
-      return List.of();
+    if (donor.caches.isEmpty() || (isLight && donor.hasLostDemand())) {
+      return;
     }
-    return donor
-        .target
-        .streamMembers()
-        .map(member -> member.node)
-        .filter(node -> node.isEligible() && !voterNodes.contains(node))
-        .toList();
+    boolean hasIdleVoters = donor.caches.size() >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
+    Stream.concat(donor.caches.stream(), hasIdleVoters ? Stream.of() : donor.members.voters().stream())
+        .map(copy -> copy.node)
+        .filter(node -> node.isEligible() && !newCell.hasCopyOn(node))
+        .forEach(node -> caches.addCache(newCell, node));
   }
 
   /** Returns the nodes of {@code position}, unless one has failed or others are more diverse. */

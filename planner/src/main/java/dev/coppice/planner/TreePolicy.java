@@ -158,7 +158,7 @@ final class TreePolicy {
     return isWasteful
         && (history.repairBackoff.isElapsed(model.nowNanos)
             || ratio < (1 - Allocator.MIN_GAIN) * history.emptyScanRatioAtRepair)
-        && cell.members.learners().isEmpty()
+        && cell.caches.isEmpty()
         && cell.isReadyAndHealthy();
   }
 
@@ -215,7 +215,7 @@ final class TreePolicy {
         && !(model.isImporting && model.getRelativeSize(cell) < ClusterModel.SMALL_CELL_SIZE)
         && cell.leafCount >= MIN_CHECKED_LEAF_COUNT
         && model.nowNanos - cell.treeHistory.lastCheckNanos >= model.options.settleTimeNanos()
-        && (cell.members.learners().isEmpty() || cell.hasLostDemand())
+        && (cell.caches.isEmpty() || cell.hasLostDemand())
         && cell.isReadyAndHealthy();
   }
 

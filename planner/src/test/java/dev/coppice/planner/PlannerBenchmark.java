@@ -32,7 +32,7 @@ final class PlannerBenchmark {
         name,
         cluster.roundNanos.longStream().sum() / 1e10,
         cluster.roundNanos.longStream().max().orElseThrow() / 1e6,
-        cluster.countReadReplicas(),
+        cluster.countCaches(),
         cluster.findMaxUtilization());
   }
 }

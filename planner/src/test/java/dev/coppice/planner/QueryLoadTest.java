@@ -21,12 +21,12 @@ final class QueryLoadTest {
 
   @ParameterizedTest
   @CsvSource({"1, 60, 1", "2, 80, 2", "3, 100, 3"})
-  void scalesOutHotspotAndDropsReplicasAfterIt(long seed, int cellCount, int hotCellCount) {
+  void scalesOutHotspotAndDropsCachesAfterIt(long seed, int cellCount, int hotCellCount) {
     SimulatedCluster cluster = createServing(seed, cellCount);
     cluster.setHotspot(10, hotCellCount, 0.4);
     cluster.runFor(6);
     assertThat(cluster.runFor(30)).isLessThan(1.3 * MEAN_UTILIZATION);
-    assertThat(cluster.countReadReplicas()).isBetween(1, 20);
+    assertThat(cluster.countCaches()).isBetween(1, 20);
 
     cluster.clearHistory();
     cluster.runFor(330);
@@ -36,7 +36,7 @@ final class QueryLoadTest {
     cluster.runFor(300);
     assertThat(cluster.events).isEmpty();
     cluster.runFor(40);
-    assertThat(cluster.countReadReplicas()).isZero();
+    assertThat(cluster.countCaches()).isZero();
   }
 
   @ParameterizedTest
@@ -58,7 +58,7 @@ final class QueryLoadTest {
         .isLessThan(3 * SECOND / 2);
     assertThat(cluster.runFor(20)).isLessThan(1);
     for (SimulatedGroup cell : hotCells) {
-      assertThat(hotCells.getFirst().getNodes(false)).allMatch(node -> node.groups.contains(cell));
+      assertThat(hotCells.getFirst().getCacheNodes()).allMatch(node -> node.groups.contains(cell) || node.cachedCells.contains(cell));
     }
   }
 
@@ -72,7 +72,7 @@ final class QueryLoadTest {
     cluster.setHotspotOnNode(30, 0.4);
     cluster.runFor(4);
     assertThat(cluster.runFor(10)).isLessThan(0.9);
-    assertThat(cluster.countReadReplicas()).isLessThan(6 * 60);
+    assertThat(cluster.countCaches()).isLessThan(6 * 60);
   }
 
   @Test
@@ -106,23 +106,23 @@ final class QueryLoadTest {
     cell.writeRate = 0.3 * SimulatedCluster.WRITES_PER_CORE;
     cluster.setHotspot(10, 1, 0.25);
     cluster.runFor(10);
-    assertThat(cell.replicas.size()).isBetween(6, 8);
+    assertThat(cell.replicas.size() + cell.caches.size()).isBetween(6, 8);
   }
 
   @Test
-  void dropsReplicasOfOldHotspotWhileNewOneLasts() {
+  void dropsCachesOfOldHotspotWhileNewOneLasts() {
     SimulatedCluster cluster = createServing(4, 80);
     cluster.setHotspot(10, 1, 0.4);
     cluster.runFor(30);
     cluster.setHotspot(40, 1, 0.4);
     cluster.runFor(6);
     assertThat(cluster.runFor(340)).isLessThan(1.3 * MEAN_UTILIZATION);
-    assertThat(cluster.getCells().get(10).getNodes(false)).isEmpty();
+    assertThat(cluster.getCells().get(10).getCacheNodes()).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void addsFewReplicasAtOnceWhenUnevenLoadRisesEverywhere(long seed) {
+  void addsFewCachesAtOnceWhenUnevenLoadRisesEverywhere(long seed) {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 100, 600);
     List<SimulatedGroup> cells = cluster.getCells();
     var random = new SplittableRandom(seed);
@@ -189,7 +189,7 @@ final class QueryLoadTest {
 
     cluster.hotspotShare = 0;
     cluster.runFor(340);
-    assertThat(cluster.countReadReplicas()).isZero();
+    assertThat(cluster.countCaches()).isZero();
   }
 
   @ParameterizedTest
@@ -239,7 +239,7 @@ final class QueryLoadTest {
   }
 
   @Test
-  void addsMoreReplicasForRoutersThatIgnoreLoad() {
+  void addsMoreCachesForRoutersThatIgnoreLoad() {
     SimulatedCluster cluster = createServing(6, 80);
     cluster.routerResolution = 10;
     cluster.setHotspot(10, 1, 0.4);
@@ -254,7 +254,7 @@ final class QueryLoadTest {
     cluster.setHotspot(100, 5, 0.44);
     cluster.runFor(6);
     assertThat(cluster.runFor(10)).isLessThan(0.7);
-    assertThat(cluster.countReadReplicas()).isLessThan(130);
+    assertThat(cluster.countCaches()).isLessThan(130);
   }
 
   @ParameterizedTest
@@ -295,13 +295,13 @@ final class QueryLoadTest {
     cluster.runFor(6);
 
     double maxUtilization = cluster.runFor(30);
-    assertThat(cluster.countReadReplicas()).isLessThan(45);
+    assertThat(cluster.countCaches()).isLessThan(45);
     assertThatThrownBy(() -> assertThat(maxUtilization).isLessThan(1))
         .hasMessageContaining("to be less than");
   }
 
   @Test
-  void addsNoReplicasWhenEveryNodeIsEquallyOverloaded() {
+  void addsNoCachesWhenEveryNodeIsEquallyOverloaded() {
     SimulatedCluster cluster = createServing(13, 80);
     cluster.demandCores = 1.5 * CLUSTER_SIZE;
     cluster.runFor(60);
@@ -320,7 +320,7 @@ final class QueryLoadTest {
   }
 
   @Test
-  void addsNoReplicasForOneSlowNode() {
+  void addsNoCachesForOneSlowNode() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(18, 6, 24);
     cluster.demandCores = 3.6;
     cluster.runFor(30);
@@ -338,29 +338,16 @@ final class QueryLoadTest {
     cluster.nodes.values().forEach(node -> node.isStalled = true);
     cluster.setHotspot(10, 1, 0.8);
     cluster.runFor(3);
-    List<SimulatedNode> destinations = cell.getNodes(false);
+    List<SimulatedNode> destinations = cell.getCacheNodes();
     destinations.getFirst().isRunning = false;
     cluster.stepListener =
         () ->
-            assertThat(cell.getNodes(false))
+            assertThat(cell.getCacheNodes())
                 .containsAll(destinations.subList(1, destinations.size()));
     cluster.runFor(8);
     assertThat(destinations).hasSizeGreaterThan(5);
   }
 
-  @Test
-  void repeatsUrgentOrderUntilLeaderHasStartedIt() {
-    SimulatedCluster cluster = createServing(16, 80);
-    SimulatedGroup cell = cluster.getCells().get(10);
-    cluster.setHotspot(10, 1, 0.4);
-    while (cluster.events.isEmpty()) {
-      cluster.runFor(0.1);
-    }
-    assertThat(cluster.planner.findUrgentOrders(cell.leader.id))
-        .anyMatch(order -> order.groupId() == cell.id);
-    cluster.runFor(10);
-    assertThat(cluster.planner.findUrgentOrders(cell.leader.id)).isEmpty();
-  }
 
   @Test
   void leavesBalancedLoadAlone() {

@@ -1,5 +1,9 @@
 package dev.coppice.planner;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
+import dev.coppice.planner.message.Operation.SetCaches;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Stripes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,11 +74,15 @@ final class SimulatedCluster implements ClusterView {
 
   double lostOperationShare = 0.05;
 
+ long maxCacheBytes = 512 << 20;
+ boolean areCachesEnabled = true;
+
   /** Runs before every step. */
   Runnable stepListener = () -> {};
 
   private final Map<Long, Placement> placements = new LinkedHashMap<>();
-  private final Stripes stripes = new Stripes();
+  private final Map<Long, CacheSet> cacheSets = new LinkedHashMap<>();
+ private final Stripes stripes = new Stripes();
   private final List<Report> reportsInTransit = new ArrayList<>();
   private long nextLabel = Ids.FIRST_LABEL + 1;
 
@@ -184,7 +192,9 @@ final class SimulatedCluster implements ClusterView {
   void retire(SimulatedGroup group) {
     group.reconfiguration = null;
     group.replicas.forEach(replica -> replica.node.groups.remove(group));
-    groups.remove(group.id);
+    group.caches.forEach(cache -> cache.node.cachedCells.remove(group));
+ cacheSets.remove(group.id);
+ groups.remove(group.id);
     stripes.replacePlacement(placements.remove(group.id), null);
   }
 
@@ -211,8 +221,8 @@ final class SimulatedCluster implements ClusterView {
     return nodes.values().stream().mapToDouble(node -> node.utilization).max().orElseThrow();
   }
 
-  int countReadReplicas() {
-    return groups.values().stream().mapToInt(group -> group.getNodes(false).size()).sum();
+  int countCaches() {
+ return cacheSets.values().stream().mapToInt(cacheSet -> cacheSet.nodeIds().length).sum();
   }
 
   long countEvents(EventKind kind) {
@@ -262,6 +272,16 @@ final class SimulatedCluster implements ClusterView {
   }
 
   @Override
+  public Collection<CacheSet> getCacheSets() {
+    return cacheSets.values();
+  }
+
+  @Override
+  public boolean areCachesEnabled() {
+    return areCachesEnabled;
+  }
+
+  @Override
   public RoutingTree getTree() {
     return tree;
   }
@@ -275,6 +295,7 @@ final class SimulatedCluster implements ClusterView {
     nowNanos += STEP_NANOS;
     stepListener.run();
     leaders.advance();
+ cacheSets.values().forEach(this::updateCaches);
     routeQueries();
     nodes.values().forEach(this::updateNode);
     for (Report report : reportsInTransit) {
@@ -291,11 +312,49 @@ final class SimulatedCluster implements ClusterView {
         if (decision.kind() != null) {
           events.add(new Event(nowNanos, decision));
         }
-        if (random.nextDouble() >= lostOperationShare) {
+        if (decision.operation() instanceof SetCaches(long label, long[] nodeIds, long[] readyNodeIds)) {
+          cacheSets.put(label, new CacheSet(label, 0, nodeIds, readyNodeIds));
+        } else if (random.nextDouble() >= lostOperationShare) {
           leaders.deliver(decision);
         }
       }
     }
+  }
+
+  /** Lets the nodes follow {@code cacheSet}. They report a finished copy at once. */
+  private void updateCaches(CacheSet cacheSet) {
+    SimulatedGroup cell = groups.get(cacheSet.label());
+    if (cell == null) {
+      return;
+    }
+    List<SimulatedNode> listedNodes = Arrays.stream(cacheSet.nodeIds()).mapToObj(nodes::get).toList();
+    for (Replica cache : List.copyOf(cell.caches)) {
+      if (!listedNodes.contains(cache.node)) {
+        cell.caches.remove(cache);
+        cache.node.cachedCells.remove(cell);
+      } else if (nowNanos >= cache.copyEndNanos && nowNanos - STEP_NANOS < cache.copyEndNanos) {
+        cache.node.nextReportNanos = nowNanos;
+      }
+    }
+    for (SimulatedNode node : listedNodes) {
+      if (node.cachedCells.add(cell)) {
+        cell.caches.add(new Replica(node, false, node.isStalled ? Long.MAX_VALUE : leaders.computeCopyEnd(cell)));
+        leaders.copiedPointCount += cell.pointCount;
+      }
+    }
+  }
+
+  /** Returns the voters and the caches to which callers send the queries of {@code cell}. */
+  private List<Replica> findRoutedCopies(SimulatedGroup cell) {
+    CacheSet cacheSet = cacheSets.get(cell.id);
+    List<Replica> readyCaches =
+        cell.caches.stream()
+            .filter(cache -> LongArrayList.wrap(cacheSet.readyNodeIds()).contains(cache.node.id))
+            .toList();
+    boolean usesVoters = readyCaches.size() < CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
+    return Stream.concat(readyCaches.stream(), cell.replicas.stream().filter(replica -> replica.isVoter && usesVoters))
+        .filter(copy -> copy.isServing(nowNanos))
+        .toList();
   }
 
   private void routeQueries() {
@@ -313,12 +372,14 @@ final class SimulatedCluster implements ClusterView {
               * ((1 - hotspotShare) * cell.popularity / popularity
                   + hotspotShare * cell.hotspotPopularity / hotspotPopularity);
       List<Replica> replicas =
-          cell.replicas.stream().filter(replica -> replica.isServing(nowNanos)).toList();
-      for (Replica replica : replicas) {
+          findRoutedCopies(cell);
+ cell.replicas.forEach(replica -> replica.scanCores *= 2.0 / 3);
+ cell.caches.forEach(cache -> cache.scanCores *= 2.0 / 3);
+ for (Replica replica : replicas) {
         double offeredCores =
             cores * computeChoiceProbability(replica, replicas) / replica.node.speed;
         replica.node.offeredCores += offeredCores;
-        replica.scanCores += (offeredCores - replica.scanCores) / 3;
+        replica.scanCores += offeredCores / 3;
       }
     }
   }
@@ -369,8 +430,9 @@ final class SimulatedCluster implements ClusterView {
     List<ReplicaReport> reports = new ArrayList<>();
     double scanCores = 0;
     double writeRate = 0;
-    for (SimulatedGroup group : node.groups) {
-      Replica replica = group.findReplica(node);
+    for (SimulatedGroup group : Stream.concat(node.groups.stream(), node.cachedCells.stream()).distinct().toList()) {
+      boolean isCache = !node.groups.contains(group);
+      Replica replica = isCache ? group.findCache(node) : group.findReplica(node);
       if (replica.isDestroyed) {
         continue;
       }
@@ -388,7 +450,7 @@ final class SimulatedCluster implements ClusterView {
                   group.plannedCellCount,
                   group.emptyScanRatio,
                   group.unsplittablePointCount,
-                  group.maxMemberCount)
+                  0)
               : null;
       long pointCount = (long) group.pointCount;
       reports.add(
@@ -402,7 +464,7 @@ final class SimulatedCluster implements ClusterView {
               group.writeRate / WRITES_PER_CORE,
               replica.isServing(nowNanos),
               leaderReport,
-              scanRate > 0 && random.nextInt(4) == 0 ? group.coVisits : null));
+              scanRate > 0 && random.nextInt(4) == 0 ? group.coVisits : null, isCache));
     }
     double cpuUtilization =
         Math.min(1, scanCores + writeRate / WRITES_PER_CORE + random.nextDouble(0.02));
@@ -416,9 +478,8 @@ final class SimulatedCluster implements ClusterView {
             0,
             0,
             0,
-            0,
-            1);
-    // The delay is fixed per node, because reports travel over one connection and stay in order.
+            0, 1, maxCacheBytes);
+ // The delay is fixed per node, because reports travel over one connection and stay in order.
     return new Report(nowNanos + node.id % 4 * STEP_NANOS, node.id, load, reports);
   }
 }

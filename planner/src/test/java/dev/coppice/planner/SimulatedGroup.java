@@ -9,7 +9,7 @@ import java.util.List;
 
 /** A Raft group of {@link SimulatedCluster}. */
 final class SimulatedGroup {
-  /** One member. It serves once its copy has finished, unless it has been destroyed. */
+  /** One member or cache. It serves once its copy has finished, unless it has been destroyed. */
   static final class Replica {
     final SimulatedNode node;
     boolean isVoter;
@@ -30,7 +30,8 @@ final class SimulatedGroup {
 
   final long id;
   final List<Replica> replicas = new ArrayList<>();
-  final List<Long> leafIds = new ArrayList<>();
+  final List<Replica> caches = new ArrayList<>();
+ final List<Long> leafIds = new ArrayList<>();
   SimulatedNode leader;
   long term = 1;
   long placementVersion;
@@ -41,7 +42,6 @@ final class SimulatedGroup {
   int planIndex;
 
   long unsplittablePointCount;
-  int maxMemberCount;
   boolean hasIdenticalPoints;
   double emptyScanRatio;
 
@@ -76,6 +76,14 @@ final class SimulatedGroup {
       }
     }
     return null;
+  }
+
+  Replica findCache(SimulatedNode node) {
+    return caches.stream().filter(cache -> cache.node == node).findFirst().orElseThrow();
+  }
+
+  List<SimulatedNode> getCacheNodes() {
+    return caches.stream().map(cache -> cache.node).toList();
   }
 
   void addReplica(SimulatedNode node, boolean isVoter, long copyEndNanos) {

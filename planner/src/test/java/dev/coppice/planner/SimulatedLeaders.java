@@ -163,12 +163,6 @@ final class SimulatedLeaders {
   private void completeHandoff(SimulatedGroup donor) {
     if (donor.handoff instanceof Split split && cluster.random.nextDouble() >= splitAbortShare) {
       SimulatedGroup recipient = cluster.groups.get(split.newLabel());
-      if (split.learnerNodeIds().length > 0) {
-        donor.replicas.stream()
-            .map(replica -> replica.node)
-            .filter(node -> recipient.findReplica(node) == null)
-            .forEach(node -> recipient.addReplica(node, false, 0));
-      }
       cluster.publish(recipient);
       divideLeaves(donor, recipient);
       recipient.plannedCellCount = Math.max(1, donor.plannedCellCount / 2);
@@ -209,7 +203,7 @@ final class SimulatedLeaders {
     donor.writeRate *= 1 - share;
   }
 
-  private long computeCopyEnd(SimulatedGroup group) {
+  long computeCopyEnd(SimulatedGroup group) {
     return cluster.nowNanos
         + MIN_COPY_NANOS
         + (long) (group.pointCount * COPY_NANOS_PER_POINT * cluster.random.nextDouble(0.8, 1.3));

@@ -16,7 +16,8 @@ final class SimulatedNode {
   boolean isStalled;
 
   final Set<SimulatedGroup> groups = new LinkedHashSet<>();
-  long lastReportNanos;
+  final Set<SimulatedGroup> cachedCells = new LinkedHashSet<>();
+ long lastReportNanos;
   long nextReportNanos;
 
   /** How fast the node scans; 1 is the speed at which demand is given. */

@@ -109,7 +109,7 @@ public record Report(
           latency ms: p50 %.2f, p99 %.2f, p99.9 %.2f, highest one-second p99 %.2f, write p99 %.2f
           per query: %.2f cells, %,.0f vectors; %,.0f queries/s per server core, %,.0f per CPU-second
           CPU cores: node mean %.2f, node max %.2f, client %.2f
-          %,d cells, %d splits, %d merges, %d moves, %d read replica changes, %,d bytes copied
+          %,d cells, %d splits, %d merges, %d moves, %d cache changes, %,d bytes copied
         """,
         phase.name(),
         phase.achievedQps(),

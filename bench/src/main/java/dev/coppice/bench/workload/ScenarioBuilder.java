@@ -23,7 +23,7 @@ final class ScenarioBuilder {
   private static final double ALTERNATION_SECONDS = 10;
   private static final double MAX_SECONDS_BEFORE_JUMP = 10;
 
-  /** Outlasts the 310 s for which unneeded read replicas are kept. */
+  /** Outlasts the 310 s for which unneeded caches are kept. */
   private static final double MAX_COOL_DOWN_SECONDS = 340;
 
   private static final int IDENTICAL_VECTOR_COUNT = 200_000;

@@ -165,7 +165,7 @@ public final class ChaosRun {
       ClusterStatus status = client.getStatus();
       ClusterStatus.Totals totals = status.totals();
       printProgress(
-          "%d cells after %d splits, %d merges, %d moves and %d read replica changes"
+          "%d cells after %d splits, %d merges, %d moves and %d cache changes"
               .formatted(
                   status.cells().size(),
                   totals.splitCount(),

@@ -61,7 +61,7 @@ public final class Demo {
    */
   private static final double PINNED_LOAD_FACTOR_PER_NODE = 0.2;
 
-  /** Where nodes share cores, read replicas add no capacity. */
+  /** Where nodes share cores, caches add no capacity. */
   private static final double SHARED_LOAD_FACTOR = 0.3;
 
   private static final int CALIBRATION_BURST_SIZE = 512;
@@ -188,7 +188,7 @@ public final class Demo {
 
   /**
    * Returns the query rate of a hotspot, from the fastest of many short bursts of {@code queries}.
-   * The pauses keep the planner from adding read replicas before the demo starts.
+   * The pauses keep the planner from adding caches before the demo starts.
    */
   private double chooseQueryRate(CoppiceClient client, Rows queries) throws InterruptedException {
     long endNanos =

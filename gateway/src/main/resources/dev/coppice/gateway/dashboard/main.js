@@ -100,7 +100,7 @@ function renderFigures() {
     ["Nodes up", `${formatNumber(upCount)} / ${formatNumber(cluster.nodes.length)}`],
     ["Points", formatNumber(cluster.point_count)],
     ["Cells", formatNumber(cluster.cell_count)],
-    ["Read replicas", formatNumber(cluster.read_replica_count)],
+    ["Caches", formatNumber(cluster.read_replica_count)],
     ["Queries/s", formatNumber(sample?.query_rate)],
     ["Shed/s", formatNumber(sample?.shed_rate)],
     ["Failed/s", formatNumber(sample?.failed_rate)],
@@ -139,7 +139,7 @@ function renderEvents() {
     `in total: ${formatCount(totals.split_count, "split")}`,
     formatCount(totals.merge_count, "merge"),
     formatCount(totals.move_count, "move"),
-    formatCount(totals.read_replica_change_count, "read replica change"),
+    formatCount(totals.read_replica_change_count, "cache change"),
   ].join(", ");
 }
 

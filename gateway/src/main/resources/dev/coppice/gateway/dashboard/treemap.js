@@ -80,7 +80,7 @@ function drawTile(context, { cell, left, top, right, bottom }, heat) {
   }
   const lines = [cell.label, cell.state === "HEALTHY" ? formatCompact(cell.point_count) : formatState(cell)];
   if (cell.read_replicas.length > 0) {
-    lines.splice(1, 0, `+${formatCount(cell.read_replicas.length, "replica")}`);
+    lines.splice(1, 0, `+${formatCount(cell.read_replicas.length, "cache")}`);
   }
   // A label is shown in full or not at all.
   if (context.measureText(cell.label).width > width - 10) {
@@ -128,7 +128,7 @@ attachDetails(canvas, {
       `${formatNumber(cell.scan_rate)} scans/s on ${formatCount(cell.scan_cores, "core")}`,
       `Leader: ${cell.leader ?? "unknown"}`,
       `Voters: ${formatAddresses(cell.voters)}`,
-      `Read replicas: ${formatAddresses(cell.read_replicas)}`,
+      `Caches: ${formatAddresses(cell.read_replicas)}`,
     ];
   },
 });

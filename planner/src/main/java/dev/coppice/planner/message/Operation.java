@@ -22,7 +22,7 @@ public sealed interface Operation {
    * Hands at most half of a cell to a new cell, whose first voter leads. The leader declines if it
    * finds no useful predicate.
    *
-   * @param learnerNodeIds the read replicas that the new cell gets before it takes over
+   * @param learnerNodeIds empty; only release 0.6.0 gave the new cell read replicas
    */
   record Split(
       long groupId, SplitCause cause, long newLabel, long[] voterNodeIds, long[] learnerNodeIds)
@@ -50,7 +50,11 @@ public sealed interface Operation {
 
   /** Replaces the cache set of a cell. The directory's leader carries it out itself. */
   @Added
-  record SetCaches(long groupId, long[] nodeIds) implements Operation {}
+  record SetCaches(long groupId, long[] nodeIds, long[] readyNodeIds) implements Operation {
+    public SetCaches(long groupId, long[] nodeIds) {
+      this(groupId, nodeIds, new long[0]);
+    }
+  }
 
   /** Why a cell splits. */
   enum SplitCause {

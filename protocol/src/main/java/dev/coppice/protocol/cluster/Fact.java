@@ -144,9 +144,20 @@ public sealed interface Fact {
    * The nodes that keep a cache of a cell: a copy outside its Raft group. The directory writes it.
    *
    * @param nodeIds in the order of the trees through which they copy the cell and pull its entries
+   * @param readyNodeIds the part of {@code nodeIds} that has reported a copy which answers scans
    */
   @Added
-  record CacheSet(long label, long version, long[] nodeIds) implements Fact {}
+  record CacheSet(long label, long version, long[] nodeIds, long[] readyNodeIds) implements Fact {
+    /**
+     * With this many ready caches, callers do not use the voters. Those then have time for the
+     * copies, probes and writes on which all caches depend.
+     */
+    public static final int MIN_COUNT_FOR_IDLE_VOTERS = 8;
+
+    public CacheSet(long label, long version, long[] nodeIds) {
+      this(label, version, nodeIds, new long[0]);
+    }
+  }
 
   /** A node of the routing tree. The log of the cell that owns its region writes it. */
   record Region(TreeNode node) implements Fact {}

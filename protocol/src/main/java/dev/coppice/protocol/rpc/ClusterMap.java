@@ -241,6 +241,13 @@ public final class ClusterMap {
     return cacheSet == null ? NO_NODE_IDS : cacheSet.nodeIds();
   }
 
+  /** Returns a number that grows whenever the placement or the cache set of the cell changes. */
+  public long getCopiesVersion(long label) {
+    Placement placement = getPlacement(label);
+    CacheSet cacheSet = cacheSets.get(label);
+    return (placement == null ? 0 : placement.version()) + (cacheSet == null ? 0 : cacheSet.version());
+  }
+
   public @Nullable CacheSet getCacheSet(long label) {
     return cacheSets.get(label);
   }

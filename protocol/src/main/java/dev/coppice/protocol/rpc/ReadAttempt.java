@@ -36,8 +36,7 @@ final class ReadAttempt {
     holdsProxyCredit = isProxy;
     if (isProxy) {
       queue.proxyWindow.acquireCredit();
-    } else {
-      queue.readiness.recordSend(peer, sentNanos);
+    
     }
   }
 
@@ -93,7 +92,7 @@ final class ReadAttempt {
     switch (reply) {
       case SearchReply search -> updated.recordAnswer(search, nowNanos);
       case BusyReply busy when busy.isReplicaUnready() ->
-          queue.readiness.recordUnready(peer, nowNanos);
+          {}
       case BusyReply busy ->
           updated.recordRefusal(MICROSECONDS.toNanos(busy.pauseMicros()), random, nowNanos);
       // As in TCP, a loss is a sign of congestion.

@@ -33,7 +33,6 @@ final class ReadQueue {
   /** Limits the reads through proxies, which would flood replicas that are too busy to answer. */
   final CreditWindow proxyWindow = new CreditWindow();
 
-  final ReplicaReadiness readiness = new ReplicaReadiness();
 
   /** The answers since the client last connected to a replica of the group. */
   int answerCountSinceDial;
@@ -121,11 +120,8 @@ final class ReadQueue {
     return count;
   }
 
-  void recordAnswer(PeerState peer, long nowNanos) {
-    if (readiness.isProbing()) {
-      readiness.recordAnswer(peer, caller.selector.hasReadReplica(peer, groupId));
-    }
-    answerCountSinceDial++;
+  void recordAnswer(long nowNanos) {
+answerCountSinceDial++;
     answerEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
   }
 
@@ -170,8 +166,7 @@ final class ReadQueue {
   /** Returns null if no read is for {@code peer}, which may have lost its replica of the group. */
   private @Nullable ReplicaCall pollWaiter(PeerState peer, long nowNanos) {
     if (waiters.isEmpty()
-        || !readiness.isUsable(peer, nowNanos)
-        || !caller.selector.isReadFrom(this, peer, nowNanos)) {
+        || !caller.selector.isReadFrom(this, peer)) {
       return null;
     }
     boolean maySendOldest = maySend(waiters.getFirst(), peer, nowNanos);

@@ -50,10 +50,6 @@ final class ReadRouter {
     triedPeers.add(peer);
   }
 
-  /** Allows another attempt at {@code peer} in this round. */
-  void forgetAttempt(PeerState peer) {
-    triedPeers.remove(peer);
-  }
 
   void startRound() {
     triedPeers.clear();
@@ -98,7 +94,7 @@ final class ReadRouter {
     }
     if (allowsProxy
         && !selector.isConnected(replica, nowNanos)
-        && !selector.hasReadReplicas(queue.groupId)) {
+        && !selector.hasCaches(queue.groupId)) {
       if (!hasProxyCredit(nowNanos)) {
         return NoDestination.AWAIT_CREDIT;
       }
@@ -169,7 +165,7 @@ final class ReadRouter {
   private @Nullable Destination checkCredit(
       @Nullable PeerState peer, boolean isProxy, long nowNanos) {
     return peer != null
-            && (isProxy || queue.readiness.isUsable(peer, nowNanos))
+            
             && queue.getWindow(peer).hasCredit(nowNanos)
             && !call.isPastDeadline(nowNanos)
         ? new Destination(peer, isProxy)

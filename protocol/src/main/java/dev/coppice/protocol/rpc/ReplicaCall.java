@@ -241,14 +241,8 @@ final class ReplicaCall {
         noReplyCount++;
         yield true;
       }
-      case BusyReply _ -> {
-        // Probing paces only the read replicas. The node may mean another cell, from a newer map.
-        if (caller.selector.hasReadReplica(attempt.peer, queue.groupId)) {
-          router.forgetAttempt(attempt.peer);
-        }
-        yield true;
-      }
-      case RedirectReply redirect -> {
+      case BusyReply _ -> true;
+case RedirectReply redirect -> {
         caller.learnRedirect(redirect, attempt.peer.address);
         yield !isRetired();
       }
@@ -266,13 +260,13 @@ final class ReplicaCall {
         caller.fallbacks.recordFailure(attempt.peer);
         partialOutcome = chooseOutcome(reply, attempt.peer.address);
         if (!attempt.willRetry) {
-          queue.recordAnswer(attempt.peer, nowNanos);
+          queue.recordAnswer(nowNanos);
         }
         yield attempt.willRetry;
       }
       default -> {
         queue.outageStartNanos = Long.MAX_VALUE;
-        queue.recordAnswer(attempt.peer, nowNanos);
+        queue.recordAnswer(nowNanos);
         if (reply instanceof SearchReply) {
           caller.fallbacks.recordAnswer(attempt.peer, unavailableCount);
         }

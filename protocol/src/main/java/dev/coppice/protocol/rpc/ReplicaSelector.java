@@ -1,5 +1,8 @@
 package dev.coppice.protocol.rpc;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import dev.coppice.protocol.rpc.CacheRoutes.Route;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.runtime.TokenBucket;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -41,6 +44,7 @@ public final class ReplicaSelector {
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final RandomGenerator random;
+ private final CacheRoutes cacheRoutes;
 
   /** The connected replicas, and those with a credit, during one choice. */
   private final List<PeerState> connected = new ArrayList<>();
@@ -54,6 +58,7 @@ public final class ReplicaSelector {
     this.map = map;
     this.synchronizer = synchronizer;
     random = rpc.getScheduler().getRandom();
+ cacheRoutes = new CacheRoutes(rpc, map);
   }
 
   /** Returns the rendezvous hash of a group and a node, on which all callers agree. */
@@ -72,17 +77,18 @@ public final class ReplicaSelector {
   /** Returns the node's state, or null if it is unknown or unresponsive. Pings a doubtful node. */
   public @Nullable PeerState findResponsivePeer(long nodeId, long nowNanos) {
     String address = map.getAddress(nodeId);
-    if (address == null) {
-      return null;
-    }
-    PeerState peer = rpc.getPeer(address);
+    PeerState peer = address == null ? null : rpc.getPeer(address);
+ return peer != null && checkResponsive(peer, nowNanos) ? peer : null;
+  }
+
+  private boolean checkResponsive(PeerState peer, long nowNanos) {
     boolean isUnresponsive = peer.isUnresponsive(nowNanos);
     if (isUnresponsive
         || (peer.getUnansweredNanos(nowNanos) > HedgePolicy.MIN_DELAY_NANOS
             && peer.calls.isEmpty())) {
       rpc.pingPeer(peer);
     }
-    return isUnresponsive ? null : peer;
+    return !isUnresponsive;
   }
 
   /** Returns whether a request to {@code peer} needs no handshake that is worth avoiding. */
@@ -111,44 +117,66 @@ public final class ReplicaSelector {
     if (placement == null) {
       return null;
     }
-    collectPeers(queue, placement.learnerNodeIds(), triedPeers, nowNanos);
-    int connectedLearnerCount = connected.size();
-    int unconnectedLearnerCount = unconnected.size();
-    if (queue.readiness.isProbing() && !placement.hasIdleVoters()) {
+    Route route = cacheRoutes.getRoute(placement);
+    collectCaches(queue, route, triedPeers, nowNanos);
+    int connectedCacheCount = connected.size();
+    int unconnectedCacheCount = unconnected.size();
+    if (connectedCacheCount + unconnectedCacheCount == 0 || !route.hasIdleVoters()) {
       for (long nodeId : placement.voterNodeIds()) {
-        String address = map.getAddress(nodeId);
-        if (address != null) {
-          queue.readiness.recordVoter(rpc.getPeer(address));
-        }
+        collectPeer(queue, findResponsivePeer(nodeId, nowNanos), triedPeers, nowNanos);
       }
     }
-    if (connectedLearnerCount + unconnectedLearnerCount == 0
-        || !queue.readiness.shouldSkipVoters(placement, nowNanos)) {
-      collectPeers(queue, placement.voterNodeIds(), triedPeers, nowNanos);
+    boolean isHot = !route.readyPeers().isEmpty();
+    if (!isHot) {
+      preferBlockVoters(queue.groupId, nowNanos);
     }
-    preferBlockVoters(queue.groupId, nowNanos);
-    boolean isHot = placement.learnerNodeIds().length > 0;
     PeerState best = chooseCandidate(isHot ? 0 : queue.groupId, nowNanos);
     if (unconnected.isEmpty() || !mayConnect) {
       return best;
     }
     // The voters of a hot cell have no time for the handshakes of all clients.
-    int dialableCount = unconnectedLearnerCount > 0 ? unconnectedLearnerCount : unconnected.size();
     if (best == null) {
-      return chooseDialTarget(unconnected.subList(0, dialableCount));
+      return unconnectedCacheCount > 0 ? unconnected.getFirst() : chooseDialTarget(unconnected);
     }
     // Each further connection gains less, and all clients of a hot cell dial at the same time.
-    boolean hasAnswersForDial =
-        queue.answerCountSinceDial >= ANSWERS_PER_DIAL * Math.max(1, connectedLearnerCount);
-    boolean isDialAllowed =
-        isHot
-            ? unconnectedLearnerCount > 0 && (connectedLearnerCount < 2 || hasAnswersForDial)
-            : hasAnswersForDial;
-    if (isDialAllowed && (candidates.isEmpty() || best.isBusy(nowNanos))) {
+    if (queue.answerCountSinceDial >= ANSWERS_PER_DIAL * Math.max(1, connectedCacheCount)
+        && (unconnectedCacheCount > 0 || route.preferredPeers().isEmpty())
+        && (candidates.isEmpty() || best.isBusy(nowNanos))) {
       queue.answerCountSinceDial = 0;
-      connectToPeer(chooseDialTarget(unconnected.subList(0, dialableCount)), nowNanos);
+      connectToPeer(isHot ? unconnected.getFirst() : chooseDialTarget(unconnected), nowNanos);
     }
     return best;
+  }
+
+  /** Collects the connected caches that are ready, and the next one to connect to. */
+  private void collectCaches(ReadQueue queue, Route route, List<PeerState> triedPeers, long nowNanos) {
+    // The handshakes overlap with the copies.
+    for (PeerState peer : route.preferredPeers()) {
+      if (!peer.hasOpenConnection(nowNanos) && !peer.isUnresponsive(nowNanos)) {
+        connectToPeer(peer, nowNanos);
+      }
+    }
+    for (PeerState peer : route.readyPeers()) {
+      if ((unconnected.isEmpty() || isConnected(peer, nowNanos)) && checkResponsive(peer, nowNanos)) {
+        collectPeer(queue, peer, triedPeers, nowNanos);
+      }
+    }
+  }
+
+  /**
+   * Returns the caches of the cell that a coordinator on {@code localNodeId} may ask: a few ready
+   * ones, and its own. The caller must not modify the array.
+   */
+  public long[] chooseCacheNodeIds(Placement placement, long localNodeId) {
+    long[] readyNodeIds = cacheRoutes.getRoute(placement).readyNodeIds();
+    int count = Math.min(readyNodeIds.length, CacheRoutes.PREFERRED_COUNT);
+    if (!LongArrayList.wrap(map.getCacheNodeIds(placement.groupId())).contains(localNodeId) || placement.hasNode(localNodeId)
+        || LongArrayList.wrap(readyNodeIds, count).contains(localNodeId)) {
+      return count == readyNodeIds.length ? readyNodeIds : Arrays.copyOf(readyNodeIds, count);
+    }
+    long[] nodeIds = Arrays.copyOf(readyNodeIds, count + 1);
+    nodeIds[count] = localNodeId;
+    return nodeIds;
   }
 
   /** Returns the cell's striped voter, or null if it has none. */
@@ -184,7 +212,7 @@ public final class ReplicaSelector {
   /** Returns the preferred replica among the usable ones, or null if the group needs them all. */
   @Nullable PeerState findAffinePeer(long groupId, long nowNanos) {
     Placement placement = map.getPlacement(groupId);
-    if (placement == null || placement.learnerNodeIds().length > 0) {
+    if (placement == null || hasCaches(groupId)) {
       return null;
     }
     PeerState affine = null;
@@ -207,7 +235,7 @@ public final class ReplicaSelector {
     if (placement == null) {
       return;
     }
-    for (long[] nodeIds : List.of(placement.voterNodeIds(), placement.learnerNodeIds())) {
+    for (long[] nodeIds : List.of(placement.voterNodeIds(), cacheRoutes.getRoute(placement).readyNodeIds())) {
       for (long nodeId : nodeIds) {
         String address = map.getAddress(nodeId);
         if (address != null) {
@@ -235,23 +263,21 @@ public final class ReplicaSelector {
     return true;
   }
 
-  boolean hasReadReplicas(long groupId) {
+  boolean hasCaches(long groupId) {
     Placement placement = map.getPlacement(groupId);
-    return placement != null && placement.learnerNodeIds().length > 0;
+    return placement != null && !cacheRoutes.getRoute(placement).readyPeers().isEmpty();
   }
 
-  boolean hasReadReplica(PeerState peer, long groupId) {
-    Placement placement = map.getPlacement(groupId);
-    return placement != null && containsPeer(placement.learnerNodeIds(), peer);
-  }
 
   /** Returns whether {@code peer} has a replica that the reads of {@code queue} should use. */
-  boolean isReadFrom(ReadQueue queue, PeerState peer, long nowNanos) {
+  boolean isReadFrom(ReadQueue queue, PeerState peer) {
     Placement placement = map.getPlacement(queue.groupId);
-    return placement != null
-        && (containsPeer(placement.voterNodeIds(), peer)
-            ? !queue.readiness.shouldSkipVoters(placement, nowNanos)
-            : containsPeer(placement.learnerNodeIds(), peer));
+    if (placement == null) {
+      return false;
+    }
+    Route route = cacheRoutes.getRoute(placement);
+    return route.readyPeers().contains(peer)
+        || (!route.hasIdleVoters() && containsPeer(placement.voterNodeIds(), peer));
   }
 
   private boolean containsPeer(long[] nodeIds, PeerState peer) {
@@ -272,21 +298,18 @@ public final class ReplicaSelector {
     }
   }
 
-  private void collectPeers(
-      ReadQueue queue, long[] nodeIds, List<PeerState> triedPeers, long nowNanos) {
-    for (long nodeId : nodeIds) {
-      PeerState peer = findResponsivePeer(nodeId, nowNanos);
-      if (peer == null || triedPeers.contains(peer)) {
-        continue;
-      }
-      if (!isConnected(peer, nowNanos)) {
-        unconnected.add(peer);
-        continue;
-      }
-      connected.add(peer);
-      if (queue.getWindow(peer).hasCredit(nowNanos) && queue.readiness.isUsable(peer, nowNanos)) {
-        candidates.add(peer);
-      }
+  private void collectPeer(
+      ReadQueue queue, @Nullable PeerState peer, List<PeerState> triedPeers, long nowNanos) {
+    if (peer == null || triedPeers.contains(peer)) {
+      return;
+    }
+    if (!isConnected(peer, nowNanos)) {
+      unconnected.add(peer);
+      return;
+    }
+    connected.add(peer);
+    if (queue.getWindow(peer).hasCredit(nowNanos)) {
+      candidates.add(peer);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.status;
 
+import dev.coppice.protocol.codec.Added;
 /**
  * A node's load over its last report interval. Rates are per second.
  *
@@ -8,6 +9,7 @@ package dev.coppice.protocol.status;
  * @param shedRate the queries and scans that the node refused as overloaded
  * @param capacityCores the cores that the planner may count on; less than {@code coreCount} if the
  *     node shares them
+ * @param maxCacheBytes the memory that caches of hot cells may take; 0 from release 0.6.0
  */
 public record NodeLoad(
     int coreCount,
@@ -19,7 +21,7 @@ public record NodeLoad(
     double queryP99Millis,
     long storedPointCount,
     long storedBytes,
-    double capacityCores) {
+    double capacityCores, @Added long maxCacheBytes) {
   /** Returns the CPU time as a share of {@code capacityCores}. */
   public double getCapacityUtilization() {
     return cpuUtilization * coreCount / capacityCores;

@@ -1,5 +1,6 @@
 package dev.coppice.server.directory;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -86,7 +87,9 @@ public final class Directory implements StateMachine {
         countChange(placement);
         map.publishFacts(List.of(placement));
         hasRetiredCell |= placement.isRetired();
-      }
+ } else if (fact instanceof CacheSet cacheSet && map.isNewer(cacheSet)) {
+ countChange(cacheSet);
+}
     }
     if (!update.facts().isEmpty()) {
       var facts = new ArrayList<>(update.facts());
@@ -120,13 +123,12 @@ public final class Directory implements StateMachine {
     return false;
   }
 
-  /** A new voter is a learner while it copies, which only the group's last decision reveals. */
-  private boolean isChangingVoters(long groupId) {
-    return events.reversed().stream()
-        .filter(event -> event.groupId() == groupId)
-        .findFirst()
-        .filter(event -> event.kind() == EventKind.MOVE || event.kind() == EventKind.REPAIR)
-        .isPresent();
+
+  private void countChange(CacheSet cacheSet) {
+    int changeCount = Math.abs(cacheSet.nodeIds().length - map.getCacheNodeIds(cacheSet.label()).length);
+    totals =
+        new ClusterStatus.Totals(
+            totals.splitCount(), totals.mergeCount(), totals.moveCount(), totals.readReplicaChangeCount() + changeCount);
   }
 
   /** Counts outcomes, because a leader may decline an order. */
@@ -134,22 +136,18 @@ public final class Directory implements StateMachine {
     Placement old = map.getPlacement(placement.groupId());
     boolean isSplit = old == null && placement.groupId() != Ids.FIRST_LABEL;
     long newVoterCount = 0;
-    long learnerChangeCount = 0;
+    
     if (old != null && !placement.isRetired()) {
       newVoterCount =
           Arrays.stream(placement.voterNodeIds())
               .filter(id -> !LongArrayList.wrap(old.voterNodeIds()).contains(id))
               .count();
-      learnerChangeCount =
-          isChangingVoters(placement.groupId())
-              ? 0
-              : Math.abs(placement.learnerNodeIds().length - old.learnerNodeIds().length);
-    }
+      }
     totals =
         new ClusterStatus.Totals(
             totals.splitCount() + (isSplit ? 1 : 0),
             totals.mergeCount() + (placement.isRetired() ? 1 : 0),
             totals.moveCount() + newVoterCount,
-            totals.readReplicaChangeCount() + learnerChangeCount);
+            totals.readReplicaChangeCount() );
   }
 }

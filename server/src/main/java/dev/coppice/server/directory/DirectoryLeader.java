@@ -152,7 +152,7 @@ public final class DirectoryLeader implements LeaderRole {
     return new ReportReply(
         MapServer.createSmallDelta(directory.map, report.mapVersion()),
         !completelyReportedNodeIds.contains(nodeId),
-        plannerRunner.findUrgentOrders(nodeId),
+        /* orders= */ List.of(),
         status.getHealth(),
         context.caches().departureCounter().advanceCursor());
   }
@@ -347,8 +347,8 @@ public final class DirectoryLeader implements LeaderRole {
       return;
     }
     for (Decision decision : decisions) {
-      if (decision.operation() instanceof SetCaches(long label, long[] nodeIds)) {
-        setCaches(label, nodeIds);
+      if (decision.operation() instanceof SetCaches order) {
+ setCaches(order);
       } else {
         context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
       }
@@ -362,6 +362,11 @@ public final class DirectoryLeader implements LeaderRole {
 
   /** Publishes {@code nodeIds} as the cache set of a cell, once all nodes know caches. */
   public void setCaches(long label, long[] nodeIds) {
+    setCaches(new SetCaches(label, nodeIds));
+  }
+
+  private void setCaches(SetCaches order) {
+    long label = order.groupId();
     CacheSet previous =
         Stream.of(
                 proposedCacheSets.get(label),
@@ -371,8 +376,8 @@ public final class DirectoryLeader implements LeaderRole {
             .max(Comparator.comparingLong(CacheSet::version))
             .orElse(new CacheSet(label, 0, new long[0]));
     if (directory.map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
-        && !Arrays.equals(previous.nodeIds(), nodeIds)) {
-      var cacheSet = new CacheSet(label, previous.version() + 1, nodeIds);
+        && !(Arrays.equals(previous.nodeIds(), order.nodeIds()) && Arrays.equals(previous.readyNodeIds(), order.readyNodeIds()))) {
+ var cacheSet = new CacheSet(label, previous.version() + 1, order.nodeIds(), order.readyNodeIds());
       proposedCacheSets.put(label, cacheSet);
       addPendingFact(cacheSet);
     }

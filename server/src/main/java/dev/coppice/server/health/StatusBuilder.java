@@ -158,7 +158,7 @@ final class StatusBuilder {
         new ClusterStatus.CellCounts(
             cells.size(),
             (int) cells.stream().filter(cell -> cell.load().leafCount() > 0).count(),
-            cells.stream().mapToInt(cell -> cell.placement().learnerNodeIds().length).sum(),
+            cells.stream().mapToInt(cell -> getNonVoterNodeIds(cell.placement()).length).sum(),
             cells.stream().mapToLong(cell -> cell.load().pointCount()).sum(),
             !cells.isEmpty() && cells.stream().allMatch(Group::hasLoad)),
         view.pendingOperationCount(),
@@ -340,7 +340,7 @@ final class StatusBuilder {
       for (long nodeId : group.placement().voterNodeIds()) {
         replicaCounts.addTo(nodeId, 1);
       }
-      for (long nodeId : group.placement().learnerNodeIds()) {
+      for (long nodeId : getNonVoterNodeIds(group.placement())) {
         replicaCounts.addTo(nodeId, 1);
       }
       leaderCounts.addTo(group.load().leaderNodeId(), 1);
@@ -403,7 +403,7 @@ final class StatusBuilder {
             : null,
         getAddresses(placement.voterNodeIds()),
         getAddresses(placement.demotedNodeIds()),
-        getAddresses(placement.learnerNodeIds()),
+        getAddresses(getNonVoterNodeIds(placement)),
         load.scanRate(),
         load.scanCores(),
         load.writeRate());
@@ -426,6 +426,14 @@ final class StatusBuilder {
       }
     }
     return owners.build();
+  }
+
+  /** Returns the nodes of the group's caches, and then those of its learners. */
+  private long[] getNonVoterNodeIds(Placement placement) {
+    long[] cacheNodeIds = map.getCacheNodeIds(placement.groupId());
+    return cacheNodeIds.length == 0
+        ? placement.learnerNodeIds()
+        : LongStream.concat(Arrays.stream(cacheNodeIds), Arrays.stream(placement.learnerNodeIds())).distinct().toArray();
   }
 
   private List<String> getAddresses(long[] nodeIds) {

@@ -194,11 +194,7 @@ public final class LoadReporter {
                 if (reply.health() != null) {
                   health.updateClusterHealth(reply.health());
                 }
-                reply
-                    .orders()
-                    .forEach(
-                        order -> context.sendToNode(context.nodeId(), new OperationOrder(order)));
-              }
+                }
               if (!(outcome.reply() instanceof ReportReply reply) || reply.needsCompleteReport()) {
                 filter.requireCompleteReport();
               }

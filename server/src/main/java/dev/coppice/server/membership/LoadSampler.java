@@ -79,7 +79,7 @@ final class LoadSampler {
   private final CoVisitSampler coVisitSampler;
   private final RateTable rates = new RateTable();
   private final Long2ObjectMap<Rates> ratesByGroupId = new Long2ObjectOpenHashMap<>();
-  private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1);
+  private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0);
   private final MovingAverage steadyWeight = new MovingAverage(0, STEADY_WINDOW_NANOS);
   private final MovingAverage weightedMessageNanos = new MovingAverage(0, STEADY_WINDOW_NANOS);
   private double scanRate;
@@ -181,8 +181,7 @@ final class LoadSampler {
             latencies[0],
             latencies[1],
             streamCells().mapToLong(cell -> cell.getPoints().getRowCount()).sum(),
-            store.getSegments().getTotalBytes(),
-            capacityCores);
+            store.getSegments().getTotalBytes(), capacityCores, context.tuning().getMaxCacheBytes());
   }
 
   private Stream<Cell> streamCells() {

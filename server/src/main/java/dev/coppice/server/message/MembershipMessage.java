@@ -91,8 +91,7 @@ public sealed interface MembershipMessage extends NodeMessage {
    * The map delta that the reporting node lacks.
    *
    * @param delta null if it is large. The node then fetches it from any node that has it.
-   * @param orders urgent orders that the node has not carried out. An overloaded node may be slow
-   *     to accept the directory's connection, whereas the report's connection is known to work.
+   * @param orders empty; only release 0.6.0 repeated its orders of read replicas here
    * @param departureCursor issued after the report arrived; null from release 0.6.0
    */
   record ReportReply(

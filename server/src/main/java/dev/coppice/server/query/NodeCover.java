@@ -25,8 +25,8 @@ final class NodeCover {
   private static final double AFFINITY_SAVING = 0.8;
 
   /**
-   * After this many replicas, a round of attempts goes on with the voters alone. A cell can have
-   * hundreds of read replicas, and those that are not ready tend to be so together.
+   * After this many replicas, a round of attempts goes on with the voters alone. Caches that are not
+   * ready tend to be so together.
    */
   private static final int MAX_TRIED_COUNT = 2;
 
@@ -94,7 +94,7 @@ final class NodeCover {
       if (placement != null) {
         addHosts(read, placement.voterNodeIds(), hosts);
         if (read.triedPeers.size() < MAX_TRIED_COUNT) {
-          addHosts(read, placement.learnerNodeIds(), hosts);
+          addHosts(read, selector.chooseCacheNodeIds(placement, context.nodeId()), hosts);
         }
       }
       hostsByRead.add(hosts);
@@ -184,7 +184,7 @@ final class NodeCover {
     best.addRead(read);
   }
 
-  /** Returns null for a cell with read replicas, whose load needs all of them. */
+  /** Returns null for a cell with caches, whose load needs all of them. */
   private @Nullable Assignment findAffineHost(long label, List<Assignment> hosts) {
     Assignment affine = null;
     PeerState striped = selector.findStripedPeer(label);

@@ -527,7 +527,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     for (double lowerBound : missingCells.values()) {
       exactWithinDistance = Math.min(exactWithinDistance, lowerBound);
     }
-    Placement homePlacement = context.map().getPlacement(homeLabel);
+    
     queryNanos += Math.max(0, addresses.size() - 1) * CostClass.MESSAGE_NANOS;
     Admission.Feedback feedback = createFeedback(/* isRefused= */ false);
     listener.onReply(
@@ -541,7 +541,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             vectorsScanned,
             context.map().getVersion(),
             homeLabel,
-            homePlacement == null ? 0 : homePlacement.version(),
+            context.map().getCopiesVersion(homeLabel),
             feedback.pauseMicros(),
             feedback.congestion(),
             feedback.isOverloaded(),

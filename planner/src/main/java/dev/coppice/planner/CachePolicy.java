@@ -1,0 +1,244 @@
+package dev.coppice.planner;
+
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * Gives the cells of an overloaded node all the caches that their forecast demand needs, in one
+ * step. It drops them a cooldown after that demand has halved, or when a hotter cell needs their
+ * memory.
+ *
+ * <p>A node is overloaded two load margins above the mean, and caches are added until the demand
+ * fits within one margin. The difference is the hysteresis.
+ */
+final class CachePolicy {
+  /**
+   * A cache serves this many times what it spends on applying the writes. Beyond that count it is
+   * cheaper to let callers move the nodes' other queries away.
+   */
+  private static final double MIN_SCAN_TO_WRITE_RATIO = 2;
+
+  private final ClusterModel model;
+  private final CacheTracker caches;
+  private final CopyBudget budget;
+  private final Allocator allocator;
+  private double totalForecastCores;
+  private double totalSteadyCores;
+
+  CachePolicy(ClusterModel model, CacheTracker caches, CopyBudget budget, Allocator allocator) {
+    this.model = model;
+    this.caches = caches;
+    this.budget = budget;
+    this.allocator = allocator;
+  }
+
+  void planAdditions() {
+    model.nodes.forEach(this::updateOverload);
+    totalForecastCores = model.cells.stream().mapToDouble(cell -> cell.forecastCores).sum();
+    totalSteadyCores = model.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
+    // Copies in flight come first, because they have a claim on their destinations' room.
+    List<GroupModel> candidates =
+        model.cells.stream()
+            .filter(this::isCacheable)
+            .filter(cell -> cell.hasUnreadyCache() || hasOverloadedNode(cell))
+            .sorted(
+                Comparator.<GroupModel, Boolean>comparing(cell -> !cell.hasUnreadyCache())
+                    .thenComparingDouble(cell -> -cell.forecastCores))
+            .limit(allocator.getSelectionLimit())
+            .toList();
+    Set<GroupModel> examinedCells = new HashSet<>();
+    for (GroupModel cell : candidates) {
+      if (!examinedCells.contains(cell)) {
+        var group =
+            new CacheGroup(
+                model, cell, other -> isCacheable(other) && !examinedCells.contains(other));
+        boolean isDue = isHotspot(group) || isOverloadSustained(cell);
+        if (cell.hasUnreadyCache() || isDue) {
+          examinedCells.addAll(group.cells);
+          planGroup(group, isDue);
+        }
+      }
+    }
+  }
+
+  void planRemovals() {
+    for (GroupModel cell : model.cells) {
+      if (cell.caches.isEmpty()) {
+        cell.provisionedCores = 0;
+        cell.surplusTimer.reset();
+      } else {
+        planRemoval(cell);
+      }
+    }
+  }
+
+  private void updateOverload(NodeModel node) {
+    node.plannedCores = node.offeredCores;
+    // A noisy report less than half a margin below the limit does not end an overload.
+    node.isOverloadLasting =
+        isOverloaded(node)
+            || (node.isOverloadLasting
+                && node.offeredCores
+                    > (model.getLimitUtilization() - model.loadMargin / 2) * node.getCores());
+    node.isOverloadSustained =
+        node.overloadTimer.update(
+            node.isOverloadLasting, model.nowNanos, 2 * model.options.retryIntervalNanos());
+  }
+
+  private boolean isOverloaded(NodeModel node) {
+    return node.plannedCores > model.getLimitUtilization() * node.getCores();
+  }
+
+  private boolean isCacheable(GroupModel cell) {
+    return cell.forecastCores >= ClusterModel.MIN_USEFUL_CORES
+        && cell.lastPlacedRound == model.round
+        && cell.members.hasLiveMajority();
+  }
+
+  private boolean hasOverloadedNode(GroupModel cell) {
+    return cell.streamCopies().anyMatch(copy -> isOverloaded(copy.node));
+  }
+
+  /** A hotspot is a group whose share of all demand has doubled. */
+  private boolean isHotspot(CacheGroup group) {
+    GroupModel first = group.cells.getFirst();
+    double steadyCores = group.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
+    return group.demandCores * totalSteadyCores > 2 * steadyCores * totalForecastCores
+        && (first.hasUnreadyCache()
+            || first.streamCopies().anyMatch(copy -> isOverloadedBy(copy.node, group)));
+  }
+
+  /** A stall doubles the cost of all of a node's cells, so the group has to dominate its load. */
+  private boolean isOverloadedBy(NodeModel node, CacheGroup group) {
+    double groupCores =
+        group.cells.stream()
+            .filter(cell -> cell.hasCopyOn(node))
+            .mapToDouble(cell -> node.getOrCreateReplica(cell.id).getScanCores())
+            .sum();
+    return isOverloaded(node)
+        && (2 * groupCores >= node.offeredCores
+            || node.offeredCores > 2 * model.getLimitUtilization() * node.getCores());
+  }
+
+  /**
+   * Any other excess can be noise, uneven placement or the cost of copies. It has to last, and gets
+   * few copies at a time, because they would add to it.
+   */
+  private boolean isOverloadSustained(GroupModel cell) {
+    return budget.isNearlyUnused()
+        && model.meanUtilization < 1
+        && cell.streamCopies()
+            .anyMatch(copy -> copy.node.isOverloadSustained && isOverloaded(copy.node));
+  }
+
+  private void planGroup(CacheGroup group, boolean mayAdd) {
+    group.withdrawDemand();
+    double utilization = model.getTargetUtilization();
+    // Waiting clients reveal their demand gradually, and further caches join the running copy.
+    boolean needsMargin = group.cells.getFirst().hasUnreadyCache();
+    if (mayAdd && !group.fitsUtilization(needsMargin ? utilization : model.getLimitUtilization())) {
+      addCaches(group, utilization);
+    }
+    group.assignDemand(utilization);
+  }
+
+  private void addCaches(CacheGroup group, double utilization) {
+    Set<GroupModel> changedCells = new LinkedHashSet<>();
+    double maxNodeCount = group.demandCores / (MIN_SCAN_TO_WRITE_RATIO * group.writeCores);
+    for (NodeModel node : new CacheDestinations(model, budget, group, utilization).rankNodes()) {
+      if (group.fitsUtilization(utilization) || group.getNodes().size() >= maxNodeCount) {
+        break;
+      }
+      if (tryCacheGroup(group, node, changedCells)) {
+        group.addNode(node);
+      }
+    }
+    for (GroupModel cell : changedCells) {
+      cell.provisionedCores = Math.max(cell.provisionedCores, cell.getServableCores());
+      cell.surplusTimer.reset();
+      caches.recordEvent(cell, EventKind.ADD_READ_REPLICA, describeAddition(group, cell));
+    }
+  }
+
+  /** Gives {@code node} a copy of every cell of {@code group}, unless it lacks the memory. */
+  private boolean tryCacheGroup(CacheGroup group, NodeModel node, Set<GroupModel> changedCells) {
+    List<GroupModel> cells = group.findMissingCells(node);
+    if (!tryFreeMemory(node, cells.stream().mapToLong(cell -> cell.byteCount).sum(), group)) {
+      return false;
+    }
+    for (GroupModel cell : cells) {
+      node.plannedCores += cell.writeCores;
+      caches.addCache(cell, node);
+      changedCells.add(cell);
+    }
+    return true;
+  }
+
+  /** Evicts caches that have lost their demand, the one with the least recent demand first. */
+  private boolean tryFreeMemory(NodeModel node, long byteCount, CacheGroup group) {
+    var idleCells = new ArrayList<>(node.cachedCells);
+    idleCells.removeIf(cell -> !cell.hasLostDemand() || group.cells.contains(cell));
+    if (byteCount - idleCells.stream().mapToLong(cell -> cell.byteCount).sum()
+        > node.getFreeCacheBytes()) {
+      return false;
+    }
+    idleCells.sort(Comparator.comparingDouble(cell -> cell.steadyCores));
+    while (byteCount > node.getFreeCacheBytes()) {
+      GroupModel cell = idleCells.removeFirst();
+      caches.removeCaches(cell, cache -> cache.node.equals(node));
+    }
+    return true;
+  }
+
+  private String describeAddition(CacheGroup group, GroupModel cell) {
+    return String.format(
+        Locale.ROOT,
+        "The cell's %.0f scans/s need %.2f cores, and %.2f with their trend and the cells that"
+            + " share its queries, at a mean load of %.0f%%. It gets a total of %d caches.",
+        cell.scanRate,
+        cell.scanCores,
+        group.demandCores,
+        100 * model.meanUtilization,
+        cell.caches.size());
+  }
+
+  private void planRemoval(GroupModel cell) {
+    cell.provisionedCores = Math.max(cell.provisionedCores, cell.steadyCores);
+    int cacheCount = cell.caches.size();
+    int voterCount = cell.members.voters().size();
+    boolean isSurplus =
+        cell.hasLostDemand()
+            || cell.scanCores < (voterCount + cacheCount) * ClusterModel.MIN_USEFUL_CORES / 4;
+    if (!cell.surplusTimer.update(isSurplus, model.nowNanos, model.options.cooldownNanos())) {
+      return;
+    }
+    // The demand that is left gets its part of the copies, and one to two margins of each.
+    double demandCores = Math.max(cell.scanCores, cell.steadyCores);
+    double coresPerCopy =
+        Math.clamp(
+            cell.provisionedCores / (voterCount + cacheCount),
+            model.loadMargin,
+            2 * model.loadMargin);
+    int keptCount =
+        Math.clamp((long) Math.ceil(demandCores / coresPerCopy) - voterCount, 0, cacheCount - 1);
+    caches.removeCaches(cell, cell.caches.subList(keptCount, cacheCount)::contains);
+    caches.recordEvent(
+        cell,
+        EventKind.DROP_READ_REPLICA,
+        String.format(
+            Locale.ROOT,
+            "The cell needs %.2f cores, down from %.2f, and keeps %d of %d caches.",
+            demandCores,
+            cell.provisionedCores,
+            keptCount,
+            cacheCount));
+    cell.provisionedCores = demandCores;
+    cell.surplusTimer.reset();
+  }
+}

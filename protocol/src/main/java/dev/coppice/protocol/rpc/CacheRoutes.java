@@ -1,0 +1,99 @@
+package dev.coppice.protocol.rpc;
+
+import dev.coppice.protocol.cluster.Fact.CacheSet;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The caches of each cell, in the order in which one process uses them. The order is a hash of the
+ * process and the node. So callers spread evenly, each needs few connections, and those outlast a
+ * change of the set or a split.
+ */
+final class CacheRoutes {
+  /** The caches that a caller uses before its load requires more. */
+  static final int PREFERRED_COUNT = 4;
+
+  /**
+   * @param preferredPeers the first of all caches, including those that still copy the cell
+   * @param readyNodeIds the nodes of {@code readyPeers}
+   */
+  record Route(List<PeerState> preferredPeers, List<PeerState> readyPeers, long[] readyNodeIds) {
+    static final Route EMPTY = new Route(List.of(), List.of(), new long[0]);
+
+    boolean hasIdleVoters() {
+      return readyPeers.size() >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
+    }
+  }
+
+  private final Rpc rpc;
+  private final ClusterMap map;
+  private final Long2ObjectMap<Route> routesByLabel = new Long2ObjectOpenHashMap<>();
+  private @Nullable Long salt;
+  private long mergeCount;
+
+  CacheRoutes(Rpc rpc, ClusterMap map) {
+    this.rpc = rpc;
+    this.map = map;
+  }
+
+  /** During an upgrade from 0.6.0, the read replicas of that release stand in for caches. */
+  Route getRoute(Placement placement) {
+    CacheSet cacheSet = map.getCacheSet(placement.groupId());
+    long[] nodeIds =
+        cacheSet != null
+            ? cacheSet.nodeIds()
+            : map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
+                ? placement.learnerNodeIds()
+                : Route.EMPTY.readyNodeIds();
+    if (nodeIds.length == 0) {
+      return Route.EMPTY;
+    }
+    if (mergeCount != map.getMergeCount()) {
+      mergeCount = map.getMergeCount();
+      routesByLabel.clear();
+    }
+    Route route = routesByLabel.get(placement.groupId());
+    if (route == null) {
+      long[] readyNodeIds = sortNodeIds(cacheSet == null ? nodeIds : cacheSet.readyNodeIds());
+      route =
+          new Route(
+              getPeers(sortNodeIds(nodeIds), PREFERRED_COUNT),
+              getPeers(readyNodeIds, readyNodeIds.length),
+              readyNodeIds);
+      routesByLabel.put(placement.groupId(), route);
+    }
+    return route;
+  }
+
+  private long[] sortNodeIds(long[] nodeIds) {
+    if (salt == null) {
+      salt = rpc.getScheduler().getRandom().nextLong();
+    }
+    long processSalt = salt;
+    return Arrays.stream(nodeIds)
+        .filter(nodeId -> map.getAddress(nodeId) != null)
+        .boxed()
+        .sorted(Comparator.comparingLong(nodeId -> HashCommon.murmurHash3(nodeId ^ processSalt)))
+        .mapToLong(Long::longValue)
+        .toArray();
+  }
+
+  private List<PeerState> getPeers(long[] nodeIds, int maxCount) {
+    var peers = new ArrayList<PeerState>();
+    for (long nodeId : nodeIds) {
+      String address = map.getAddress(nodeId);
+      if (address != null && peers.size() < maxCount) {
+        peers.add(rpc.getPeer(address));
+      }
+    }
+    return peers;
+  }
+}
