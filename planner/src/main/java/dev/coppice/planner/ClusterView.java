@@ -25,8 +25,8 @@ public interface ClusterView {
   /** Returns false while a node of an earlier release, which has no caches, may remain. */
   boolean areCachesEnabled();
 
-  RoutingTree getTree();
+  RoutingTree getTree(int collectionId);
 
-  /** Returns a cell label that has never been used, or 0 if none is available right now. */
+  /** Returns a cell number that has never been used, or 0 if none is available right now. */
   long allocateLabel();
 }

@@ -117,7 +117,7 @@ public final class Planner {
    * Runs the policies, in the order of {@link Priority}: the first one to choose a group locks it.
    */
   private void runPolicies(ClusterView view) {
-    tracker.startRound(view.getTree());
+    tracker.startRound(view);
     model.removeReleasedCells();
     membershipPolicy.planRepairs();
     cacheTracker.startRound();
@@ -132,8 +132,8 @@ public final class Planner {
  if (view.areCachesEnabled()) {
  membershipPolicy.planLearnerRemovals();
 }
-    mergePolicy.planMerges(view.getTree());
-    treePolicy.planTreeChanges(view.getTree());
+    mergePolicy.planMerges(view);
+    treePolicy.planTreeChanges(view);
     movePolicy.planMoves();
     movePolicy.planLeaderTransfers(view);
     churnPolicy.planChurn(view);

@@ -4,6 +4,7 @@ import dev.coppice.protocol.cluster.Fact.CacheSet;
 import java.util.stream.Stream;
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.Operation.SplitCause;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -91,7 +92,8 @@ final class SplitPolicy {
             .map(voter -> voter.node)
             .sorted(Comparator.comparingInt(node -> node.cellLeaderCount))
             .toList();
-    long label = nodes.isEmpty() ? 0 : view.allocateLabel();
+    long cellNumber = nodes.isEmpty() ? 0 : view.allocateLabel();
+    long label = cellNumber == 0 ? 0 : Ids.createLabel(Ids.getCollectionId(cell.id), cellNumber);
     if (label == 0) {
       cell.setTarget(cell.target, cell.leader, oldWeight);
       return false;

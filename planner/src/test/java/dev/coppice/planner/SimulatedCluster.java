@@ -18,6 +18,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.cluster.Stripes;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.protocol.status.NodeLoad;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -186,7 +187,7 @@ final class SimulatedCluster implements ClusterView {
 
   void publish(SimulatedGroup group) {
     Placement placement = group.createPlacement();
- stripes.replacePlacement(placements.put(group.id, placement), placement);
+    stripes.replacePlacement(placements.put(group.id, placement), placement);
   }
 
   void retire(SimulatedGroup group) {
@@ -282,7 +283,7 @@ final class SimulatedCluster implements ClusterView {
   }
 
   @Override
-  public RoutingTree getTree() {
+  public RoutingTree getTree(int collectionId) {
     return tree;
   }
 
