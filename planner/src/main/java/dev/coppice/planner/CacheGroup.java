@@ -60,8 +60,12 @@ final class CacheGroup {
         .toList();
   }
 
-  /** Returns the nodes that answer the first cell's queries, in the order of its cache set. */
-  List<NodeModel> getNodes() {
+  int getCopyCount() {
+    return voterNodes.size() + cacheNodes.size();
+  }
+
+  /** Returns the nodes that answer the first cell's queries. */
+  private List<NodeModel> getNodes() {
     var nodes = new ArrayList<>(cacheNodes);
     if (cacheNodes.size() < CacheSet.MIN_COUNT_FOR_IDLE_VOTERS) {
       nodes.addAll(voterNodes);

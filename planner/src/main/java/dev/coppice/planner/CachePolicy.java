@@ -24,7 +24,13 @@ final class CachePolicy {
    */
   private static final double MIN_SCAN_TO_WRITE_RATIO = 2;
 
-  private final ClusterModel model;
+  /** A demand of this many times the provisioned one exceeds the noise of the reports. */
+ private static final double MIN_GROWTH = 1.1;
+
+ /** A ramp of a minute keeps a share this far above its mean over the settle time. */
+ private static final double MIN_SHARE_GROWTH = 1.5;
+
+ private final ClusterModel model;
   private final CacheTracker caches;
   private final CopyBudget budget;
   private final Allocator allocator;
@@ -105,11 +111,18 @@ final class CachePolicy {
     return cell.streamCopies().anyMatch(copy -> isOverloaded(copy.node));
   }
 
-  /** A hotspot is a group whose share of all demand has doubled. */
+  /**
+   * A hotspot is a group whose share of all demand has grown quickly, or whose demand has outgrown its
+   * caches. One that returns to its caches is none.
+   */
   private boolean isHotspot(CacheGroup group) {
     GroupModel first = group.cells.getFirst();
     double steadyCores = group.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
-    return group.demandCores * totalSteadyCores > 2 * steadyCores * totalForecastCores
+    boolean hasGrown =
+        first.caches.isEmpty()
+            ? group.demandCores * totalSteadyCores > MIN_SHARE_GROWTH * steadyCores * totalForecastCores
+            : first.forecastCores > MIN_GROWTH * first.provisionedCores;
+    return hasGrown
         && (first.hasUnreadyCache()
             || first.streamCopies().anyMatch(copy -> isOverloadedBy(copy.node, group)));
   }
@@ -152,7 +165,7 @@ final class CachePolicy {
     Set<GroupModel> changedCells = new LinkedHashSet<>();
     double maxNodeCount = group.demandCores / (MIN_SCAN_TO_WRITE_RATIO * group.writeCores);
     for (NodeModel node : new CacheDestinations(model, budget, group, utilization).rankNodes()) {
-      if (group.fitsUtilization(utilization) || group.getNodes().size() >= maxNodeCount) {
+      if (group.fitsUtilization(utilization) || group.getCopyCount() + 1 > maxNodeCount) {
         break;
       }
       if (tryCacheGroup(group, node, changedCells)) {

@@ -197,8 +197,10 @@ final class GroupModel {
             });
     members.voters().forEach(voter -> voter.isDemoted = false);
     members = newMembers;
-    if (reconfiguration == null) {
-target = newMembers;
+    // The first placement of a split's new cell may lack voters that the order names.
+    if (reconfiguration == null
+        && !(isReceiving() && handoff != null && handoff.message instanceof Split)) {
+      target = newMembers;
     }
   }
 

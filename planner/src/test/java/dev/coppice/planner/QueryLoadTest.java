@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static dev.coppice.planner.SimulatedCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,18 +87,15 @@ final class QueryLoadTest {
     assertThat(cluster.runFor(10)).isLessThan(0.9);
   }
 
-  /** An expected failure; see journal/hotspot-fails-requests.md. */
   @Test
-  void relievesANodeWhose250CellsAreOffered32Cores() {
+ void relievesANodeWhose250CellsAreOffered32Cores() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 80, 6700);
     cluster.demandCores = 40;
     cluster.runFor(5);
     cluster.setHotspotOnNode(30, 0.8);
     cluster.runFor(8);
-    double maxUtilization = cluster.runFor(2);
-    assertThatThrownBy(() -> assertThat(maxUtilization).as("highest utilization").isLessThan(1))
-        .hasMessageContaining("highest utilization");
-  }
+    assertThat(cluster.runFor(2)).isLessThan(1);
+}
 
   @Test
   void keepsRepeatedWritesCheaperThanScans() {
@@ -348,6 +346,103 @@ final class QueryLoadTest {
     assertThat(destinations).hasSizeGreaterThan(5);
   }
 
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void staysAheadOfARampOnThousandNodes(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 1000, 640);
+    cluster.demandCores = 130;
+    cluster.runFor(10);
+    long startNanos = cluster.nowNanos;
+    cluster.stepListener =
+        () -> cluster.setHotspot(100, 1, 0.4 * (cluster.nowNanos - startNanos) / (60 * SECOND));
+
+    assertThat(cluster.runFor(60)).isLessThan(1);
+    assertThat(cluster.countCaches()).isLessThan(180);
+  }
+
+  @Test
+  void publishesOnlyFinishedCopiesAsReadyAndReplacesAStalledOne() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(16, 100, 60);
+    cluster.demandCores = 20;
+    cluster.runFor(10);
+    cluster.nodes.values().forEach(node -> node.isStalled = node.id % 2 == 0);
+    cluster.setHotspot(10, 1, 0.5);
+    cluster.runFor(5);
+    CacheSet first = cluster.getCacheSets().iterator().next();
+    long[] stalledNodeIds = Arrays.stream(first.nodeIds()).filter(id -> id % 2 == 0).toArray();
+    assertThat(first.readyNodeIds()).isNotEmpty().doesNotContain(stalledNodeIds);
+
+    cluster.nodes.values().forEach(node -> node.isStalled = false);
+    cluster.runFor(20);
+
+    CacheSet second = cluster.getCacheSets().iterator().next();
+    assertThat(second.nodeIds()).startsWith(first.readyNodeIds()).doesNotContain(stalledNodeIds);
+    assertThat(second.readyNodeIds()).isEqualTo(second.nodeIds());
+    assertThat(cluster.runFor(5)).isLessThan(0.8);
+  }
+
+  @Test
+  void evictsIdleCachesWhenANewHotspotNeedsTheirMemory() {
+    SimulatedCluster cluster = createServing(19, 80);
+    cluster.maxCacheBytes = 264L * SimulatedCluster.MAX_CELL_SIZE * 4 / 5;
+    cluster.stepListener =
+        () -> assertThat(cluster.nodes.values()).allMatch(node -> node.cachedCells.size() <= 1);
+    for (int cellIndex : new int[] {10, 40, 70}) {
+      cluster.setHotspot(cellIndex, 1, 0.5);
+      cluster.runFor(10);
+      assertThat(cluster.runFor(5)).isLessThan(1);
+    }
+  }
+
+  @Test
+  void newPlannerKeepsTheCaches() {
+    SimulatedCluster cluster = createServing(20, 80);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(20);
+    cluster.clearHistory();
+    cluster.replacePlanner(true, PlannerOptions.createDefault());
+
+    assertThat(cluster.runFor(60)).isLessThan(1);
+    assertThat(cluster.events).isEmpty();
+  }
+
+  @Test
+  void dropsTheCachesOfAnAbortedSplit() {
+    SimulatedCluster cluster = createServing(21, 80);
+    SimulatedGroup cell = cluster.getCells().get(10);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(10);
+    cluster.clearHistory();
+    cell.hasIdenticalPoints = true;
+    cell.pointCount = 1.1 * SimulatedCluster.MAX_CELL_SIZE;
+    cluster.runFor(10);
+
+    assertThat(cluster.getCacheSets()).hasSizeGreaterThan(1);
+    assertThat(cluster.countCaches()).isEqualTo(cell.caches.size());
+  }
+
+  @Test
+  void replacesReadReplicasOfAnEarlierReleaseOnceCachesAreEnabled() {
+    SimulatedCluster cluster = createServing(22, 80);
+    cluster.areCachesEnabled = false;
+    SimulatedGroup cell = cluster.getCells().get(10);
+    cluster.nodes.values().stream()
+        .filter(node -> !node.groups.contains(cell))
+        .limit(4)
+        .forEach(node -> cell.addReplica(node, /* isVoter= */ false, 0));
+    cluster.publish(cell);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(30);
+    assertThat(cell.getNodes(false)).hasSize(4);
+    assertThat(cluster.getCacheSets()).isEmpty();
+
+    cluster.areCachesEnabled = true;
+    cluster.runFor(20);
+
+    assertThat(cell.getNodes(false)).isEmpty();
+    assertThat(cluster.runFor(10)).isLessThan(1);
+  }
 
   @Test
   void leavesBalancedLoadAlone() {

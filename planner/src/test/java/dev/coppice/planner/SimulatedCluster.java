@@ -311,7 +311,7 @@ final class SimulatedCluster implements ClusterView {
       roundNanos.add(System.nanoTime() - startNanos);
       for (Decision decision : decisions) {
         if (decision.kind() != null) {
-          events.add(new Event(nowNanos, decision));
+          events.add(new Event(nowNanos, decision)); 
         }
         if (decision.operation() instanceof SetCaches(long label, long[] nodeIds, long[] readyNodeIds)) {
           cacheSets.put(label, new CacheSet(label, 0, nodeIds, readyNodeIds));
