@@ -4,7 +4,10 @@ import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
@@ -20,6 +23,7 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.status.RecoveryReport;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -125,7 +129,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<SearchResult> search(Query query) {
-    return startSearch(query, scheduler.nanoTime());
+    return startSearch(bindQuery(query), scheduler.nanoTime());
   }
 
   public CompletableFuture<SearchResult> searchById(
@@ -139,18 +143,28 @@ public final class ClientCore {
                       () ->
                           new CoppiceException(
                               ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)));
-              Query query = createQuery.apply(pointVector.clone());
+              BoundQuery query = bindQuery(createQuery.apply(pointVector.clone()));
               CompletableFuture<SearchResult> search = startSearch(query, startNanos);
-              return Arrays.equals(query.vector(), pointVector)
-                  ? search.thenApply(result -> QueryPoint.includeInResult(id, query.k(), result))
+              return Arrays.equals(query.query().vector(), pointVector)
+                  ? search.thenApply(
+                      result -> QueryPoint.includeInResult(id, Payloads.NONE, query, result))
                   : search;
             });
   }
 
-  private CompletableFuture<SearchResult> startSearch(Query query, long startNanos) {
+  private BoundQuery bindQuery(Query query) {
     Limits.checkSearch(query.vector(), query.k(), getSettings().dimension());
     Limits.checkMaxDistance(query.maxDistance());
-    return searchSender.search(query, computeDeadline(startNanos, query.timeout()));
+    CollectionRecord collection = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
+    return BoundQuery.create(query, collection.spec().id(), collection.fields().declared());
+  }
+
+  private CompletableFuture<SearchResult> startSearch(BoundQuery query, long startNanos) {
+    return searchSender.search(query, computeDeadline(startNanos, query.query().timeout()));
+  }
+
+  Duration getTimeout() {
+    return timeout;
   }
 
   private long computeDeadline(long startNanos, @Nullable Duration requestTimeout) {
@@ -166,8 +180,38 @@ public final class ClientCore {
 
   public CompletableFuture<@Nullable Void> upsert(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
-    Limits.checkPoints(ids, vectors, getSettings().dimension());
-    return writeSender.write(new PointBatch(ids, vectors), identity, writeCaller, createDeadline());
+    return upsert(new PointBatch(ids, vectors), identity, writeCaller);
+  }
+
+  /** The payloads must be normalized. */
+  public CompletableFuture<@Nullable Void> upsert(
+      PointBatch points, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
+    Limits.checkPoints(points.ids(), points.vectors(), getSettings().dimension());
+    Limits.checkPayloadSizes(points.ids(), points.vectors(), points.payloads());
+    return writeSender.write(points, null, identity, writeCaller, createDeadline());
+  }
+
+  /**
+   * Merges normalized payloads into those of distinct ids, and adds absent ones to {@code
+   * missingIds}.
+   */
+  public CompletableFuture<@Nullable Void> updatePayloads(
+      PointBatch updates,
+      @Nullable WriteIdentity identity,
+      WriteCaller writeCaller,
+      LongSet missingIds) {
+    Limits.checkPointCount(updates.ids().length);
+    Limits.checkPayloadSizes(updates.ids(), updates.vectors(), updates.payloads());
+    if (updates.vectors().length > 0 || updates.payloads().size() != updates.ids().length) {
+      throw Limits.createInvalidArgument(
+          "a payload update needs one payload per id, and no vectors");
+    }
+    return writeSender.write(
+        updates,
+        new WriteSender.Conditional(null, missingIds),
+        identity,
+        writeCaller,
+        createDeadline());
   }
 
   public CompletableFuture<@Nullable Void> delete(long[] ids, @Nullable WriteIdentity identity) {
@@ -177,7 +221,8 @@ public final class ClientCore {
   public CompletableFuture<@Nullable Void> delete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPointCount(ids.length);
-    return writeSender.write(PointBatch.createDelete(ids), identity, writeCaller, createDeadline());
+    return writeSender.write(
+        PointBatch.createDelete(ids), null, identity, writeCaller, createDeadline());
   }
 
   /** Runs {@code sendParts}, whose writes for {@code writeCaller} all count as starting now. */

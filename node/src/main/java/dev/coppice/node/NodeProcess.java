@@ -25,6 +25,7 @@ import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.loop.QueryThreads;
 import dev.coppice.server.membership.AddressProbe;
 import dev.coppice.server.message.NodeMessage;
+import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.FatalErrorLog;
 import dev.coppice.server.runtime.HeapTrimmer;
 import dev.coppice.server.runtime.Linux;
@@ -41,6 +42,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
@@ -284,6 +286,11 @@ public final class NodeProcess implements AutoCloseable {
         return CompletableFuture.failedFuture(
             new CoppiceException(ErrorCode.UNAVAILABLE, "the node is stopping or rejoining"));
       }
+    }
+
+    @Override
+    public String describeCounter(String name) {
+      return Counter.valueOf(name.toUpperCase(Locale.ROOT)).getDescription();
     }
 
     @Override

@@ -19,8 +19,7 @@ import dev.coppice.protocol.message.AdminMessage.StatusReply;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.LookupMessage.ExportRequest;
-import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.LookupMessage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
@@ -33,6 +32,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.repair.RepairService;
 import dev.coppice.repair.eviction.EvictionService;
+import dev.coppice.server.cache.CacheManager;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.confirmation.OwnerReadBarriers;
@@ -47,10 +47,12 @@ import dev.coppice.server.health.MeasuredWrite;
 import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.health.StatusSurvey;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.lookup.ShardReader;
 import dev.coppice.server.loop.OwnerServices;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.message.CacheMessage;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
@@ -93,7 +95,6 @@ import dev.coppice.server.storage.Disk;
 import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
 import dev.coppice.server.write.ShardMemory;
-import dev.coppice.server.write.ShardReader;
 import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -124,6 +125,7 @@ final class NodeServices implements GroupFactory {
   private final ProbeResponder probeResponder;
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
+  private final CacheManager caches;
   private final MapServer mapServer;
   private final Purger purger;
   final EvictionService eviction;
@@ -158,21 +160,21 @@ final class NodeServices implements GroupFactory {
             context.caches().recentWrites());
     cellWriter = new CellWriter(context, replicas.getContacts());
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
-    var scanScheduler =
-        new ScanScheduler(
-            context,
-            new ScanConfirmer(context, new OwnerReadBarriers(replicas)),
-            replicas.getScrubber()::removeUsers);
+    var confirmer = new ScanConfirmer(context, new OwnerReadBarriers(replicas));
+    var scanScheduler = new ScanScheduler(context, confirmer, replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
     coordinator = new QueryCoordinator(context, scanService, admission);
-    probeResponder = new ProbeResponder(context, replicas.getProbeStates());
+    probeResponder = new ProbeResponder(replicas.getProbeStates());
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     purger = new Purger(replicas);
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
+    caches =
+        new CacheManager(
+            replicas, snapshotServer, confirmer, this::createCell, reporter::scheduleReport);
     eviction = new EvictionService(context, store, replicas, this::dispatchRequest, onEvicted);
     repair = new RepairService(context, store, self, replicas, eviction);
     health.setSiblingAddressSupplier(eviction::getSiblingAddresses);
@@ -190,6 +192,7 @@ final class NodeServices implements GroupFactory {
                   replicas.onPlacementChanged(placement);
                 }
               }
+              caches.onMapChanged(facts);
               // An operator can then start a node on the data that is set aside, to export it.
               if (!eviction.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
                 store.saveMapChange(facts);
@@ -243,12 +246,22 @@ final class NodeServices implements GroupFactory {
   public StateMachine createMachine(long groupId, byte[] metadata, List<PointStore> stores) {
     CollectionSpec collection = context.map().getCollectionOf(groupId);
     if (Ids.isCell(groupId)) {
-      return new Cell(
-          context, collection, groupId, metadata, stores, replicas.getScrubber()::removeUsers);
+      return createCell(context, groupId, metadata, stores);
     }
     return Ids.isShard(groupId)
         ? new IdShard(context, collection, Ids.getShardIndex(groupId), metadata, stores)
         : new Directory(context, metadata);
+  }
+
+  private Cell createCell(
+      NodeContext cellContext, long label, byte[] metadata, List<PointStore> stores) {
+    return new Cell(
+        cellContext,
+        context.map().getCollectionOf(label),
+        label,
+        metadata,
+        stores,
+        replicas.getScrubber()::removeUsers);
   }
 
   @Override
@@ -303,8 +316,7 @@ final class NodeServices implements GroupFactory {
       case RelayedWrite relayed ->
           context.caller().relayRequest(relayed.nodeId(), relayed.write(), request);
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
-      case GetRequest get -> shardReader.getPoint(get, request);
-      case ExportRequest export -> shardReader.exportPage(export, request);
+      case LookupMessage lookup -> shardReader.handleRequest(lookup, request);
       // It follows the eviction check, because an evicted seed's map names groups that are gone.
       case JoinRequest join ->
           request.reply(new JoinReply(self, MapServer.createJoinDelta(context.map())));
@@ -316,10 +328,11 @@ final class NodeServices implements GroupFactory {
       case DrainRequest drain -> callDirectory(drain, DIRECTORY_TIMEOUT_NANOS, request::reply);
       case HandoffReadiness readiness ->
           request.reply(
-              HandoffWarmUp.answerProbe(readiness, replicas.getServing(readiness.label())));
+              HandoffWarmUp.answerProbe(readiness, replicas.getServingCopy(readiness.label())));
       case PrepareGroup prepare -> replicas.getFounder().prepareGroup(prepare, request);
       case GroupInquiry inquiry -> replicas.getFounder().answerInquiry(inquiry, request);
       case CreateGroup create -> replicas.bootstrapGroup(create.placement());
+      case CacheMessage cache -> caches.handleRequest(cache, request);
       case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
@@ -365,6 +378,7 @@ final class NodeServices implements GroupFactory {
     replicas.getSoleVoterCheck().tick();
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());
     replicas.tick();
+    caches.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());

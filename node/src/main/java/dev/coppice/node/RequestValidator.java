@@ -14,7 +14,8 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
-import dev.coppice.protocol.message.LookupMessage.ExportRequest;
+import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
+import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
@@ -63,6 +64,7 @@ final class RequestValidator {
         Limits.checkSearchRequest(search.vector(), search.k(), settings.dimension());
         Limits.checkTimeout(search.timeoutMillis());
         Limits.checkMaxDistance(search.maxDistance());
+        Limits.checkMaxCellCount(search.getOptions().maxCellCount(), search.allowPartial());
         if (search.demandCount() < 0 || search.demandCount() > Limits.MAX_DEMAND_COUNT) {
           throw Limits.createInvalidArgument(
               "demandCount=%d is outside the range 0 to %d"
@@ -71,10 +73,14 @@ final class RequestValidator {
       }
       case WriteRequest write -> checkWrite(write, settings);
       case RelayedWrite relayed -> checkWrite(relayed.write(), settings);
-      case ExportRequest export
-          when export.shardIndex() < 0 || export.shardIndex() >= settings.shardCount() ->
+      case GetPointsRequest get when get.ids().length > Limits.MAX_IDS_PER_SHARD_GET ->
           throw Limits.createInvalidArgument(
-              "shardIndex=%d does not exist".formatted(export.shardIndex()));
+              "the request has %d ids; the limit is %d"
+                  .formatted(get.ids().length, Limits.MAX_IDS_PER_SHARD_GET));
+      case ShardLookup lookup
+          when lookup.shardIndex() < 0 || lookup.shardIndex() >= settings.shardCount() ->
+          throw Limits.createInvalidArgument(
+              "shardIndex=%d does not exist".formatted(lookup.shardIndex()));
       case PartitionRequest partition -> checkPartition(partition, settings);
       default -> {}
     }
@@ -90,6 +96,17 @@ final class RequestValidator {
     Limits.checkPointCount(write.ids().length);
     if (write.vectors().length > 0) {
       Limits.checkPoints(write.ids(), write.vectors(), settings.dimension());
+    }
+    Limits.checkPayloadSizes(write.ids(), write.vectors(), write.payloads());
+    for (int row = 0; row < write.payloads().size(); row++) {
+      byte[] payload = write.getPayload(row);
+      if (!Arrays.equals(payload, Limits.normalizePayload(write.ids()[row], payload))) {
+        throw Limits.createInvalidArgument(
+            "the payload of row=%d is not normalized".formatted(row));
+      }
+    }
+    if (write.deleteCondition() != null && !write.isDelete()) {
+      throw Limits.createInvalidArgument("only a delete may have a condition");
     }
     var distinctIds = new LongOpenHashSet(write.ids());
     if (distinctIds.isEmpty()

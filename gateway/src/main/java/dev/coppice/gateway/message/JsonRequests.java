@@ -14,13 +14,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the JSON request bodies. An invalid body throws a {@link CoppiceException}. */
 public final class JsonRequests {
   private static final List<String> POINT_FIELDS = List.of("id", "vector");
   private static final List<String> SEARCH_FIELDS =
-      List.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance");
+      Stream.concat(
+              Stream.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance"),
+              SearchOptionFields.NAMES.stream())
+          .toList();
 
   private JsonRequests() {}
 
@@ -132,8 +136,11 @@ public final class JsonRequests {
     private double maxDistance = Double.POSITIVE_INFINITY;
     private @Nullable Duration timeout;
 
+    private final SearchOptionFields options;
+
     SearchFields(JsonReader reader) {
       this.reader = reader;
+      options = new SearchOptionFields(reader);
     }
 
     Search read(String name) {
@@ -141,7 +148,8 @@ public final class JsonRequests {
       if ((vector == null) == (id == null)) {
         throw createInvalidArgument("a search needs exactly one of the fields 'vector' and 'id'");
       }
-      return new Search(vector, id == null ? 0 : id, k, allowPartial, timeout, maxDistance);
+      return new Search(
+          vector, id == null ? 0 : id, k, allowPartial, timeout, maxDistance, options.toOptions());
     }
 
     private void readField(String field) {
@@ -152,11 +160,12 @@ public final class JsonRequests {
         case "allow_partial" -> allowPartial = reader.readBoolean(field);
         case "timeout_ms" ->
             timeout = Duration.ofMillis(reader.readInteger(field, 1, Limits.MAX_TIMEOUT_MILLIS));
-        default -> {
+        case "vector" -> {
           var components = new FloatArrayList(64);
           reader.readVector(components);
           vector = components.toFloatArray();
         }
+        default -> options.readField(field);
       }
     }
   }

@@ -2,12 +2,26 @@ package dev.coppice.protocol.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
+import dev.coppice.payload.Payloads;
+import java.util.List;
+
 /** The limits on requests, and the checks that clients and nodes both apply. */
 public final class Limits {
   public static final int MAX_DIMENSION = 4096;
   public static final int MAX_K = 10_000;
   public static final int MAX_POINTS_PER_REQUEST = 100_000;
   public static final int MAX_COMPONENTS_PER_REQUEST = 12 << 20;
+
+  /** For the vectors and payloads together. With the ids, such a request fits a frame. */
+  public static final int MAX_POINT_BYTES_PER_REQUEST = Float.BYTES * MAX_COMPONENTS_PER_REQUEST;
+
+  /** A node looks these up in one turn of its event loop. A client divides a larger get. */
+  public static final int MAX_IDS_PER_SHARD_GET = 1024;
+
+  public static final int MAX_SCROLL_LIMIT = 10_000;
   public static final int MAX_TIMEOUT_MILLIS = 60_000;
 
   /** The most queries that one request may report as demand. */
@@ -90,6 +104,43 @@ public final class Limits {
     }
   }
 
+  /** Throws a {@link CoppiceException} unless there is a payload per id, or none, and all fit. */
+  public static void checkPayloadSizes(long[] ids, float[] vectors, List<byte[]> payloads) {
+    checkPayloadCount(ids, payloads);
+    long byteCount = (long) Float.BYTES * vectors.length + countBytes(payloads);
+    if (byteCount > MAX_POINT_BYTES_PER_REQUEST) {
+      throw new CoppiceException(
+          ErrorCode.TOO_LARGE,
+          "the request has %d bytes of vectors and payloads; the limit is %d"
+              .formatted(byteCount, MAX_POINT_BYTES_PER_REQUEST));
+    }
+  }
+
+  public static void checkPayloadCount(long[] ids, List<byte[]> payloads) {
+    if (!payloads.isEmpty() && payloads.size() != ids.length) {
+      throw createInvalidArgument(
+          "there are %d payloads for %d ids".formatted(payloads.size(), ids.length));
+    }
+  }
+
+  /** Returns the total length of {@code payloads}. */
+  public static long countBytes(List<byte[]> payloads) {
+    long byteCount = 0;
+    for (byte[] payload : payloads) {
+      byteCount += payload.length;
+    }
+    return byteCount;
+  }
+
+  /** Returns the normalized payload of {@code id}, or throws a {@link CoppiceException}. */
+  public static byte[] normalizePayload(long id, byte[] json) {
+    try {
+      return Payloads.normalize(json);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument("id=%s: %s".formatted(Long.toUnsignedString(id), e.getMessage()));
+    }
+  }
+
   public static void checkPointCount(int pointCount) {
     if (pointCount > MAX_POINTS_PER_REQUEST) {
       throw new CoppiceException(
@@ -102,6 +153,25 @@ public final class Limits {
   public static void checkMaxDistance(double maxDistance) {
     if (!(maxDistance >= 0)) {
       throw createInvalidArgument("max_distance=%s must be at least 0".formatted(maxDistance));
+    }
+  }
+
+  /** Throws a {@link CoppiceException} unless {@code filter} is valid for these fields. */
+  public static Condition bindFilter(Filter filter, Fields fields) {
+    try {
+      return filter.bind(fields);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** {@code maxCellCount} is 0 for no limit. */
+  public static void checkMaxCellCount(int maxCellCount, boolean allowPartial) {
+    if (maxCellCount < 0) {
+      throw createInvalidArgument("max_cells=%d must be at least 1".formatted(maxCellCount));
+    }
+    if (maxCellCount > 0 && !allowPartial) {
+      throw createInvalidArgument("max_cells=%d needs allow_partial".formatted(maxCellCount));
     }
   }
 

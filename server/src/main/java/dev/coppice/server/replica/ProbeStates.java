@@ -3,6 +3,7 @@ package dev.coppice.server.replica;
 import dev.coppice.raft.ProbeState;
 import dev.coppice.server.replica.restart.InstanceCheck;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProbeStates {
   private final Map<Long, ProbeState> statesByLabel = new ConcurrentHashMap<>();
+  private final Set<Long> cachedLabels = ConcurrentHashMap.newKeySet();
   private final InstanceCheck instanceCheck;
 
   ProbeStates(InstanceCheck instanceCheck) {
@@ -27,6 +29,19 @@ public final class ProbeStates {
   /** A process that has another instance has no state. The next Raft batch stops it. */
   public @Nullable ProbeState findState(long label) {
     return instanceCheck.hasOtherInstance() ? null : statesByLabel.get(label);
+  }
+
+  /** Returns whether the node has a cache of the cell, whose reads a pull confirms. */
+  public boolean isCached(long label) {
+    return cachedLabels.contains(label);
+  }
+
+  void setCached(long label, boolean isCached) {
+    if (isCached) {
+      cachedLabels.add(label);
+    } else {
+      cachedLabels.remove(label);
+    }
   }
 
   void storeState(long label, @Nullable ProbeState state) {

@@ -1,10 +1,11 @@
 package dev.coppice.server.replica.snapshot;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentStorage;
 import dev.coppice.index.StoreManifest;
-import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
@@ -18,6 +19,7 @@ import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceReply;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceRequest;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.MemberIds;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
@@ -34,7 +36,10 @@ import java.util.Arrays;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves snapshots to new and lagging replicas: from this node's files, or as it receives them. */
+/**
+ * Serves snapshots to caches, and to new and lagging replicas: from this node's files, or as it
+ * receives them.
+ */
 public final class SnapshotServer {
   /** Bounds the files that copies keep from being deleted. */
   private static final int MAX_SESSION_COUNT = 8;
@@ -61,6 +66,10 @@ public final class SnapshotServer {
     final @Nullable PinnedImage pinned;
     final @Nullable SnapshotRelay relay;
     final long[] fileIds;
+
+    /** Holds the files of a pinned snapshot. */
+    final @Nullable SegmentStorage storage;
+
     long receiverNodeId;
     long lastUseNanos;
 
@@ -69,10 +78,19 @@ public final class SnapshotServer {
 
     long nextSendNanos;
 
-    Session(@Nullable PinnedImage pinned, @Nullable SnapshotRelay relay, long[] fileIds) {
+    Session(
+        @Nullable PinnedImage pinned,
+        @Nullable SnapshotRelay relay,
+        long[] fileIds,
+        @Nullable SegmentStorage storage) {
+      this.storage = storage;
       this.pinned = pinned;
       this.relay = relay;
       this.fileIds = fileIds;
+    }
+
+    MemorySegment mapFile(long fileId) {
+      return requireNonNull(storage).map(fileId);
     }
   }
 
@@ -102,13 +120,10 @@ public final class SnapshotServer {
     if (tree == null || tree.includes(message.nodeId())) {
       tree = startTree(replica);
     }
-    NodeRecord node = context.map().getNode(message.nodeId());
-    String machineId =
-        node == null || node.machineId().isEmpty() ? "node " + message.nodeId() : node.machineId();
     long sourceNodeId =
         tree.addReceiver(
             message.nodeId(),
-            machineId,
+            SnapshotTree.getMachineId(context.map(), message.nodeId()),
             chooseVoter(replica.getRaft(), message.nodeId()),
             context.nanoTime());
     request.reply(new SnapshotSourceReply(sourceNodeId, replica.isPacedCopy(message.nodeId())));
@@ -141,16 +156,29 @@ public final class SnapshotServer {
     Replica replica = replicas.getServing(message.groupId());
     SnapshotFetch fetch = replicas.findSnapshotFetch(message.groupId());
     if (replica != null && replica.getRaft().getAppliedIndex() >= message.minIndex()) {
-      offerFiles(replica, message.nodeId(), request);
+      offerCopy(replica, message.nodeId(), request);
     } else if (fetch != null && message.allowsRelay()) {
-      fetch.awaitRelay(relay -> offerRelay(relay, message, request));
+      offerFetch(fetch, message.minIndex(), request);
     } else {
       request.reply(replicas.createRedirect(message.groupId()));
     }
   }
 
-  private void offerFiles(Replica replica, long receiverNodeId, Request request) {
-    var pinned = new PinnedImage(replica.getMachine());
+  /** Offers the snapshot that {@code fetch} receives, if its index is at least {@code minIndex}. */
+  public void offerFetch(SnapshotFetch fetch, long minIndex, Request request) {
+    fetch.awaitRelay(
+        relay -> {
+          if (relay == null || relay.offer.metadata().index() < minIndex) {
+            request.reply(replicas.createRedirect(fetch.getGroupId()));
+          } else {
+            offerRelay(relay, request);
+          }
+        });
+  }
+
+  /** Pins the state of {@code copy}, and offers it. */
+  public void offerCopy(GroupCopy copy, long receiverNodeId, Request request) {
+    var pinned = new PinnedImage(copy.getMachine());
     long[] fileIds = pinned.getImage().getFileIds();
     long[] holderNodeIds =
         sessions.values().stream()
@@ -164,17 +192,14 @@ public final class SnapshotServer {
           "the node already serves %d snapshots".formatted(holderNodeIds.length));
       return;
     }
-    long[] fileSizes = Arrays.stream(fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray();
-    var session = new Session(pinned, null, fileIds);
+    SegmentStorage storage = copy.getSegmentStorage();
+    long[] fileSizes =
+        Arrays.stream(fileIds).map(fileId -> storage.map(fileId).byteSize()).toArray();
+    var session = new Session(pinned, null, fileIds, storage);
     session.receiverNodeId = receiverNodeId;
     double stagingNanosPerByte = (double) STAGING_COPY_NANOS / Arrays.stream(fileSizes).sum();
-    session.nanosPerByte = () -> replica.getMachine().isStaging() ? stagingNanosPerByte : 0;
-    sendOffer(
-        session,
-        replica.getRaft().getPersistentState().snapshot(),
-        pinned.getImage(),
-        fileSizes,
-        request);
+    session.nanosPerByte = () -> copy.getMachine().isStaging() ? stagingNanosPerByte : 0;
+    sendOffer(session, copy.getSnapshotMetadata(), pinned.getImage(), fileSizes, request);
   }
 
   /** One receiver with a slow disk or link can hold all regular sessions for minutes. */
@@ -185,16 +210,12 @@ public final class SnapshotServer {
             && Arrays.stream(holderNodeIds).distinct().count() < holderNodeIds.length);
   }
 
-  private void offerRelay(@Nullable SnapshotRelay relay, SnapshotRequest message, Request request) {
-    if (relay == null || relay.offer.metadata().index() < message.minIndex()) {
-      request.reply(replicas.createRedirect(message.groupId()));
-      return;
-    }
+  private void offerRelay(SnapshotRelay relay, Request request) {
     relay.retain();
     SnapshotOffer offer = relay.offer;
     context.counters().increment(Counter.SNAPSHOTS_RELAYED);
     sendOffer(
-        new Session(null, relay, offer.image().getFileIds()),
+        new Session(null, relay, offer.image().getFileIds(), null),
         offer.metadata(),
         offer.image(),
         offer.fileSizes(),
@@ -212,9 +233,7 @@ public final class SnapshotServer {
     sessions.put(sessionId, session);
     request.reply(new SnapshotOffer(sessionId, metadata, image, fileSizes));
     for (StoreManifest store : image.stores()) {
-      context
-          .counters()
-          .add(Counter.COPIED_BYTES, (long) Float.BYTES * store.bufferedVectors().length);
+      context.counters().add(Counter.COPIED_BYTES, store.getBufferedContentBytes());
     }
     if (fileSizes.length == 0) {
       closeSession(new SnapshotRelease(sessionId, false));
@@ -231,7 +250,7 @@ public final class SnapshotServer {
     long fileBytes =
         session.relay != null
             ? session.relay.getFileSize(message.fileId())
-            : mapFile(message.fileId()).byteSize();
+            : session.mapFile(message.fileId()).byteSize();
     if (message.offset() == fileBytes) {
       sendChunk(session, new byte[0], request); // The request only renews the session.
       return;
@@ -242,7 +261,7 @@ public final class SnapshotServer {
       return;
     }
     long nowNanos = context.nanoTime();
-    long byteCount = sliceChunk(message).byteSize();
+    long byteCount = sliceChunk(session, message).byteSize();
     double bytesPerNano = BYTES_PER_SECOND_PER_CORE * context.workers().getCoreCount() / 1e9;
     long slotNanos = Math.max(nowNanos, nextSendNanos);
     nextSendNanos = slotNanos + (long) (byteCount / bytesPerNano);
@@ -254,7 +273,8 @@ public final class SnapshotServer {
             sendNanos - nowNanos,
             () -> {
               if (findSession(message, request) != null) {
-                sendChunk(session, sliceChunk(message).toArray(ValueLayout.JAVA_BYTE), request);
+                sendChunk(
+                    session, sliceChunk(session, message).toArray(ValueLayout.JAVA_BYTE), request);
               }
             });
   }
@@ -302,12 +322,8 @@ public final class SnapshotServer {
     return session;
   }
 
-  private MemorySegment sliceChunk(ChunkRequest message) {
-    MemorySegment rest = mapFile(message.fileId()).asSlice(message.offset());
+  private MemorySegment sliceChunk(Session session, ChunkRequest message) {
+    MemorySegment rest = session.mapFile(message.fileId()).asSlice(message.offset());
     return rest.asSlice(0, Math.min(context.tuning().chunkBytes(), rest.byteSize()));
-  }
-
-  private MemorySegment mapFile(long fileId) {
-    return replicas.store.getSegments().map(fileId);
   }
 }
