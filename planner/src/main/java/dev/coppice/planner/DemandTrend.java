@@ -17,7 +17,7 @@ final class DemandTrend {
   private static final double MIN_RELATIVE_INCREASE = 0.5;
 
   /** The slopes of a jump whose reports arrive over several intervals differ by more. */
-  private static final double MAX_SLOPE_RATIO = 4;
+  private static final double MAX_SLOPE_RATIO = 2.5;
 
   private long lastSampleNanos = ClusterModel.NEVER;
   private double lastScanRate;

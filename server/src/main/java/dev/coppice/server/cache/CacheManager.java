@@ -40,8 +40,6 @@ public final class CacheManager {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long OVERSIZED_RETRY_DELAY_NANOS = SECONDS.toNanos(5);
 
-  /** New caches may take this share of the limit. The rest lets them grow by writes. */
-  private static final double ADMISSION_SHARE = 0.75;
 
   /** Creates the state machine of a cell, whose new stores use the catalog of {@code context}. */
   public interface CellFactory {
@@ -201,7 +199,7 @@ public final class CacheManager {
   }
 
   boolean hasMemoryFor(long byteCount) {
-    return getUsedBytes() + byteCount <= ADMISSION_SHARE * context.tuning().getMaxCacheBytes();
+    return getUsedBytes() + byteCount <= context.tuning().getAdmittedCacheBytes();
   }
 
   private long getUsedBytes() {

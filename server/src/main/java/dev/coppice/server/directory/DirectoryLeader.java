@@ -395,9 +395,9 @@ public final class DirectoryLeader implements LeaderRole {
       Placement placement = directory.map.getPlacement(cacheSet.label());
       var notice =
           new CacheNotice(placement == null ? List.of(cacheSet) : List.of(placement, cacheSet));
-      LongStream.concat(
-              Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()),
-              Arrays.stream(cacheSet.nodeIds()))
+      // Only callers need the readiness, and they learn it from the nodes that answer them.
+      boolean hasSameNodes = Arrays.equals(cacheSet.nodeIds(), context.map().getCacheNodeIds(cacheSet.label()));
+      LongStream.concat(Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()), Arrays.stream(hasSameNodes ? cacheSet.readyNodeIds() : cacheSet.nodeIds()))
           .forEach(nodeId -> context.sendToNode(nodeId, notice));
     }
   }

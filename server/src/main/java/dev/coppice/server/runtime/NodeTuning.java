@@ -70,6 +70,11 @@ public record NodeTuning(
     return Math.max(4 * writeMemoryBytes, 16 << 20);
   }
 
+  /** Returns the part of that memory which new caches may fill. The rest is for their growth. */
+  public long getAdmittedCacheBytes() {
+    return getMaxCacheBytes() * 3 / 4;
+  }
+
   public static NodeTuning createDefault() {
     return createDefault(Runtime.getRuntime().maxMemory());
   }
