@@ -67,7 +67,7 @@ final class CacheChurn {
         .toArray();
   }
 
-  private static void setCaches(SimulatedMachine machine, long label, long[] nodeIds) {
+  static void setCaches(SimulatedMachine machine, long label, long[] nodeIds) {
     Replica replica = machine.findReplica(Ids.DIRECTORY);
     if (replica != null && replica.getLeaderRole() instanceof DirectoryLeader directory) {
       directory.setCaches(label, nodeIds);

@@ -248,8 +248,8 @@ final class HotspotContainment {
     return cluster.getNodes().getFirst().getContext().map();
   }
 
-  private static LongStream streamNodeIds(Placement placement) {
+  private LongStream streamNodeIds(Placement placement) {
     return LongStream.concat(
-        Arrays.stream(placement.voterNodeIds()), Arrays.stream(placement.learnerNodeIds()));
+        Arrays.stream(placement.voterNodeIds()), Arrays.stream(getMap().getCacheNodeIds(placement.groupId())));
   }
 }

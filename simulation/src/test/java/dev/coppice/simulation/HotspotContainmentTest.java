@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class HotspotContainmentTest {
   private static final int HOT_SECONDS = 8;
 
-  /** Without read replicas, the cell is offered about five times its capacity throughout. */
+  /** Without caches, the cell is offered about five times its capacity throughout. */
   @Test
   void overloadedCellAffectsOnlyItsNodesAndOnlyWhileItIsOverloaded() {
     var simulation =

@@ -18,7 +18,7 @@ class HotspotScaleOutTest {
 
     List<Second> seconds = Stream.generate(simulation::runSecond).limit(15).toList();
 
-    assertThat(seconds.getLast().readReplicaCount()).isGreaterThanOrEqualTo(24);
+    assertThat(seconds.getLast().cacheCount()).isGreaterThanOrEqualTo(24);
     // See journal/read-confirmation.md.
     KnownIssue.expectFailure(
         () ->
@@ -35,16 +35,16 @@ class HotspotScaleOutTest {
     simulation.startHotQueries();
     List<Second> seconds = Stream.generate(simulation::runSecond).limit(14).toList();
 
-    assertThat(before.readReplicaCount()).isZero();
+    assertThat(before.cacheCount()).isZero();
     Runnable checkEarlyReplicas =
-        () -> assertThat(seconds.get(2).readReplicaCount()).isGreaterThanOrEqualTo(6);
+        () -> assertThat(seconds.get(2).cacheCount()).isGreaterThanOrEqualTo(6);
     if (seed == 1 && warmUpSeconds == 12) {
       // It has 3; see journal/read-confirmation.md.
       KnownIssue.expectFailure(checkEarlyReplicas);
     } else {
       checkEarlyReplicas.run();
     }
-    assertThat(seconds.getLast().readReplicaCount()).isLessThan(24);
+    assertThat(seconds.getLast().cacheCount()).isLessThan(24);
     assertThat(seconds.subList(12, 14))
         .allMatch(
             second ->

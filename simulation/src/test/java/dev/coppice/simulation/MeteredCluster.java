@@ -50,7 +50,7 @@ final class MeteredCluster {
       int failedQueryCount,
       int failedWriteCount,
       double p99Millis,
-      int readReplicaCount) {}
+      int cacheCount) {}
 
   private record Client(SimulatedProcess process, CompletableFuture<ClientCore> core) {}
 
@@ -190,9 +190,7 @@ final class MeteredCluster {
         failedQueryCount,
         failedWriteCount,
         latencyNanos.getValueAtPercentile(99) / 1e6,
-        nodes.getFirst().getContext().map().getActivePlacements().stream()
-            .map(Placement::learnerNodeIds)
-            .mapToInt(learners -> learners.length)
+        nodes.getFirst().getContext().map().getCacheSets().stream().mapToInt(cacheSet -> cacheSet.nodeIds().length)
             .sum());
   }
 

@@ -1,5 +1,8 @@
 package dev.coppice.simulation;
 
+import dev.coppice.protocol.cluster.Ids;
+import java.util.Arrays;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -107,23 +110,23 @@ final class PartitionedRequestTest {
 
   @ParameterizedTest
   @MethodSource("createSeeds")
-  void searchSucceedsWhileReadReplicasAreIsolated(long seed) {
-    searchWhileReadReplicasAreIsolated(seed, Duration.ofSeconds(10));
+  void searchSucceedsWhileCachesAreIsolated(long seed) {
+    searchWhileCachesAreIsolated(seed, Duration.ofSeconds(10));
 
     assertThat(violations).isEmpty();
   }
 
-  /** The client probes the read replicas for 4 s before it uses the voters again. */
+  
   @Test
-  void searchWithAShortTimeoutSucceedsWhileManyReadReplicasAreIsolated() {
+  void searchWithAShortTimeoutSucceedsWhileManyCachesAreIsolated() {
     createSeeds()
         .takeWhile(_ -> violations.isEmpty())
-        .forEach(seed -> searchWhileReadReplicasAreIsolated(seed, Duration.ofSeconds(2)));
+        .forEach(seed -> searchWhileCachesAreIsolated(seed, Duration.ofSeconds(2)));
 
-    expectFailure(() -> assertThat(violations).isEmpty());
-  }
+ assertThat(violations).isEmpty();
+ }
 
-  private void searchWhileReadReplicasAreIsolated(long seed, Duration timeout) {
+ private void searchWhileCachesAreIsolated(long seed, Duration timeout) {
     startCluster(Scenario.LOST_SHARD, seed);
     SimulatedCluster cluster = simulation.cluster;
     Query query =
@@ -132,17 +135,12 @@ final class PartitionedRequestTest {
             .filter(candidate -> findNeededCells(candidate).size() == 1)
             .findFirst()
             .orElseGet(() -> Query.create(workload.createVectors(1), 1).withMaxDistance(0));
-    for (int count = 0; count < 100 && !findHomePlacement(query).hasIdleVoters(); count++) {
-      simulation.operator.sendOrder(Operator.Order.ADD_READ_REPLICA, findHomePlacement(query));
-      simulation.events.runFor(MILLISECONDS.toNanos(300));
-    }
-    long[] learnerNodeIds = findHomePlacement(query).learnerNodeIds();
-    assertThat(learnerNodeIds).hasSizeGreaterThanOrEqualTo(Placement.MIN_LEARNERS_FOR_IDLE_VOTERS);
-    List<String> isolated =
+    long[] cacheNodeIds = addCachesUntilVotersAreIdle(query);
+List<String> isolated =
         cluster.getMachines().stream()
             .filter(
                 machine ->
-                    LongStream.of(learnerNodeIds).anyMatch(nodeId -> nodeId == machine.getNodeId()))
+                    LongStream.of(cacheNodeIds).anyMatch(nodeId -> nodeId == machine.getNodeId()))
             .map(SimulatedMachine::getAddress)
             .toList();
 
@@ -150,6 +148,29 @@ final class PartitionedRequestTest {
         (source, destination) -> isolated.contains(source) != isolated.contains(destination),
         /* graceNanos= */ 0,
         () -> query.withTimeout(timeout));
+  }
+
+  /** Returns the nodes of the ready caches of the query's home cell. */
+  private long[] addCachesUntilVotersAreIdle(Query query) {
+    for (int count = 0; count < 100; count++) {
+      Placement cell = findHomePlacement(query);
+      SimulatedMachine leader = simulation.cluster.findLeader(Ids.DIRECTORY);
+      CacheSet cacheSet = leader == null ? null : leader.getNode().getContext().map().getCacheSet(cell.groupId());
+      if (cacheSet != null && cacheSet.readyNodeIds().length >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS) {
+        return cacheSet.readyNodeIds();
+      }
+      long[] nodeIds =
+          simulation.cluster.getReadyMachines().stream()
+              .mapToLong(SimulatedMachine::getNodeId)
+              .filter(nodeId -> !cell.hasNode(nodeId))
+              .limit(CacheSet.MIN_COUNT_FOR_IDLE_VOTERS)
+              .toArray();
+      if (leader != null && (cacheSet == null || !Arrays.equals(cacheSet.nodeIds(), nodeIds))) {
+        leader.getProcess().execute(() -> CacheChurn.setCaches(leader, cell.groupId(), nodeIds));
+      }
+      simulation.events.runFor(MILLISECONDS.toNanos(300));
+    }
+    throw new AssertionError("the home cell's caches did not become ready");
   }
 
   /** Uses the nodes' current trees, because the planner may merge the cell at any time. */

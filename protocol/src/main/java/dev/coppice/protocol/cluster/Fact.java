@@ -79,17 +79,7 @@ public sealed interface Fact
       return new Placement(groupId, Long.MAX_VALUE, new long[0], new long[0]);
     }
 
-    /** With this many read replicas, the voters are about a quarter of a cell's capacity. */
-    public static final int MIN_LEARNERS_FOR_IDLE_VOTERS = 8;
 
-    /**
-     * Returns whether the cell has so many read replicas that callers should not use its voters.
-     * Those then have time for the copies, read confirmations and writes on which all others
-     * depend.
-     */
-    public boolean hasIdleVoters() {
-      return learnerNodeIds.length >= MIN_LEARNERS_FOR_IDLE_VOTERS;
-    }
 
     public boolean hasNode(long nodeId) {
       return LongArrayList.wrap(voterNodeIds).contains(nodeId)

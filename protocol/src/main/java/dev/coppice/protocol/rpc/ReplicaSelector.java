@@ -40,6 +40,12 @@ public final class ReplicaSelector {
    */
   private static final double STRIPED_VOTER_WAIT_MICROS = 2500;
 
+  /**
+   * After this many attempts, a round goes on with the voters alone. A cell can have hundreds of
+   * caches, and those that are cut off from its voters tend to be so together.
+   */
+  public static final int MAX_CACHE_ATTEMPT_COUNT = 2;
+
   private final Rpc rpc;
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
@@ -118,7 +124,9 @@ public final class ReplicaSelector {
       return null;
     }
     Route route = cacheRoutes.getRoute(placement);
-    collectCaches(queue, route, triedPeers, nowNanos);
+    if (triedPeers.size() < MAX_CACHE_ATTEMPT_COUNT) {
+collectCaches(queue, route, triedPeers, nowNanos);
+}
     int connectedCacheCount = connected.size();
     int unconnectedCacheCount = unconnected.size();
     if (connectedCacheCount + unconnectedCacheCount == 0 || !route.hasIdleVoters()) {

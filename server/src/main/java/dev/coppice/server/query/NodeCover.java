@@ -24,11 +24,6 @@ final class NodeCover {
   /** The most that a scan saves on the replica that all coordinators prefer, by sharing a pass. */
   private static final double AFFINITY_SAVING = 0.8;
 
-  /**
-   * After this many replicas, a round of attempts goes on with the voters alone. Caches that are not
-   * ready tend to be so together.
-   */
-  private static final int MAX_TRIED_COUNT = 2;
 
   /** The reads that one node gets in one request. */
   static final class Assignment {
@@ -93,7 +88,7 @@ final class NodeCover {
       Placement placement = context.map().getPlacement(read.label);
       if (placement != null) {
         addHosts(read, placement.voterNodeIds(), hosts);
-        if (read.triedPeers.size() < MAX_TRIED_COUNT) {
+        if (read.triedPeers.size() < ReplicaSelector.MAX_CACHE_ATTEMPT_COUNT) {
           addHosts(read, selector.chooseCacheNodeIds(placement, context.nodeId()), hosts);
         }
       }

@@ -1,5 +1,7 @@
 package dev.coppice.server.query;
 
+import java.util.stream.LongStream;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +44,66 @@ class QueryRoutingTest {
     preferred.searchCount = 0;
     cluster.searchRepeatedly(0, 1000);
     assertThat(preferred.searchCount).isBetween(1, 50);
+  }
+
+  @Test
+  void usesAStripedVoterOnlyWhileTheBlockVotersAreLoaded() {
+    var cluster = new ScriptedCluster(8);
+    for (long label = 1; label <= 120; label++) {
+      long blockIndex = (label - 1) / 10;
+      long stripedNodeId = (2 * blockIndex + 2 + label % 10) % 24 + 1;
+      long[] voterNodeIds = {2 * blockIndex + 1, 2 * blockIndex + 2, stripedNodeId};
+      cluster.map.publishFacts(List.of(new Placement(label, 2, voterNodeIds, new long[0])));
+    }
+    List<ScriptedNode> blockVoters = cluster.nodes.subList(0, 2);
+    ScriptedNode striped = cluster.nodes.get(3);
+    cluster.searchRepeatedly(0, 100);
+    striped.searchCount = 0;
+
+    blockVoters.forEach(node -> node.loadMicros = 2000);
+    cluster.searchRepeatedly(0, 1000);
+    assertThat(striped.searchCount).isZero();
+
+    blockVoters.forEach(node -> node.loadMicros = 6000);
+    cluster.searchRepeatedly(0, 1000);
+    assertThat(striped.searchCount).isGreaterThan(500);
+  }
+
+  @Test
+  void usesOnlyReadyCachesAndSkipsTheVotersOnceTheyAreMany() {
+    var cluster = new ScriptedCluster(5);
+    long[] nodeIds = LongStream.rangeClosed(4, 15).toArray();
+    cluster.map.publishFacts(List.of(new CacheSet(1, 1, nodeIds, new long[] {4})));
+    cluster.searchRepeatedly(0, 1000);
+    assertThat(cluster.nodes.subList(0, 4)).allMatch(node -> node.searchCount > 0);
+    assertThat(cluster.nodes.subList(4, 15)).allMatch(node -> node.searchCount == 0);
+
+    cluster.map.publishFacts(List.of(new CacheSet(1, 2, nodeIds, nodeIds)));
+    cluster.searchRepeatedly(0, 300);
+    cluster.nodes.forEach(node -> node.searchCount = 0);
+    cluster.searchRepeatedly(0, 1000);
+
+    assertThat(cluster.nodes.subList(0, 3)).allMatch(node -> node.searchCount == 0);
+  }
+
+  @Test
+  void connectsToAFewCachesAndLeavesAPausedOneSoon() {
+    var cluster = new ScriptedCluster(100);
+    for (int cell = 60; cell < 100; cell++) {
+      cluster.searchRepeatedly(cell, 30);
+    }
+    long connectionCount = cluster.countConnections();
+    long[] nodeIds = LongStream.rangeClosed(4, 150).toArray();
+    cluster.map.publishFacts(List.of(new CacheSet(1, 1, nodeIds, nodeIds)));
+    cluster.searchRepeatedly(0, 2000);
+    assertThat(cluster.countConnections() - connectionCount).isBetween(4L, 6L);
+
+    findBusiestNode(cluster).isPaused = true;
+    for (int index = 0; index < 500; index++) {
+      var result = cluster.search(0);
+      cluster.scheduler.advanceMillis(40);
+      assertThat(result).isCompleted();
+    }
   }
 
   @Test

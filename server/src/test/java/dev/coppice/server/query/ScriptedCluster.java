@@ -248,7 +248,7 @@ final class ScriptedCluster implements Transport {
 
     private SearchReply createReply(SearchRequest search) {
       long label = map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(search.vector()).owner();
-      long placementVersion = requireNonNull(map.getPlacement(label)).version();
+      long placementVersion = map.getCopiesVersion(label);
       return new SearchReply(
           new long[0],
           new double[0],
