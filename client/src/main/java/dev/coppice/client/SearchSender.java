@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -145,11 +144,14 @@ final class SearchSender {
     long nowNanos = scheduler.nanoTime();
     // Nodes hear of a cache set before their map has the version that publishes it.
     boolean hasNewerCopies =
-        reply.homeLabel() == homeLabel && reply.homePlacementVersion() > map.getCopiesVersion(homeLabel);
+        reply.homeLabel() == homeLabel
+            && reply.homePlacementVersion() > map.getCopiesVersion(homeLabel);
     if (hasNewerCopies
         || (reply.mapVersion() > map.getVersion()
-            && (reply.homeLabel() != homeLabel || map.getPlacement(homeLabel) == null || nowNanos >= nextBackgroundSyncNanos))) {
-nextBackgroundSyncNanos = nowNanos + BACKGROUND_SYNC_INTERVAL_NANOS;
+            && (reply.homeLabel() != homeLabel
+                || map.getPlacement(homeLabel) == null
+                || nowNanos >= nextBackgroundSyncNanos))) {
+      nextBackgroundSyncNanos = nowNanos + BACKGROUND_SYNC_INTERVAL_NANOS;
       synchronizer.refresh(address);
     }
   }

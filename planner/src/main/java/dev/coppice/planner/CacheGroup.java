@@ -126,6 +126,7 @@ final class CacheGroup {
 
   /** Callers compare two random copies, so none gets more than twice an even share. */
   private double computeCapacity(NodeModel node, int nodeCount, double utilization) {
-    return Math.clamp(computeRoom(node, utilization), Float.MIN_NORMAL, 2 * demandCores / nodeCount);
+    return Math.clamp(
+        computeRoom(node, utilization), Float.MIN_NORMAL, 2 * demandCores / nodeCount);
   }
 }

@@ -25,12 +25,12 @@ final class CachePolicy {
   private static final double MIN_SCAN_TO_WRITE_RATIO = 2;
 
   /** A demand of this many times the provisioned one exceeds the noise of the reports. */
- private static final double MIN_GROWTH = 1.1;
+  private static final double MIN_GROWTH = 1.1;
 
- /** A ramp of a minute keeps a share this far above its mean over the settle time. */
- private static final double MIN_SHARE_GROWTH = 1.5;
+  /** A ramp of a minute keeps a share this far above its mean over the settle time. */
+  private static final double MIN_SHARE_GROWTH = 1.5;
 
- private final ClusterModel model;
+  private final ClusterModel model;
   private final CacheTracker caches;
   private final CopyBudget budget;
   private final Allocator allocator;
@@ -112,15 +112,16 @@ final class CachePolicy {
   }
 
   /**
-   * A hotspot is a group whose share of all demand has grown quickly, or whose demand has outgrown its
-   * caches. One that returns to its caches is none.
+   * A hotspot is a group whose share of all demand has grown quickly, or whose demand has outgrown
+   * its caches. One that returns to its caches is none.
    */
   private boolean isHotspot(CacheGroup group) {
     GroupModel first = group.cells.getFirst();
     double steadyCores = group.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
     boolean hasGrown =
         first.caches.isEmpty()
-            ? group.demandCores * totalSteadyCores > MIN_SHARE_GROWTH * steadyCores * totalForecastCores
+            ? group.demandCores * totalSteadyCores
+                > MIN_SHARE_GROWTH * steadyCores * totalForecastCores
             : first.forecastCores > MIN_GROWTH * first.provisionedCores;
     return hasGrown
         && (first.hasUnreadyCache()

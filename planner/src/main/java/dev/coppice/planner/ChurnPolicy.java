@@ -20,19 +20,21 @@ final class ChurnPolicy {
   private final ClusterModel model;
   private final OperationTracker tracker;
   private final CacheTracker caches;
- private final SplitPolicy splitPolicy;
+  private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
   private final TreePolicy treePolicy;
   private long lastOperationNanos;
 
   ChurnPolicy(
       ClusterModel model,
-      OperationTracker tracker, CacheTracker caches, SplitPolicy splitPolicy,
+      OperationTracker tracker,
+      CacheTracker caches,
+      SplitPolicy splitPolicy,
       MergePolicy mergePolicy,
       TreePolicy treePolicy) {
     this.model = model;
     this.tracker = tracker;
- this.caches = caches;
+    this.caches = caches;
     this.splitPolicy = splitPolicy;
     this.mergePolicy = mergePolicy;
     this.treePolicy = treePolicy;
@@ -58,8 +60,8 @@ final class ChurnPolicy {
     return switch (model.random.nextInt(group.isCell() ? 7 : 2)) {
       case 0 -> tryTransferLeader(group);
       case 1 -> tryMove(group);
- case 2 -> view.areCachesEnabled() && tryAddCache(group);
-case 3 ->
+      case 2 -> view.areCachesEnabled() && tryAddCache(group);
+      case 3 ->
           model.getRelativeSize(group) >= MIN_SPLIT_SIZE
               && splitPolicy.trySplit(group, Priority.OPTIONAL, view, REASON);
       case 4 -> tryMerge(group, view.getTree(Ids.getCollectionId(group.id)));

@@ -1,8 +1,8 @@
 package dev.coppice.planner;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -156,7 +156,7 @@ final class ClusterModel {
     Collection<NodeRecord> records = view.getNodes();
     refreshNodes(records);
     refreshPlacements(view.getPlacements());
- refreshCaches(view.getCacheSets());
+    refreshCaches(view.getCacheSets());
     cells.clear();
     for (GroupModel group : groups) {
       group.aggregateReports(round, nowNanos);

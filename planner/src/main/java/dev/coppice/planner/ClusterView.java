@@ -1,7 +1,7 @@
 package dev.coppice.planner;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import java.util.Collection;

@@ -1,6 +1,5 @@
 package dev.coppice.planner;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
@@ -42,6 +41,8 @@ final class DemandTrend {
     double minSlope = Math.min(firstSlope, Math.min(secondSlope, thirdSlope));
     double maxSlope = Math.max(firstSlope, Math.max(secondSlope, thirdSlope));
     double increase = minSlope * HORIZON_NANOS;
-    return maxSlope < MAX_SLOPE_RATIO * minSlope && increase > MIN_RELATIVE_INCREASE * lastScanRate ? increase : 0;
-}
+    return maxSlope < MAX_SLOPE_RATIO * minSlope && increase > MIN_RELATIVE_INCREASE * lastScanRate
+        ? increase
+        : 0;
+  }
 }

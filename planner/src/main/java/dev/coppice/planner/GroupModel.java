@@ -1,7 +1,5 @@
 package dev.coppice.planner;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 
@@ -9,9 +7,10 @@ import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.planner.message.ReplicaReport.LeaderReport;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the planner knows about one Raft group, and the policies' memory of it. */
@@ -43,8 +42,8 @@ final class GroupModel {
   @Nullable NodeModel leader;
   @Nullable LeaderReport leaderReport;
   long pointCount;
- long byteCount;
- int leafCount;
+  long byteCount;
+  int leafCount;
   double scanRate;
 
   /** The cores that the offered scans need. */
@@ -66,7 +65,6 @@ final class GroupModel {
   double writeCores;
 
   double leaderWriteCores;
-
 
   /** {@link #scanCores}, averaged over the settle time. */
   double steadyCores;
@@ -98,7 +96,7 @@ final class GroupModel {
   final ConditionTimer unsplittableTimer = new ConditionTimer();
   final ConditionTimer writeLoadTimer = new ConditionTimer();
   final ConditionTimer mergeTimer = new ConditionTimer();
- final ConditionTimer learnerTimer = new ConditionTimer();
+  final ConditionTimer learnerTimer = new ConditionTimer();
 
   final TreePolicy.History treeHistory = new TreePolicy.History();
   @Nullable PlanPosition planPosition;
@@ -142,7 +140,6 @@ final class GroupModel {
     return reconfiguration == null && handoff == null;
   }
 
-
   /** Returns whether the cell is the recipient of a split or merge in flight. */
   boolean isReceiving() {
     return handoff != null && equals(handoff.recipient);
@@ -151,7 +148,6 @@ final class GroupModel {
   boolean isRepairing() {
     return reconfiguration != null && reconfiguration.priority == Priority.REPAIR;
   }
-
 
   /** Returns the members, and then the caches. */
   Stream<ReplicaModel> streamCopies() {
@@ -173,7 +169,8 @@ final class GroupModel {
 
   /** Returns the demand up to what the copies can serve. Beyond that it is an extrapolation. */
   double getServableCores() {
-    return Math.min(scanCores, (members.getSize() + caches.size()) * members.getMember(0).node.getCores());
+    return Math.min(
+        scanCores, (members.getSize() + caches.size()) * members.getMember(0).node.getCores());
   }
 
   /** Returns whether the demand is under half of what the caches were added for. */
@@ -214,7 +211,7 @@ final class GroupModel {
     writeCores = 0;
     leaderWriteCores = 0;
     servingCount = 0;
- servingCores = 0;
+    servingCores = 0;
     ReplicaReport sizeReport = null;
     double minCoresPerScan = Double.MAX_VALUE;
     for (int index = 0; index < members.getSize(); index++) {
@@ -226,10 +223,10 @@ final class GroupModel {
       }
       servingCount++;
       addLoad(member.node, report);
-if (report.scanCores() >= ClusterModel.MIN_USEFUL_CORES) {
+      if (report.scanCores() >= ClusterModel.MIN_USEFUL_CORES) {
         minCoresPerScan = Math.min(minCoresPerScan, report.scanCores() / report.scanRate());
       }
-      
+
       // A new replica has no rates yet.
       if (report.writeCores() > 0 && (writeCores == 0 || report.writeCores() < writeCores)) {
         writeCores = report.writeCores();
@@ -264,7 +261,7 @@ if (report.scanCores() >= ClusterModel.MIN_USEFUL_CORES) {
     }
     if (sizeReport != null) {
       pointCount = sizeReport.pointCount();
- byteCount = sizeReport.byteCount();
+      byteCount = sizeReport.byteCount();
       peakPointCount = Math.max(peakPointCount, pointCount);
     }
   }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** An immutable set of voters and learners.  */
+/** An immutable set of voters and learners. */
 record Membership(List<ReplicaModel> voters, List<ReplicaModel> learners) {
   static final Membership EMPTY = new Membership(List.of(), List.of());
 
@@ -81,7 +81,6 @@ record Membership(List<ReplicaModel> voters, List<ReplicaModel> learners) {
     return new Membership(
         Stream.concat(voters.stream(), Stream.of(voter)).toList(), removeReplica(learners, voter));
   }
-
 
   Membership remove(ReplicaModel member) {
     return new Membership(removeReplica(voters, member), removeReplica(learners, member));

@@ -80,7 +80,9 @@ final class MembershipPolicy {
     }
   }
 
-  /** Removes the learners that no operation needs: read replicas of 0.6.0, or those of a lost move. */
+  /**
+   * Removes the learners that no operation needs: read replicas of 0.6.0, or those of a lost move.
+   */
   void planLearnerRemovals() {
     for (GroupModel group : model.groups) {
       Membership members = group.members;

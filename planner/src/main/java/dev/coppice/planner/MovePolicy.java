@@ -14,8 +14,8 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Moves a voter, or a leadership, where that raises the score by {@link Allocator#MIN_GAIN}. Load
- * only caps a destination: caches follow it faster than moves could. No voter returns within
- * the cooldown to a node that it left.
+ * only caps a destination: caches follow it faster than moves could. No voter returns within the
+ * cooldown to a node that it left.
  */
 final class MovePolicy {
   /** A move of one voter. {@code storageGain} is the part of {@code gain} that balance gives. */

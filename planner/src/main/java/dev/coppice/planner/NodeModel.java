@@ -1,15 +1,15 @@
 package dev.coppice.planner;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.NodeLoad;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the planner knows about one node. Times are on the clock of {@link ClusterModel}. */
@@ -48,7 +48,7 @@ final class NodeModel {
   // Totals for the current round. They count operations in flight as complete.
   final List<GroupModel> votedGroups = new ArrayList<>();
   final Set<GroupModel> cachedCells = new LinkedHashSet<>();
- double cellWeight;
+  double cellWeight;
   int shardCount;
   int cellLeaderCount;
   int shardLeaderCount;
@@ -120,7 +120,7 @@ final class NodeModel {
 
   void resetTotals() {
     votedGroups.clear();
- cachedCells.clear();
+    cachedCells.clear();
     cellWeight = 0;
     shardCount = 0;
     cellLeaderCount = 0;

@@ -191,7 +191,6 @@ final class OperationTracker {
                 > options.repairDelayNanos());
   }
 
-
   /** Cancels a membership change, and orders the leader to stop the copies that it started. */
   private void cancelOperation(PendingReconfiguration operation) {
     GroupModel group = operation.group;

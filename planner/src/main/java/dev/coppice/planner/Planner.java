@@ -1,10 +1,8 @@
 package dev.coppice.planner;
 
-import dev.coppice.planner.message.Operation;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.status.NodeLoad;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +28,7 @@ public final class Planner {
   private final OperationTracker tracker;
   private final MembershipPolicy membershipPolicy;
   private final CacheTracker cacheTracker;
- private final CachePolicy cachePolicy;
+  private final CachePolicy cachePolicy;
   private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
   private final MovePolicy movePolicy;
@@ -50,12 +48,13 @@ public final class Planner {
     tracker = new OperationTracker(model, budget, leafOwners);
     membershipPolicy = new MembershipPolicy(model, tracker, budget, allocator);
     cacheTracker = new CacheTracker(model, tracker, budget);
- cachePolicy = new CachePolicy(model, cacheTracker, budget, allocator);
+    cachePolicy = new CachePolicy(model, cacheTracker, budget, allocator);
     splitPolicy = new SplitPolicy(model, tracker, cacheTracker, budget, allocator);
     mergePolicy = new MergePolicy(model, tracker, budget);
     movePolicy = new MovePolicy(model, tracker, budget, allocator);
     treePolicy = new TreePolicy(model, tracker, budget);
-    churnPolicy = new ChurnPolicy(model, tracker, cacheTracker, splitPolicy, mergePolicy, treePolicy);
+    churnPolicy =
+        new ChurnPolicy(model, tracker, cacheTracker, splitPolicy, mergePolicy, treePolicy);
   }
 
   /**
@@ -93,7 +92,7 @@ public final class Planner {
             || modelNanos >= WARM_UP_RETRY_INTERVALS * model.options.retryIntervalNanos();
     if (isWarm) {
       runPolicies(view);
- cacheTracker.publishChanges(view);
+      cacheTracker.publishChanges(view);
     }
     return tracker.takeDecisions();
   }
@@ -105,7 +104,6 @@ public final class Planner {
   public int getPendingOperationCount() {
     return isWarm ? tracker.getPendingCount() : 1;
   }
-
 
   /** Returns the state of a group as of the last call to {@link #planRound}. */
   public GroupLoad getGroupLoad(long groupId) {
@@ -121,17 +119,17 @@ public final class Planner {
     model.removeReleasedCells();
     membershipPolicy.planRepairs();
     cacheTracker.startRound();
- if (model.settings.isBalancerEnabled() && view.areCachesEnabled()) {
- cachePolicy.planAdditions();
+    if (model.settings.isBalancerEnabled() && view.areCachesEnabled()) {
+      cachePolicy.planAdditions();
     }
     splitPolicy.planSplits(view);
     if (model.isMassFailure()) {
       return;
     }
     cachePolicy.planRemovals();
- if (view.areCachesEnabled()) {
- membershipPolicy.planLearnerRemovals();
-}
+    if (view.areCachesEnabled()) {
+      membershipPolicy.planLearnerRemovals();
+    }
     mergePolicy.planMerges(view);
     treePolicy.planTreeChanges(view);
     movePolicy.planMoves();

@@ -12,8 +12,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param repairDelayNanos how long a replica is unavailable before it is replaced
  * @param settleTimeNanos how long a condition that is not urgent must hold before the planner acts
  *     on it, for example that a cell is small enough to merge
- * @param cooldownNanos the time within which no optional change is undone; a cache stays for
- *     this long after it was last needed
+ * @param cooldownNanos the time within which no optional change is undone; a cache stays for this
+ *     long after it was last needed
  * @param churnIntervalNanos the interval between random operations, or 0 for none. Random
  *     operations gain nothing in production; fault tests turn them on to keep every protocol busy
  *     (see {@code journal/balancer.md}).

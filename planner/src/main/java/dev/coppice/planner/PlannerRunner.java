@@ -1,11 +1,10 @@
 package dev.coppice.planner;
 
-import dev.coppice.protocol.cluster.FeatureLevel;
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.geometry.RoutingTree;
-import dev.coppice.planner.message.Operation;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Invariants;
@@ -58,7 +57,6 @@ public final class PlannerRunner {
       task.accept(planner);
     }
   }
-
 
   /**
    * Starts a round, unless one is running, and passes its decisions to {@code onDecisions} in a

@@ -46,7 +46,6 @@ final class ReplicaModel {
     return report != null && answersScans() ? report.scanCores() + hiddenScanCores : 0;
   }
 
-
   void recordReport(ReplicaReport newReport, long nowNanos) {
     report = newReport;
     if (newReport.byteCount() != lastByteCount) {
@@ -55,7 +54,10 @@ final class ReplicaModel {
     }
   }
 
-  /** Notes that a group includes this replica, in its placement, its cache set or an operation's target. */
+  /**
+   * Notes that a group includes this replica, in its placement, its cache set or an operation's
+   * target.
+   */
   void markMember(long round, long nowNanos) {
     if (lastMemberRound < round - 1 || !node.isLive || answersScans()) {
       lastHealthyNanos = nowNanos;

@@ -1,9 +1,8 @@
 package dev.coppice.planner;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
-import java.util.stream.Stream;
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.Operation.SplitCause;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits cells that a bulk import planned, that are too large, or that take too many writes. */
@@ -25,7 +25,7 @@ final class SplitPolicy {
   private final ClusterModel model;
   private final OperationTracker tracker;
   private final CacheTracker caches;
- private final CopyBudget budget;
+  private final CopyBudget budget;
   private final Allocator allocator;
   private int remainingSelections;
 
@@ -36,10 +36,14 @@ final class SplitPolicy {
   private int minConflictCount;
 
   SplitPolicy(
-      ClusterModel model, OperationTracker tracker, CacheTracker caches, CopyBudget budget, Allocator allocator) {
+      ClusterModel model,
+      OperationTracker tracker,
+      CacheTracker caches,
+      CopyBudget budget,
+      Allocator allocator) {
     this.model = model;
     this.tracker = tracker;
- this.caches = caches;
+    this.caches = caches;
     this.budget = budget;
     this.allocator = allocator;
   }
@@ -69,9 +73,7 @@ final class SplitPolicy {
 
   /** Starts a split if the cell, the budget and the labels allow it. Returns whether it did. */
   boolean trySplit(GroupModel cell, Priority priority, ClusterView view, String reason) {
-    if (remainingSelections <= 0
-        || cell.isLeaderBusy()
-        || !tracker.ensureLeader(cell)) {
+    if (remainingSelections <= 0 || cell.isLeaderBusy() || !tracker.ensureLeader(cell)) {
       return false;
     }
     boolean isPlanned = cell.getPlannedCellCount() > 1;
@@ -103,7 +105,7 @@ final class SplitPolicy {
     newCell.planPosition = position;
     List<ReplicaModel> voters = nodes.stream().map(node -> node.getOrCreateReplica(label)).toList();
     newCell.setTarget(new Membership(voters, List.of()), nodes.getFirst(), newWeight);
-newCell
+    newCell
         .target
         .streamMembers()
         .forEach(member -> member.markMember(model.round, model.nowNanos));
@@ -114,7 +116,7 @@ newCell
             label,
             Membership.getNodeIds(voters),
             /* learnerNodeIds= */ new long[0]);
- inheritCaches(cell, newCell);
+    inheritCaches(cell, newCell);
     PendingHandoff.Listener listener = isSuccess -> recordOutcome(cell, newCell, isSuccess);
     tracker.handOff(
         new PendingHandoff(cell, split, newCell, priority, listener, model.nowNanos),
@@ -186,7 +188,6 @@ newCell
             cell.leaderWriteCores);
   }
 
-
   /**
    * Most queries need both halves, so the new cell gets caches on the donor's nodes: their load
    * stays as it was, and one node can answer a whole query.
@@ -197,7 +198,8 @@ newCell
       return;
     }
     boolean hasIdleVoters = donor.caches.size() >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
-    Stream.concat(donor.caches.stream(), hasIdleVoters ? Stream.of() : donor.members.voters().stream())
+    Stream.concat(
+            donor.caches.stream(), hasIdleVoters ? Stream.of() : donor.members.voters().stream())
         .map(copy -> copy.node)
         .filter(node -> node.isEligible() && !newCell.hasCopyOn(node))
         .forEach(node -> caches.addCache(newCell, node));

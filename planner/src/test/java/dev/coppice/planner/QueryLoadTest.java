@@ -1,10 +1,10 @@
 package dev.coppice.planner;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static dev.coppice.planner.SimulatedCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +59,8 @@ final class QueryLoadTest {
         .isLessThan(3 * SECOND / 2);
     assertThat(cluster.runFor(20)).isLessThan(1);
     for (SimulatedGroup cell : hotCells) {
-      assertThat(hotCells.getFirst().getCacheNodes()).allMatch(node -> node.groups.contains(cell) || node.cachedCells.contains(cell));
+      assertThat(hotCells.getFirst().getCacheNodes())
+          .allMatch(node -> node.groups.contains(cell) || node.cachedCells.contains(cell));
     }
   }
 
@@ -89,7 +90,7 @@ final class QueryLoadTest {
 
   /** An expected failure; see journal/hotspot-fails-requests.md. */
   @Test
- void relievesANodeWhose250CellsAreOffered32Cores() {
+  void relievesANodeWhose250CellsAreOffered32Cores() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 80, 6700);
     cluster.demandCores = 40;
     cluster.runFor(5);
@@ -98,7 +99,7 @@ final class QueryLoadTest {
     double maxUtilization = cluster.runFor(2);
     assertThatThrownBy(() -> assertThat(maxUtilization).as("highest utilization").isLessThan(1))
         .hasMessageContaining("highest utilization");
-}
+  }
 
   @Test
   void keepsRepeatedWritesCheaperThanScans() {
@@ -216,7 +217,7 @@ final class QueryLoadTest {
   /** An expected failure, of speed only; see journal/weakened-checks.md. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
- void balancesZipfLoadAt95Percent(long seed) {
+  void balancesZipfLoadAt95Percent(long seed) {
     assertThatThrownBy(() -> checkZipfLoad(seed, /* meanUtilization= */ 0.95))
         .hasMessageContaining("highest utilization");
   }
@@ -353,7 +354,6 @@ final class QueryLoadTest {
     cluster.runFor(8);
     assertThat(destinations).hasSizeGreaterThan(5);
   }
-
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})

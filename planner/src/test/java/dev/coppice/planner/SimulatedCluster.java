@@ -1,19 +1,16 @@
 package dev.coppice.planner;
 
-import java.util.stream.Stream;
-import java.util.Arrays;
-import dev.coppice.planner.message.Operation.SetCaches;
-import dev.coppice.protocol.cluster.Fact.CacheSet;
-import dev.coppice.protocol.cluster.Stripes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.planner.SimulatedGroup.Replica;
+import dev.coppice.planner.message.Operation.SetCaches;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.planner.message.ReplicaReport.CoVisit;
 import dev.coppice.planner.message.ReplicaReport.LeaderReport;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -24,6 +21,7 @@ import dev.coppice.protocol.status.NodeLoad;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * A seeded fluid model of a cluster of one-core nodes under a planner. Reports are noisy and up to
@@ -75,15 +74,15 @@ final class SimulatedCluster implements ClusterView {
 
   double lostOperationShare = 0.05;
 
- long maxCacheBytes = 512 << 20;
- boolean areCachesEnabled = true;
+  long maxCacheBytes = 512 << 20;
+  boolean areCachesEnabled = true;
 
   /** Runs before every step. */
   Runnable stepListener = () -> {};
 
   private final Map<Long, Placement> placements = new LinkedHashMap<>();
   private final Map<Long, CacheSet> cacheSets = new LinkedHashMap<>();
- private final Stripes stripes = new Stripes();
+  private final Stripes stripes = new Stripes();
   private final List<Report> reportsInTransit = new ArrayList<>();
   private long nextLabel = Ids.FIRST_LABEL + 1;
 
@@ -194,8 +193,8 @@ final class SimulatedCluster implements ClusterView {
     group.reconfiguration = null;
     group.replicas.forEach(replica -> replica.node.groups.remove(group));
     group.caches.forEach(cache -> cache.node.cachedCells.remove(group));
- cacheSets.remove(group.id);
- groups.remove(group.id);
+    cacheSets.remove(group.id);
+    groups.remove(group.id);
     stripes.replacePlacement(placements.remove(group.id), null);
   }
 
@@ -223,7 +222,7 @@ final class SimulatedCluster implements ClusterView {
   }
 
   int countCaches() {
- return cacheSets.values().stream().mapToInt(cacheSet -> cacheSet.nodeIds().length).sum();
+    return cacheSets.values().stream().mapToInt(cacheSet -> cacheSet.nodeIds().length).sum();
   }
 
   long countEvents(EventKind kind) {
@@ -296,7 +295,7 @@ final class SimulatedCluster implements ClusterView {
     nowNanos += STEP_NANOS;
     stepListener.run();
     leaders.advance();
- cacheSets.values().forEach(this::updateCaches);
+    cacheSets.values().forEach(this::updateCaches);
     routeQueries();
     nodes.values().forEach(this::updateNode);
     for (Report report : reportsInTransit) {
@@ -311,9 +310,10 @@ final class SimulatedCluster implements ClusterView {
       roundNanos.add(System.nanoTime() - startNanos);
       for (Decision decision : decisions) {
         if (decision.kind() != null) {
-          events.add(new Event(nowNanos, decision)); 
+          events.add(new Event(nowNanos, decision));
         }
-        if (decision.operation() instanceof SetCaches(long label, long[] nodeIds, long[] readyNodeIds)) {
+        if (decision.operation()
+            instanceof SetCaches(long label, long[] nodeIds, long[] readyNodeIds)) {
           cacheSets.put(label, new CacheSet(label, 0, nodeIds, readyNodeIds));
         } else if (random.nextDouble() >= lostOperationShare) {
           leaders.deliver(decision);
@@ -328,7 +328,8 @@ final class SimulatedCluster implements ClusterView {
     if (cell == null) {
       return;
     }
-    List<SimulatedNode> listedNodes = Arrays.stream(cacheSet.nodeIds()).mapToObj(nodes::get).toList();
+    List<SimulatedNode> listedNodes =
+        Arrays.stream(cacheSet.nodeIds()).mapToObj(nodes::get).toList();
     for (Replica cache : List.copyOf(cell.caches)) {
       if (!listedNodes.contains(cache.node)) {
         cell.caches.remove(cache);
@@ -339,7 +340,9 @@ final class SimulatedCluster implements ClusterView {
     }
     for (SimulatedNode node : listedNodes) {
       if (node.cachedCells.add(cell)) {
-        cell.caches.add(new Replica(node, false, node.isStalled ? Long.MAX_VALUE : leaders.computeCopyEnd(cell)));
+        cell.caches.add(
+            new Replica(
+                node, false, node.isStalled ? Long.MAX_VALUE : leaders.computeCopyEnd(cell)));
         leaders.copiedPointCount += cell.pointCount;
       }
     }
@@ -353,7 +356,9 @@ final class SimulatedCluster implements ClusterView {
             .filter(cache -> LongArrayList.wrap(cacheSet.readyNodeIds()).contains(cache.node.id))
             .toList();
     boolean usesVoters = readyCaches.size() < CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
-    return Stream.concat(readyCaches.stream(), cell.replicas.stream().filter(replica -> replica.isVoter && usesVoters))
+    return Stream.concat(
+            readyCaches.stream(),
+            cell.replicas.stream().filter(replica -> replica.isVoter && usesVoters))
         .filter(copy -> copy.isServing(nowNanos))
         .toList();
   }
@@ -372,11 +377,10 @@ final class SimulatedCluster implements ClusterView {
           demandCores
               * ((1 - hotspotShare) * cell.popularity / popularity
                   + hotspotShare * cell.hotspotPopularity / hotspotPopularity);
-      List<Replica> replicas =
-          findRoutedCopies(cell);
- cell.replicas.forEach(replica -> replica.scanCores *= 2.0 / 3);
- cell.caches.forEach(cache -> cache.scanCores *= 2.0 / 3);
- for (Replica replica : replicas) {
+      List<Replica> replicas = findRoutedCopies(cell);
+      cell.replicas.forEach(replica -> replica.scanCores *= 2.0 / 3);
+      cell.caches.forEach(cache -> cache.scanCores *= 2.0 / 3);
+      for (Replica replica : replicas) {
         double offeredCores =
             cores * computeChoiceProbability(replica, replicas) / replica.node.speed;
         replica.node.offeredCores += offeredCores;
@@ -431,7 +435,8 @@ final class SimulatedCluster implements ClusterView {
     List<ReplicaReport> reports = new ArrayList<>();
     double scanCores = 0;
     double writeRate = 0;
-    for (SimulatedGroup group : Stream.concat(node.groups.stream(), node.cachedCells.stream()).distinct().toList()) {
+    for (SimulatedGroup group :
+        Stream.concat(node.groups.stream(), node.cachedCells.stream()).distinct().toList()) {
       boolean isCache = !node.groups.contains(group);
       Replica replica = isCache ? group.findCache(node) : group.findReplica(node);
       if (replica.isDestroyed) {
@@ -465,7 +470,8 @@ final class SimulatedCluster implements ClusterView {
               group.writeRate / WRITES_PER_CORE,
               replica.isServing(nowNanos),
               leaderReport,
-              scanRate > 0 && random.nextInt(4) == 0 ? group.coVisits : null, isCache));
+              scanRate > 0 && random.nextInt(4) == 0 ? group.coVisits : null,
+              isCache));
     }
     double cpuUtilization =
         Math.min(1, scanCores + writeRate / WRITES_PER_CORE + random.nextDouble(0.02));
@@ -479,8 +485,10 @@ final class SimulatedCluster implements ClusterView {
             0,
             0,
             0,
-            0, 1, maxCacheBytes);
- // The delay is fixed per node, because reports travel over one connection and stay in order.
+            0,
+            1,
+            maxCacheBytes);
+    // The delay is fixed per node, because reports travel over one connection and stay in order.
     return new Report(nowNanos + node.id % 4 * STEP_NANOS, node.id, load, reports);
   }
 }

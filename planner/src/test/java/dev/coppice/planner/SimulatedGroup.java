@@ -31,7 +31,7 @@ final class SimulatedGroup {
   final long id;
   final List<Replica> replicas = new ArrayList<>();
   final List<Replica> caches = new ArrayList<>();
- final List<Long> leafIds = new ArrayList<>();
+  final List<Long> leafIds = new ArrayList<>();
   SimulatedNode leader;
   long term = 1;
   long placementVersion;

@@ -17,7 +17,7 @@ final class SimulatedNode {
 
   final Set<SimulatedGroup> groups = new LinkedHashSet<>();
   final Set<SimulatedGroup> cachedCells = new LinkedHashSet<>();
- long lastReportNanos;
+  long lastReportNanos;
   long nextReportNanos;
 
   /** How fast the node scans; 1 is the speed at which demand is given. */

@@ -250,6 +250,7 @@ final class HotspotContainment {
 
   private LongStream streamNodeIds(Placement placement) {
     return LongStream.concat(
-        Arrays.stream(placement.voterNodeIds()), Arrays.stream(getMap().getCacheNodeIds(placement.groupId())));
+        Arrays.stream(placement.voterNodeIds()),
+        Arrays.stream(getMap().getCacheNodeIds(placement.groupId())));
   }
 }

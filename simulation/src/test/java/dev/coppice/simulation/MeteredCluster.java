@@ -10,7 +10,6 @@ import dev.coppice.node.Node;
 import dev.coppice.node.NodeConfig;
 import dev.coppice.planner.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
@@ -190,7 +189,8 @@ final class MeteredCluster {
         failedQueryCount,
         failedWriteCount,
         latencyNanos.getValueAtPercentile(99) / 1e6,
-        nodes.getFirst().getContext().map().getCacheSets().stream().mapToInt(cacheSet -> cacheSet.nodeIds().length)
+        nodes.getFirst().getContext().map().getCacheSets().stream()
+            .mapToInt(cacheSet -> cacheSet.nodeIds().length)
             .sum());
   }
 

@@ -1,8 +1,5 @@
 package dev.coppice.simulation;
 
-import dev.coppice.protocol.cluster.Ids;
-import java.util.Arrays;
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,11 +10,14 @@ import dev.coppice.client.SearchResult;
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -116,17 +116,16 @@ final class PartitionedRequestTest {
     assertThat(violations).isEmpty();
   }
 
-  
   @Test
   void searchWithAShortTimeoutSucceedsWhileManyCachesAreIsolated() {
     createSeeds()
         .takeWhile(_ -> violations.isEmpty())
         .forEach(seed -> searchWhileCachesAreIsolated(seed, Duration.ofSeconds(2)));
 
- assertThat(violations).isEmpty();
- }
+    assertThat(violations).isEmpty();
+  }
 
- private void searchWhileCachesAreIsolated(long seed, Duration timeout) {
+  private void searchWhileCachesAreIsolated(long seed, Duration timeout) {
     startCluster(Scenario.LOST_SHARD, seed);
     SimulatedCluster cluster = simulation.cluster;
     Query query =
@@ -136,7 +135,7 @@ final class PartitionedRequestTest {
             .findFirst()
             .orElseGet(() -> Query.create(workload.createVectors(1), 1).withMaxDistance(0));
     long[] cacheNodeIds = addCachesUntilVotersAreIdle(query);
-List<String> isolated =
+    List<String> isolated =
         cluster.getMachines().stream()
             .filter(
                 machine ->
@@ -155,8 +154,10 @@ List<String> isolated =
     for (int count = 0; count < 100; count++) {
       Placement cell = findHomePlacement(query);
       SimulatedMachine leader = simulation.cluster.findLeader(Ids.DIRECTORY);
-      CacheSet cacheSet = leader == null ? null : leader.getNode().getContext().map().getCacheSet(cell.groupId());
-      if (cacheSet != null && cacheSet.readyNodeIds().length >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS) {
+      CacheSet cacheSet =
+          leader == null ? null : leader.getNode().getContext().map().getCacheSet(cell.groupId());
+      if (cacheSet != null
+          && cacheSet.readyNodeIds().length >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS) {
         return cacheSet.readyNodeIds();
       }
       long[] nodeIds =

@@ -79,8 +79,6 @@ public sealed interface Fact
       return new Placement(groupId, Long.MAX_VALUE, new long[0], new long[0]);
     }
 
-
-
     public boolean hasNode(long nodeId) {
       return LongArrayList.wrap(voterNodeIds).contains(nodeId)
           || LongArrayList.wrap(learnerNodeIds).contains(nodeId);

@@ -96,7 +96,8 @@ public sealed interface SearchMessage extends ClientMessage {
    * @param missingCells the cells that the query needed and could not read; empty if it is exact
    * @param mapVersion the version of the coordinator's map
    * @param homeLabel the cell that owns the query's leaf in that map
-   * @param homePlacementVersion the sum of the versions of that cell's placement and cache set in that map, or 0
+   * @param homePlacementVersion the sum of the versions of that cell's placement and cache set in
+   *     that map, or 0
    * @param pauseMicros 0, or a mark of congestion: the time until the client's last credit is valid
    * @param congestion the queueing delay that the query met, divided by the target delay
    * @param isOverloaded the clients of the node start more queries of this class than it answers

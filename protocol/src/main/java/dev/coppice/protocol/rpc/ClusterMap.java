@@ -273,7 +273,8 @@ public final class ClusterMap {
   public long getCopiesVersion(long label) {
     Placement placement = getPlacement(label);
     CacheSet cacheSet = cacheSets.get(label);
-    return (placement == null ? 0 : placement.version()) + (cacheSet == null ? 0 : cacheSet.version());
+    return (placement == null ? 0 : placement.version())
+        + (cacheSet == null ? 0 : cacheSet.version());
   }
 
   public @Nullable CacheSet getCacheSet(long label) {

@@ -36,7 +36,6 @@ final class ReadAttempt {
     holdsProxyCredit = isProxy;
     if (isProxy) {
       queue.proxyWindow.acquireCredit();
-    
     }
   }
 
@@ -91,8 +90,7 @@ final class ReadAttempt {
     RandomGenerator random = caller.scheduler.getRandom();
     switch (reply) {
       case SearchReply search -> updated.recordAnswer(search, nowNanos);
-      case BusyReply busy when busy.isReplicaUnready() ->
-          {}
+      case BusyReply busy when busy.isReplicaUnready() -> {}
       case BusyReply busy ->
           updated.recordRefusal(MICROSECONDS.toNanos(busy.pauseMicros()), random, nowNanos);
       // As in TCP, a loss is a sign of congestion.

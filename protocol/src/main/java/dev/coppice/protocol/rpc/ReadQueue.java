@@ -33,7 +33,6 @@ final class ReadQueue {
   /** Limits the reads through proxies, which would flood replicas that are too busy to answer. */
   final CreditWindow proxyWindow = new CreditWindow();
 
-
   /** The answers since the client last connected to a replica of the group. */
   int answerCountSinceDial;
 
@@ -121,7 +120,7 @@ final class ReadQueue {
   }
 
   void recordAnswer(long nowNanos) {
-answerCountSinceDial++;
+    answerCountSinceDial++;
     answerEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
   }
 
@@ -165,8 +164,7 @@ answerCountSinceDial++;
 
   /** Returns null if no read is for {@code peer}, which may have lost its replica of the group. */
   private @Nullable ReplicaCall pollWaiter(PeerState peer, long nowNanos) {
-    if (waiters.isEmpty()
-        || !caller.selector.isReadFrom(this, peer)) {
+    if (waiters.isEmpty() || !caller.selector.isReadFrom(this, peer)) {
       return null;
     }
     boolean maySendOldest = maySend(waiters.getFirst(), peer, nowNanos);

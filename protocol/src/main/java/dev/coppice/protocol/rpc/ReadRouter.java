@@ -50,7 +50,6 @@ final class ReadRouter {
     triedPeers.add(peer);
   }
 
-
   void startRound() {
     triedPeers.clear();
   }
@@ -165,7 +164,6 @@ final class ReadRouter {
   private @Nullable Destination checkCredit(
       @Nullable PeerState peer, boolean isProxy, long nowNanos) {
     return peer != null
-            
             && queue.getWindow(peer).hasCredit(nowNanos)
             && !call.isPastDeadline(nowNanos)
         ? new Destination(peer, isProxy)

@@ -242,7 +242,7 @@ final class ReplicaCall {
         yield true;
       }
       case BusyReply _ -> true;
-case RedirectReply redirect -> {
+      case RedirectReply redirect -> {
         caller.learnRedirect(redirect, attempt.peer.address);
         yield !isRetired();
       }

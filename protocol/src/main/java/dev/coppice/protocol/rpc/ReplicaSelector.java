@@ -1,12 +1,12 @@
 package dev.coppice.protocol.rpc;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
-import dev.coppice.protocol.rpc.CacheRoutes.Route;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.rpc.CacheRoutes.Route;
 import dev.coppice.protocol.runtime.TokenBucket;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class ReplicaSelector {
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final RandomGenerator random;
- private final CacheRoutes cacheRoutes;
+  private final CacheRoutes cacheRoutes;
 
   /** The connected replicas, and those with a credit, during one choice. */
   private final List<PeerState> connected = new ArrayList<>();
@@ -64,7 +64,7 @@ public final class ReplicaSelector {
     this.map = map;
     this.synchronizer = synchronizer;
     random = rpc.getScheduler().getRandom();
- cacheRoutes = new CacheRoutes(rpc, map);
+    cacheRoutes = new CacheRoutes(rpc, map);
   }
 
   /** Returns the rendezvous hash of a group and a node, on which all callers agree. */
@@ -84,7 +84,7 @@ public final class ReplicaSelector {
   public @Nullable PeerState findResponsivePeer(long nodeId, long nowNanos) {
     String address = map.getAddress(nodeId);
     PeerState peer = address == null ? null : rpc.getPeer(address);
- return peer != null && checkResponsive(peer, nowNanos) ? peer : null;
+    return peer != null && checkResponsive(peer, nowNanos) ? peer : null;
   }
 
   private boolean checkResponsive(PeerState peer, long nowNanos) {
@@ -125,8 +125,8 @@ public final class ReplicaSelector {
     }
     Route route = cacheRoutes.getRoute(placement);
     if (triedPeers.size() < MAX_CACHE_ATTEMPT_COUNT) {
-collectCaches(queue, route, triedPeers, nowNanos);
-}
+      collectCaches(queue, route, triedPeers, nowNanos);
+    }
     int connectedCacheCount = connected.size();
     int unconnectedCacheCount = unconnected.size();
     if (connectedCacheCount + unconnectedCacheCount == 0 || !route.hasIdleVoters()) {
@@ -157,7 +157,8 @@ collectCaches(queue, route, triedPeers, nowNanos);
   }
 
   /** Collects the connected caches that are ready, and the next one to connect to. */
-  private void collectCaches(ReadQueue queue, Route route, List<PeerState> triedPeers, long nowNanos) {
+  private void collectCaches(
+      ReadQueue queue, Route route, List<PeerState> triedPeers, long nowNanos) {
     // The handshakes overlap with the copies.
     for (PeerState peer : route.preferredPeers()) {
       if (!peer.hasOpenConnection(nowNanos) && !peer.isUnresponsive(nowNanos)) {
@@ -165,7 +166,8 @@ collectCaches(queue, route, triedPeers, nowNanos);
       }
     }
     for (PeerState peer : route.readyPeers()) {
-      if ((unconnected.isEmpty() || isConnected(peer, nowNanos)) && checkResponsive(peer, nowNanos)) {
+      if ((unconnected.isEmpty() || isConnected(peer, nowNanos))
+          && checkResponsive(peer, nowNanos)) {
         collectPeer(queue, peer, triedPeers, nowNanos);
       }
     }
@@ -178,7 +180,8 @@ collectCaches(queue, route, triedPeers, nowNanos);
   public long[] chooseCacheNodeIds(Placement placement, long localNodeId) {
     long[] readyNodeIds = cacheRoutes.getRoute(placement).readyNodeIds();
     int count = Math.min(readyNodeIds.length, CacheRoutes.PREFERRED_COUNT);
-    if (!LongArrayList.wrap(map.getCacheNodeIds(placement.groupId())).contains(localNodeId) || placement.hasNode(localNodeId)
+    if (!LongArrayList.wrap(map.getCacheNodeIds(placement.groupId())).contains(localNodeId)
+        || placement.hasNode(localNodeId)
         || LongArrayList.wrap(readyNodeIds, count).contains(localNodeId)) {
       return count == readyNodeIds.length ? readyNodeIds : Arrays.copyOf(readyNodeIds, count);
     }
@@ -243,7 +246,8 @@ collectCaches(queue, route, triedPeers, nowNanos);
     if (placement == null) {
       return;
     }
-    for (long[] nodeIds : List.of(placement.voterNodeIds(), cacheRoutes.getRoute(placement).readyNodeIds())) {
+    for (long[] nodeIds :
+        List.of(placement.voterNodeIds(), cacheRoutes.getRoute(placement).readyNodeIds())) {
       for (long nodeId : nodeIds) {
         String address = map.getAddress(nodeId);
         if (address != null) {
@@ -275,7 +279,6 @@ collectCaches(queue, route, triedPeers, nowNanos);
     Placement placement = map.getPlacement(groupId);
     return placement != null && !cacheRoutes.getRoute(placement).readyPeers().isEmpty();
   }
-
 
   /** Returns whether {@code peer} has a replica that the reads of {@code queue} should use. */
   boolean isReadFrom(ReadQueue queue, PeerState peer) {

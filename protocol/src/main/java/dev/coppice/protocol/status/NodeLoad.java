@@ -1,6 +1,7 @@
 package dev.coppice.protocol.status;
 
 import dev.coppice.protocol.codec.Added;
+
 /**
  * A node's load over its last report interval. Rates are per second.
  *
@@ -21,7 +22,8 @@ public record NodeLoad(
     double queryP99Millis,
     long storedPointCount,
     long storedBytes,
-    double capacityCores, @Added long maxCacheBytes) {
+    double capacityCores,
+    @Added long maxCacheBytes) {
   /** Returns the CPU time as a share of {@code capacityCores}. */
   public double getCapacityUtilization() {
     return cpuUtilization * coreCount / capacityCores;

@@ -40,7 +40,6 @@ public final class CacheManager {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long OVERSIZED_RETRY_DELAY_NANOS = SECONDS.toNanos(5);
 
-
   /** Creates the state machine of a cell, whose new stores use the catalog of {@code context}. */
   public interface CellFactory {
     StateMachine createCell(

@@ -1,8 +1,8 @@
 package dev.coppice.server.directory;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -13,7 +13,6 @@ import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.ClusterStatus;
-import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -87,9 +86,9 @@ public final class Directory implements StateMachine {
         countChange(placement);
         map.publishFacts(List.of(placement));
         hasRetiredCell |= placement.isRetired();
- } else if (fact instanceof CacheSet cacheSet && map.isNewer(cacheSet)) {
- countChange(cacheSet);
-}
+      } else if (fact instanceof CacheSet cacheSet && map.isNewer(cacheSet)) {
+        countChange(cacheSet);
+      }
     }
     if (!update.facts().isEmpty()) {
       var facts = new ArrayList<>(update.facts());
@@ -123,12 +122,15 @@ public final class Directory implements StateMachine {
     return false;
   }
 
-
   private void countChange(CacheSet cacheSet) {
-    int changeCount = Math.abs(cacheSet.nodeIds().length - map.getCacheNodeIds(cacheSet.label()).length);
+    int changeCount =
+        Math.abs(cacheSet.nodeIds().length - map.getCacheNodeIds(cacheSet.label()).length);
     totals =
         new ClusterStatus.Totals(
-            totals.splitCount(), totals.mergeCount(), totals.moveCount(), totals.readReplicaChangeCount() + changeCount);
+            totals.splitCount(),
+            totals.mergeCount(),
+            totals.moveCount(),
+            totals.readReplicaChangeCount() + changeCount);
   }
 
   /** Counts outcomes, because a leader may decline an order. */
@@ -136,18 +138,18 @@ public final class Directory implements StateMachine {
     Placement old = map.getPlacement(placement.groupId());
     boolean isSplit = old == null && !Ids.isFirstCell(placement.groupId());
     long newVoterCount = 0;
-    
+
     if (old != null && !placement.isRetired()) {
       newVoterCount =
           Arrays.stream(placement.voterNodeIds())
               .filter(id -> !LongArrayList.wrap(old.voterNodeIds()).contains(id))
               .count();
-      }
+    }
     totals =
         new ClusterStatus.Totals(
             totals.splitCount() + (isSplit ? 1 : 0),
             totals.mergeCount() + (placement.isRetired() ? 1 : 0),
             totals.moveCount() + newVoterCount,
-            totals.readReplicaChangeCount() );
+            totals.readReplicaChangeCount());
   }
 }

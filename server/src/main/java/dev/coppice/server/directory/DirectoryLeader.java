@@ -350,7 +350,7 @@ public final class DirectoryLeader implements LeaderRole {
     }
     for (Decision decision : decisions) {
       if (decision.operation() instanceof SetCaches order) {
- setCaches(order);
+        setCaches(order);
       } else {
         context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
       }
@@ -378,8 +378,10 @@ public final class DirectoryLeader implements LeaderRole {
             .max(Comparator.comparingLong(CacheSet::version))
             .orElse(new CacheSet(label, 0, new long[0]));
     if (directory.map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
-        && !(Arrays.equals(previous.nodeIds(), order.nodeIds()) && Arrays.equals(previous.readyNodeIds(), order.readyNodeIds()))) {
- var cacheSet = new CacheSet(label, previous.version() + 1, order.nodeIds(), order.readyNodeIds());
+        && !(Arrays.equals(previous.nodeIds(), order.nodeIds())
+            && Arrays.equals(previous.readyNodeIds(), order.readyNodeIds()))) {
+      var cacheSet =
+          new CacheSet(label, previous.version() + 1, order.nodeIds(), order.readyNodeIds());
       proposedCacheSets.put(label, cacheSet);
       addPendingFact(cacheSet);
     }
@@ -396,8 +398,11 @@ public final class DirectoryLeader implements LeaderRole {
       var notice =
           new CacheNotice(placement == null ? List.of(cacheSet) : List.of(placement, cacheSet));
       // Only callers need the readiness, and they learn it from the nodes that answer them.
-      boolean hasSameNodes = Arrays.equals(cacheSet.nodeIds(), context.map().getCacheNodeIds(cacheSet.label()));
-      LongStream.concat(Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()), Arrays.stream(hasSameNodes ? cacheSet.readyNodeIds() : cacheSet.nodeIds()))
+      boolean hasSameNodes =
+          Arrays.equals(cacheSet.nodeIds(), context.map().getCacheNodeIds(cacheSet.label()));
+      LongStream.concat(
+              Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()),
+              Arrays.stream(hasSameNodes ? cacheSet.readyNodeIds() : cacheSet.nodeIds()))
           .forEach(nodeId -> context.sendToNode(nodeId, notice));
     }
   }

@@ -436,7 +436,9 @@ final class StatusBuilder {
     long[] cacheNodeIds = map.getCacheNodeIds(placement.groupId());
     return cacheNodeIds.length == 0
         ? placement.learnerNodeIds()
-        : LongStream.concat(Arrays.stream(cacheNodeIds), Arrays.stream(placement.learnerNodeIds())).distinct().toArray();
+        : LongStream.concat(Arrays.stream(cacheNodeIds), Arrays.stream(placement.learnerNodeIds()))
+            .distinct()
+            .toArray();
   }
 
   private List<String> getAddresses(long[] nodeIds) {

@@ -13,7 +13,6 @@ import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.message.DepartureCursor;
 import dev.coppice.server.message.MembershipMessage.NodeReport;
-import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.message.MembershipMessage.ReportReply;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.QueryCoordinator;
@@ -194,7 +193,7 @@ public final class LoadReporter {
                 if (reply.health() != null) {
                   health.updateClusterHealth(reply.health());
                 }
-                }
+              }
               if (!(outcome.reply() instanceof ReportReply reply) || reply.needsCompleteReport()) {
                 filter.requireCompleteReport();
               }

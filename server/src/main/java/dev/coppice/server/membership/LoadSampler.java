@@ -205,7 +205,9 @@ final class LoadSampler {
             latencies[0],
             latencies[1],
             streamCells().mapToLong(cell -> cell.getPoints().getRowCount()).sum(),
-            store.getSegments().getTotalBytes(), capacityCores, context.tuning().getAdmittedCacheBytes());
+            store.getSegments().getTotalBytes(),
+            capacityCores,
+            context.tuning().getAdmittedCacheBytes());
   }
 
   private Stream<Cell> streamCells() {

@@ -24,7 +24,6 @@ final class NodeCover {
   /** The most that a scan saves on the replica that all coordinators prefer, by sharing a pass. */
   private static final double AFFINITY_SAVING = 0.8;
 
-
   /** The reads that one node gets in one request. */
   static final class Assignment {
     final PeerState peer;

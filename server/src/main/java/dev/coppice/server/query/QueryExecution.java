@@ -566,7 +566,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     for (double lowerBound : missingCells.values()) {
       exactWithinDistance = Math.min(exactWithinDistance, lowerBound);
     }
-    
+
     queryNanos += Math.max(0, addresses.size() - 1) * CostClass.MESSAGE_NANOS;
     Admission.Feedback feedback = createFeedback(/* isRefused= */ false);
     listener.onReply(
