@@ -2,6 +2,10 @@ package dev.coppice.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.server.write.relay.WriteRelay;
+import dev.coppice.server.write.relay.BatchDispatcher;
+import dev.coppice.server.message.CellWriteMessage.MergeableCall;
+import dev.coppice.server.message.CellWriteMessage.CellWriteBatch;
 import dev.coppice.index.PointStore;
 import dev.coppice.planner.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -115,6 +119,8 @@ final class NodeServices implements GroupFactory {
   private final List<String> seeds;
   private final Runnable onEvicted;
   private final CellWriter cellWriter;
+  private final WriteRelay writeRelay;
+  private final BatchDispatcher batchDispatcher;
   private final ShardMemory shardMemory;
   private final Admission admission;
   private final ScanService scanService;
@@ -155,6 +161,8 @@ final class NodeServices implements GroupFactory {
             context.caller(),
             context.caches().recentWrites());
     cellWriter = new CellWriter(context, replicas.getContacts());
+    writeRelay = new WriteRelay(context);
+    batchDispatcher = new BatchDispatcher(context.scheduler(), this::dispatchRequest);
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
     var scanScheduler =
         new ScanScheduler(
@@ -292,6 +300,8 @@ final class NodeServices implements GroupFactory {
 
       case TokenLookup lookup -> request.reply(tokenIssuer.answerLookup(lookup));
       case ClockRequest _ -> request.reply(tokenIssuer.answerClockRequest());
+      case MergeableCall call -> writeRelay.addCall(call, request);
+      case CellWriteBatch batch -> batchDispatcher.addBatch(batch, request);
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case RelayRequest relay ->

@@ -1,7 +1,9 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Comparator;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.node.Node;
@@ -14,7 +16,7 @@ import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
@@ -51,14 +53,14 @@ final class HotspotScenario {
       return latencyNanos.getTotalCount();
     }
 
-    double getP99Millis() {
-      return latencyNanos.getValueAtPercentile(99) / 1e6;
+    double getPercentileMillis(double percentile) {
+      return latencyNanos.getValueAtPercentile(percentile) / 1e6;
     }
 
     @Override
     public String toString() {
-      return "%6d failed=%5d p99=%7.1f ms"
-          .formatted(getRequestCount(), failureCount, getP99Millis());
+      return "%6d failed=%5d p50=%6.1f p99=%7.1f ms"
+          .formatted(getRequestCount(), failureCount, getPercentileMillis(50), getPercentileMillis(99));
     }
   }
 
@@ -251,8 +253,18 @@ final class HotspotScenario {
     return found;
   }
 
+  /** Returns the host, besides the hot leader's, that gets the most probes and cell writes. */
+  MeteredHost findBusiestRelay() {
+    Map<MeteredHost, Long> counts = readCounters(MeteredHost::getReceivedCellWriteCount);
+    cluster.events.runFor(MILLISECONDS.toNanos(200));
+    counts.remove(getHost(findHotLeader()));
+    return Collections.max(
+        counts.keySet(),
+        Comparator.comparingLong(host -> host.getReceivedCellWriteCount() - counts.get(host)));
+  }
+
   private Map<MeteredHost, Long> readCounters(ToLongFunction<MeteredHost> readCounter) {
-    var values = new HashMap<MeteredHost, Long>();
+    var values = new LinkedHashMap<MeteredHost, Long>();
     cluster.getNodes().stream()
         .map(this::getHost)
         .forEach(host -> values.put(host, readCounter.applyAsLong(host)));

@@ -363,12 +363,12 @@ public final class Cell implements StateMachine {
     accepted.applyTo(points);
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);
-    return createWriteReply(unownedLeafIds.toLongArray(), new long[0], /* refusesUpserts= */ false);
+    return new CellWriteReply(
+        unownedLeafIds.toLongArray(), new long[0], new long[0], false, new long[0]);
   }
 
-  CellWriteReply createWriteReply(long[] unownedLeafIds, long[] fencedIds, boolean refusesUpserts) {
-    return new CellWriteReply(
-        unownedLeafIds, fencedIds, handoffs.getReadOnlyLeafIds(), refusesUpserts);
+  long[] getReadOnlyLeafIds() {
+    return handoffs.getReadOnlyLeafIds();
   }
 
   @Override

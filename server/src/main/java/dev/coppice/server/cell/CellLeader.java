@@ -34,18 +34,14 @@ public final class CellLeader implements LeaderRole {
     long getUnsplittablePointCount();
   }
 
-  private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
-
-  private final Replica replica;
   private final Cell cell;
   private final Operations operations;
-  private final WatermarkFilter watermarkFilter;
+  private final WriteProposer proposer;
 
   public CellLeader(NodeContext context, Replica replica, Operations operations) {
-    this.replica = replica;
     this.cell = (Cell) replica.getMachine();
     this.operations = operations;
-    watermarkFilter = new WatermarkFilter(context, cell.getCollection(), cell.getWatermarks());
+    proposer = new WriteProposer(context, replica, cell);
   }
 
   public Operations getOperations() {
@@ -55,9 +51,9 @@ public final class CellLeader implements LeaderRole {
   @Override
   public void handleRequest(Request request) {
     switch (request.getMessage()) {
-      case CellWrite write -> proposeWrite(write, request);
+      case CellWrite write -> proposer.addWrite(write, request);
       case HandoffActivate activate -> {
-        watermarkFilter.addWatermarks(activate.transfer().watermarks());
+        proposer.addWatermarks(activate.transfer().watermarks());
         operations.handleRequest(request);
       }
       case QuerySampleUpdate update -> {
@@ -71,69 +67,19 @@ public final class CellLeader implements LeaderRole {
   @Override
   public Message createProbeReply(QuorumProbe probe) {
     return probe.requestsCellWriteReply()
-        ? createWriteReply(new long[0], new long[0])
+        ? proposer.createProbeReply()
         : new OkReply();
   }
 
   @Override
   public void tick() {
+    proposer.tick();
     operations.tick();
   }
 
   @Override
   public void close() {
+    proposer.close();
     operations.close();
-  }
-
-  private void proposeWrite(CellWrite write, Request request) {
-    if (replica.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
-      request.replyError(
-          ErrorCode.OVERLOADED,
-          "cell %d has too many writes in progress".formatted(cell.getLabel()));
-      return;
-    }
-    watermarkFilter.addWatermarks(write.watermarks());
-    LongSet fencedIds = watermarkFilter.findFencedIds(write);
-    // A frozen handoff rejects each retry, which must not reach the logs.
-    var rejectedLeafIds = new LongLinkedOpenHashSet();
-    var changes =
-        new PointChanges(
-            selectWritable(write.changes().insertions(), Insertion::leafId, rejectedLeafIds),
-            selectWritable(write.changes().removals(), Removal::leafId, rejectedLeafIds));
-    changes.insertions().removeIf(insertion -> fencedIds.contains(insertion.id()));
-    changes.removals().removeIf(removal -> fencedIds.contains(removal.id()));
-    if (changes.getCount() == 0 && write.changes().getCount() > 0) {
-      request.reply(createWriteReply(rejectedLeafIds.toLongArray(), fencedIds.toLongArray()));
-      return;
-    }
-    replica.propose(
-        new Write(write.watermarks(), changes).encode(),
-        reply -> {
-          if (reply instanceof CellWriteReply applied) {
-            rejectedLeafIds.addAll(LongList.of(applied.unownedLeafIds()));
-            request.reply(createWriteReply(rejectedLeafIds.toLongArray(), fencedIds.toLongArray()));
-          } else {
-            request.reply(reply);
-          }
-        });
-  }
-
-  private CellWriteReply createWriteReply(long[] unownedLeafIds, long[] fencedIds) {
-    return cell.createWriteReply(
-        unownedLeafIds, fencedIds, replica.isRestricted(WriteRestriction.UPSERTS));
-  }
-
-  private <T> List<T> selectWritable(
-      List<T> changes, ToLongFunction<T> getLeafId, LongSet rejectedLeafIds) {
-    var writable = new ArrayList<T>(changes.size());
-    for (T change : changes) {
-      long leafId = getLeafId.applyAsLong(change);
-      if (cell.isWritable(leafId)) {
-        writable.add(change);
-      } else {
-        rejectedLeafIds.add(leafId);
-      }
-    }
-    return writable;
   }
 }

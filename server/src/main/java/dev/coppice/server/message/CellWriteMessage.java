@@ -1,5 +1,9 @@
 package dev.coppice.server.message;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.codec.Added;
 import java.util.List;
@@ -46,11 +50,39 @@ public sealed interface CellWriteMessage extends NodeMessage {
    *     as completed
    * @param readOnlyLeafIds all leaves to which a handoff of the cell forbids writes, sorted
    * @param refusesUpserts no majority of the cell has the disk space for new upserts
+   * @param relayNodeIds the nodes through which a hot cell wants small calls, as {@link
+   *     MergeableCall}s; empty below feature level 4
    */
   record CellWriteReply(
       long[] unownedLeafIds,
       @Added long[] fencedIds,
       @Added long[] readOnlyLeafIds,
-      @Added boolean refusesUpserts)
+      @Added boolean refusesUpserts,
+      @Added long[] relayNodeIds)
       implements CellWriteMessage {}
+
+  /**
+   * Asks a relay to pass a call to the cell's leader, together with those of other nodes.
+   *
+   * @param write null for a {@link QuorumProbe}
+   */
+  record MergeableCall(long label, @Nullable CellWrite write) implements CellWriteMessage {}
+
+  /**
+   * The calls that a relay has received in one tick; at least one. It is safe to repeat.
+   *
+   * @param hasProbe one {@link QuorumProbe} follows the writes
+   */
+  record CellWriteBatch(long groupId, List<CellWrite> writes, boolean hasProbe)
+      implements CellWriteMessage, LeaderRequest {}
+
+  /** Has a result for each call of the batch, in the same order. */
+  record CellWriteBatchReply(List<CellWriteResult> results) implements CellWriteMessage {}
+
+  /** The reply to one call of a batch. Exactly one component is not null. */
+  record CellWriteResult(@Nullable CellWriteReply applied, @Nullable ErrorReply error) {
+    public Message getReply() {
+      return applied != null ? applied : Objects.requireNonNull(error);
+    }
+  }
 }

@@ -4,6 +4,7 @@ package dev.coppice.server.message;
 public sealed interface LeaderRequest extends NodeMessage
     permits CellWriteMessage.QuorumProbe,
         CellWriteMessage.CellWrite,
+        CellWriteMessage.CellWriteBatch,
         TokenMessage.TokenRefresh,
         HandoffMessage.HandoffStage,
         HandoffMessage.HandoffChunk,

@@ -30,6 +30,19 @@ public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
     return insertions.size() + removals.size();
   }
 
+  /** Returns about the size of the encoded changes. */
+  public long estimateBytes() {
+    long byteCount = 32L * getCount();
+    for (Insertion insertion : insertions) {
+      byteCount += (long) Float.BYTES * insertion.vector().length;
+    }
+    for (Removal removal : removals) {
+      Departure departure = removal.departure();
+      byteCount += departure == null ? 0 : 2L * Float.BYTES * departure.newVector().length;
+    }
+    return byteCount;
+  }
+
   public void applyTo(PointStore store) {
     for (Insertion insertion : insertions) {
       store.insert(insertion.id(), insertion.version(), insertion.vector(), 0);

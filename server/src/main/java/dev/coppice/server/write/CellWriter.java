@@ -4,6 +4,7 @@ import static dev.coppice.server.write.intent.RejectedLeaves.MIN_RETRY_DELAY_NAN
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.server.write.relay.CellCaller;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -68,6 +69,7 @@ public final class CellWriter {
   }
 
   private final NodeContext context;
+  private final CellCaller caller;
   private final CellMonitor monitor;
   private final RejectedLeaves rejectedLeaves;
   private final ReadOnlyLeaves readOnlyLeaves;
@@ -81,6 +83,7 @@ public final class CellWriter {
 
   public CellWriter(NodeContext context, PeerContacts contacts) {
     this.context = context;
+    caller = new CellCaller(context);
     monitor = new CellMonitor(context.scheduler(), new LeaderProber(contacts));
     rejectedLeaves = new RejectedLeaves(context.scheduler());
     readOnlyLeaves = new ReadOnlyLeaves(context.scheduler(), this::pollCell);
@@ -184,11 +187,7 @@ public final class CellWriter {
             removalIntentVersions.toLongArray());
     destination.callCount++;
     long sentNanos = context.nanoTime();
-    context
-        .caller()
-        .callLeader(
-            label,
-            () -> request,
+    caller.sendWrite(request,
             sentNanos + CALL_TIMEOUT_NANOS,
             outcome -> {
               destination.callCount--;
@@ -266,11 +265,7 @@ public final class CellWriter {
     @Override
     public void probeCell(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
       long sentNanos = context.nanoTime();
-      context
-          .caller()
-          .callLeader(
-              label,
-              () -> new QuorumProbe(label, /* requestsCellWriteReply= */ true),
+      caller.probeCell(label,
               sentNanos + timeoutNanos,
               outcome -> {
                 switch (outcome.reply()) {
