@@ -3,6 +3,7 @@ package dev.coppice.geometry;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The current query of a {@link RoutingTree} and the entries that it has yet to expand. */
 final class Traversal {
@@ -11,6 +12,7 @@ final class Traversal {
   private final DoubleArrayList lowerBounds = new DoubleArrayList();
   private final BallCandidates candidates;
   private long queryNumber = 1;
+  private @Nullable TreeEntry likelyLeaf;
 
   Traversal(int dimension) {
     query = new float[dimension];
@@ -23,8 +25,20 @@ final class Traversal {
       System.arraycopy(rows, offset, query, 0, query.length);
       queryNumber++;
     }
+    likelyLeaf = null;
     entries.clear();
     lowerBounds.clear();
+  }
+
+  /**
+   * Returns the leaf in which the caller expects the query. It only saves the search for anchors.
+   */
+  @Nullable TreeEntry getLikelyLeaf() {
+    return likelyLeaf;
+  }
+
+  void setLikelyLeaf(@Nullable TreeEntry leaf) {
+    likelyLeaf = leaf;
   }
 
   float[] getQuery() {

@@ -80,8 +80,11 @@ final class RowServer {
       int dimension = collection.dimension();
       int maxRowCount = PointChanges.getMaxCount(context.tuning().chunkBytes(), dimension);
       float[] vector = new float[dimension];
+      long payloadBytes = 0;
       for (int count = 0;
-          count < MAX_SCANNED_COMPONENT_COUNT / dimension && page.size() < maxRowCount;
+          count < MAX_SCANNED_COMPONENT_COUNT / dimension
+              && page.size() < maxRowCount
+              && payloadBytes < context.tuning().chunkBytes();
           count++) {
         while (!remainingCursors.element().next()) {
           remainingCursors.remove();
@@ -94,7 +97,9 @@ final class RowServer {
         rows.copyVector(vector, 0);
         if (Arrays.binarySearch(shardIndexes, collection.findShardIndex(rows.getId())) >= 0
             && isInRegion(vector)) {
-          page.add(new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone()));
+          page.add(
+              new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone(), rows.getPayload()));
+          payloadBytes += page.getLast().payload().length;
         }
       }
       return true;

@@ -2,6 +2,7 @@ package dev.coppice.server.cell;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.index.Row;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.PointChanges.Removal;
@@ -58,7 +59,7 @@ final class ChangeChainTest {
   }
 
   private void insertPoint(long index, float component) {
-    var insertion = new Insertion(100, 1, 0, new float[] {component});
+    var insertion = new Insertion(100, 1, 0, new float[] {component}, Row.NO_PAYLOAD);
     chain.addChanges(index, new PointChanges(List.of(insertion), List.of()), 1);
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
@@ -170,7 +171,8 @@ public final class WriteQueue {
       byteCount =
           REQUEST_OVERHEAD_BYTES
               + (long) Long.BYTES * message.ids().length
-              + (long) Float.BYTES * message.vectors().length;
+              + (long) Float.BYTES * message.vectors().length
+              + Limits.countBytes(message.payloads());
     }
 
     boolean isExpired(long nowNanos) {
@@ -180,16 +182,7 @@ public final class WriteQueue {
 
     void deductWaitFromTimeout() {
       long waitMillis = NANOSECONDS.toMillis(scheduler.nanoTime() - arrivalNanos);
-      message =
-          new WriteRequest(
-              message.shardIndex(),
-              message.clientId(),
-              message.sequence(),
-              message.minOpenSequence(),
-              message.ids(),
-              message.vectors(),
-              (int) Math.max(1, message.timeoutMillis() - waitMillis),
-              message.precondition());
+      message = message.withTimeoutMillis((int) Math.max(1, message.timeoutMillis() - waitMillis));
     }
 
     @Override
