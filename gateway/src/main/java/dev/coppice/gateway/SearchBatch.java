@@ -1,18 +1,20 @@
 package dev.coppice.gateway;
 
 import dev.coppice.client.SearchResult;
-import dev.coppice.gateway.cluster.Cluster;
+import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.gateway.cluster.Search;
 import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.SearchOutcome;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,9 +25,7 @@ import java.util.function.LongSupplier;
  */
 final class SearchBatch {
   private static final int MIN_WINDOW_SIZE = 4;
-  private static final int INITIAL_WINDOW_SIZE = 8;
-  private static final int MAX_WINDOW_SIZE = 256;
-  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final Duration TARGET_LATENCY = Duration.ofMillis(25);
 
   /** A result that takes this long has waited for a credit. */
   private static final long CONGESTED_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -37,24 +37,24 @@ final class SearchBatch {
               "the search did not start within %d ms of its batch"
                   .formatted(Limits.MAX_TIMEOUT_MILLIS)));
 
-  private final Cluster cluster;
+  private final Function<Search, CompletableFuture<SearchResult>> runSearch;
   private final List<Search> searches;
   private final BooleanSupplier isCancelled;
   private final SearchOutcome[] outcomes;
   private final LongSupplier clock;
   private final long startNanos;
   private final CompletableFuture<List<SearchOutcome>> completion = new CompletableFuture<>();
-  private int windowSize = INITIAL_WINDOW_SIZE;
+  private final SearchWindow window = new SearchWindow(MIN_WINDOW_SIZE, TARGET_LATENCY);
   private int outageAllowance;
   private int startedCount;
   private int finishedCount;
 
-  /** Earlier searches started before the window last shrank, and do not shrink it again. */
-  private int firstIndexOfWindow;
-
   private SearchBatch(
-      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
-    this.cluster = cluster;
+      Function<Search, CompletableFuture<SearchResult>> runSearch,
+      List<Search> searches,
+      BooleanSupplier isCancelled,
+      LongSupplier clock) {
+    this.runSearch = runSearch;
     this.searches = searches;
     this.isCancelled = isCancelled;
     outcomes = new SearchOutcome[searches.size()];
@@ -64,11 +64,14 @@ final class SearchBatch {
 
   /** Returns the outcomes in the order of {@code searches}. No search starts after cancellation. */
   static CompletableFuture<List<SearchOutcome>> runSearches(
-      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
+      Function<Search, CompletableFuture<SearchResult>> runSearch,
+      List<Search> searches,
+      BooleanSupplier isCancelled,
+      LongSupplier clock) {
     if (searches.isEmpty()) {
       return CompletableFuture.completedFuture(new ArrayList<>());
     }
-    var batch = new SearchBatch(cluster, searches, isCancelled, clock);
+    var batch = new SearchBatch(runSearch, searches, isCancelled, clock);
     batch.startSearches();
     return batch.completion;
   }
@@ -94,10 +97,12 @@ final class SearchBatch {
 
   /** Returns the index of the search to start now, or -1. */
   private synchronized int takeNextIndex() {
-    return startedCount < searches.size()
-            && startedCount - finishedCount < windowSize + outageAllowance
-        ? startedCount++
-        : -1;
+    if (startedCount == searches.size()
+        || startedCount - finishedCount >= window.getSize() + outageAllowance) {
+      return -1;
+    }
+    window.recordStart();
+    return startedCount++;
   }
 
   private CompletableFuture<SearchOutcome> startSearch(Search search) {
@@ -106,7 +111,7 @@ final class SearchBatch {
       return CompletableFuture.completedFuture(NOT_STARTED);
     }
     CompletableFuture<SearchResult> result =
-        CompletableFuture.completedFuture(search).thenCompose(cluster::search);
+        CompletableFuture.completedFuture(search).thenCompose(runSearch);
     return result
         .<SearchOutcome>thenApply(SearchOutcome.Success::new)
         .exceptionally(failure -> new SearchOutcome.Failure(ApiError.fromFailure(failure)));
@@ -138,11 +143,8 @@ final class SearchBatch {
     } else if (latencyNanos > CONGESTED_LATENCY_NANOS) {
       outageAllowance /= 2;
     }
-    if (latencyNanos < TARGET_LATENCY_NANOS) {
-      windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + 1);
-    } else if (!isUnavailable && index >= firstIndexOfWindow) {
-      windowSize = Math.max(MIN_WINDOW_SIZE, windowSize / 2);
-      firstIndexOfWindow = startedCount;
+    if (!isUnavailable || latencyNanos < TARGET_LATENCY.toNanos()) {
+      window.recordAnswer(index, latencyNanos);
     }
     return ++finishedCount;
   }

@@ -1,6 +1,7 @@
 package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.Query;
+import dev.coppice.client.QueryOptions;
 import dev.coppice.protocol.message.Limits;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,8 @@ public record Search(
     int k,
     boolean allowPartial,
     @Nullable Duration timeout,
-    double maxDistance) {
+    double maxDistance,
+    QueryOptions options) {
   public static final int DEFAULT_K = 20;
 
   public int getComponentCount() {
@@ -20,13 +22,14 @@ public record Search(
   }
 
   Query createQuery(float[] queryVector) {
-    return new Query(queryVector, k, allowPartial, timeout, maxDistance);
+    return new Query(queryVector, k, allowPartial, timeout, maxDistance, options);
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless the search is valid for {@code dimension}. */
   public void checkArguments(int dimension) {
     Limits.checkSearch(vector == null ? new float[dimension] : vector, k, dimension);
     Limits.checkMaxDistance(maxDistance);
+    Limits.checkMaxCellCount(options.maxCellCount(), allowPartial);
     if (timeout != null) {
       Limits.checkTimeout(timeout.toMillis());
     }

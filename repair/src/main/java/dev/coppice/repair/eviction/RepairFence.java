@@ -12,8 +12,8 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
-import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
@@ -104,7 +104,7 @@ public final class RepairFence {
       case GetRequest get ->
           checkReadable(
               map.getCollections().getRecord(collectionId).spec().findShardIndex(get.id()));
-      case ExportRequest export -> checkReadable(export.shardIndex());
+      case ShardLookup lookup -> checkReadable(lookup.shardIndex());
       case WriteRequest write -> checkWritable(write);
       default -> null;
     };

@@ -2,7 +2,9 @@ package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -25,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One attempt to answer one query.
@@ -89,6 +92,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final LeafCoverage coverage;
   private final CellTimeouts timeouts;
   private final ScanDispatcher dispatcher;
+  private final List<CellProfile> profiles = new ArrayList<>(0);
 
   private ProvisionalReply homeReply = new ProvisionalReply();
   private long homeLabel;
@@ -107,6 +111,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private long maxDelayNanos;
 
   private boolean hasProbed;
+  private boolean isCellLimitReached;
 
   /** The caller allows a partial result, and no needed cell has asked it to retry later. */
   private boolean isPartialPossible;
@@ -229,12 +234,14 @@ final class QueryExecution implements ScanDispatcher.Owner {
         isRetry ? 0 : demandCount,
         isRetry,
         /* isLeaseForbidden= */ true,
-        window.getCursors(address));
+        window.getCursors(address),
+        message.options());
   }
 
   @Override
   public void mergeReply(ScanReply reply, long nowNanos) {
-    neighbors.addNeighbors(reply.ids(), reply.squaredDistances());
+    neighbors.addNeighbors(reply.ids(), reply.squaredDistances(), reply.payloads());
+    profiles.addAll(reply.profiles());
     vectorsScanned += reply.vectorsScanned();
     scanNanos += reply.scanNanos();
     if (coverage.getScanCount() == 1) {
@@ -278,6 +285,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (Double.isFinite(maxLowerBound)) {
       dropScansBeyondFailure(labelsToScan, neededCells, maxLowerBound);
     }
+    if (getMaxCellCount() > 0 && !labelsToScan.isEmpty()) {
+      coverage.limitCellCount(labelsToScan, getMaxCellCount());
+      isCellLimitReached = labelsToScan.isEmpty() && !coverage.hasFailedRead();
+    }
     long nowNanos = context.nanoTime();
     if (labelsToScan.isEmpty() || nowNanos >= deadlineNanos) {
       finishQuery(
@@ -285,6 +296,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
     } else if (!repairRoutes(labelsToScan)) {
       startRound(labelsToScan, neededCells, nowNanos);
     }
+  }
+
+  private int getMaxCellCount() {
+    return message.getOptions().maxCellCount();
   }
 
   /**
@@ -368,7 +383,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (!dispatcher.startReads(reads, maxNodeCount, nowNanos)) {
       close();
       listener.onReply(new WideQueryReply());
-    } else if (!isProbe && count >= MAX_ROUND_CELL_COUNT) {
+    } else if (!isProbe && count >= MAX_ROUND_CELL_COUNT && getMaxCellCount() == 0) {
       context.scheduler().schedule(MILLISECONDS.toNanos(1), this::startFurtherRound);
     }
   }
@@ -442,7 +457,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     } else if (missingCells.isEmpty()) {
       replyWithNeighbors(missingCells);
     } else if (isPartialPossible) {
-      if (!message.willRetry()) {
+      if (!message.willRetry() && !isCellLimitReached) {
         context.counters().increment(Counter.QUERIES_PARTIAL);
       }
       replyWithNeighbors(missingCells);
@@ -529,6 +544,16 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   private void replyWithNeighbors(Long2DoubleMap missingCells) {
+    long[] ids = neighbors.getIds();
+    List<byte[]> payloads = neighbors.getPayloads();
+    if (message.getOptions().payloadSelection() != null && payloads.size() < ids.length) {
+      failQuery(
+          new ErrorReply(
+              ErrorCode.TOO_LARGE,
+              "the payloads of the neighbors exceed the limit of %d bytes; lower k, or list fewer keys in with_payload"
+                  .formatted(PayloadSelection.MAX_RESULT_BYTES)));
+      return;
+    }
     var addresses = new ObjectOpenHashSet<String>(4);
     int cellCount = 0;
     for (CellRead read : coverage.getReads()) {
@@ -546,7 +571,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     Admission.Feedback feedback = createFeedback(/* isRefused= */ false);
     listener.onReply(
         new SearchReply(
-            neighbors.getIds(),
+            ids,
             neighbors.getSquaredDistances(),
             missingCells.keySet().toLongArray(),
             exactWithinDistance,
@@ -559,7 +584,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
             feedback.pauseMicros(),
             feedback.congestion(),
             feedback.isOverloaded(),
-            feedback.costClass()));
+            feedback.costClass(),
+            payloads,
+            profiles,
+            isCellLimitReached));
   }
 
   private void failQuery(ErrorReply error) {

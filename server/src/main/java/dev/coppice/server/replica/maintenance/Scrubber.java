@@ -5,6 +5,7 @@ import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.raft.Configuration;
+import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -77,6 +78,9 @@ public final class Scrubber {
    */
   public void removeUsers(long fileId) {
     removeUsers(fileId, _ -> true);
+    replicas.getCacheRegistry().getCaches().stream()
+        .filter(cache -> getFileIds(cache).anyMatch(id -> id == fileId))
+        .forEach(GroupCopy::close);
   }
 
   private void removeUsers(long fileId, Predicate<Replica> isRemovable) {
@@ -132,7 +136,7 @@ public final class Scrubber {
     }
   }
 
-  private static LongStream getFileIds(Replica replica) {
-    return replica.getMachine().getStores().stream().flatMapToLong(PointStore::getFileIds);
+  private static LongStream getFileIds(GroupCopy copy) {
+    return copy.getMachine().getStores().stream().flatMapToLong(PointStore::getFileIds);
   }
 }
