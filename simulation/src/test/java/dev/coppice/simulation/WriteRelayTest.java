@@ -12,28 +12,30 @@ class WriteRelayTest {
   private static final double QUERY_RATE = 1000;
 
   @Test
-  void boundsTheMessagesOfAHotLeaderAndOutlastsRelays() {
+  void boundsTheMessagesOfAHotLeaderAndSurvivesFailedRelays() {
     var scenario =
         new HotspotScenario(
             NetworkCosts.TUNNEL, NODE_COUNT, QUERY_RATE, /* uniformShare= */ 1, /* seed= */ 1);
     assertThat(scenario.countShardLeaderNodes()).isGreaterThan(32);
     scenario.setHotspot(0, 1);
-    System.out.println(scenario.runPeriod(2));
+    scenario.runPeriod(1);
 
     Period steady = scenario.runPeriod(1);
-    System.out.println(steady);
     assertHealthy(steady);
-    // Eight relays send a batch every 12 ms at most.
-    assertThat(steady.cellWriteRate()).isLessThan(700);
+    // Eight relays send 667 batches per second. The node also leads some ID shards.
+    assertThat(steady.cellWriteRate()).isLessThan(800);
 
     scenario.findBusiestRelay().process.pause(SECONDS.toNanos(3));
     Period paused = scenario.runPeriod(1);
     scenario.findBusiestRelay().process.kill();
     Period killed = scenario.runPeriod(1);
-    System.out.println(paused);System.out.println(killed);
-System.out.println(steady.writes().getPercentileMillis(95)+" "+paused.writes().getPercentileMillis(95)+" "+killed.writes().getPercentileMillis(95));
+
     assertHealthy(paused);
     assertHealthy(killed);
+    // A relay carries an eighth of the writes. The slowest few wait for its own groups' elections.
+    double maxMillis = steady.writes().getPercentileMillis(95) + 150;
+    assertThat(paused.writes().getPercentileMillis(95)).isLessThan(maxMillis);
+    assertThat(killed.writes().getPercentileMillis(95)).isLessThan(maxMillis);
   }
 
   private static void assertHealthy(Period period) {

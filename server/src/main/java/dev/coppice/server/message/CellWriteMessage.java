@@ -66,6 +66,7 @@ public sealed interface CellWriteMessage extends NodeMessage {
    *
    * @param write null for a {@link QuorumProbe}
    */
+  @Added
   record MergeableCall(long label, @Nullable CellWrite write) implements CellWriteMessage {}
 
   /**
@@ -73,10 +74,12 @@ public sealed interface CellWriteMessage extends NodeMessage {
    *
    * @param hasProbe one {@link QuorumProbe} follows the writes
    */
+  @Added
   record CellWriteBatch(long groupId, List<CellWrite> writes, boolean hasProbe)
       implements CellWriteMessage, LeaderRequest {}
 
   /** Has a result for each call of the batch, in the same order. */
+  @Added
   record CellWriteBatchReply(List<CellWriteResult> results) implements CellWriteMessage {}
 
   /** The reply to one call of a batch. Exactly one component is not null. */
