@@ -2,10 +2,6 @@ package dev.coppice.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.coppice.server.write.relay.WriteRelay;
-import dev.coppice.server.write.relay.BatchDispatcher;
-import dev.coppice.server.message.CellWriteMessage.MergeableCall;
-import dev.coppice.server.message.CellWriteMessage.CellWriteBatch;
 import dev.coppice.index.PointStore;
 import dev.coppice.planner.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -57,6 +53,8 @@ import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.CacheMessage;
+import dev.coppice.server.message.CellWriteMessage.CellWriteBatch;
+import dev.coppice.server.message.CellWriteMessage.MergeableCall;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
@@ -100,6 +98,8 @@ import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
 import dev.coppice.server.write.ShardMemory;
 import dev.coppice.server.write.order.HttpTokenIssuer;
+import dev.coppice.server.write.relay.BatchDispatcher;
+import dev.coppice.server.write.relay.WriteRelay;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

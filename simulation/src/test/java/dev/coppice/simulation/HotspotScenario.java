@@ -3,7 +3,6 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Comparator;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.node.Node;
@@ -16,8 +15,9 @@ import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -60,7 +60,8 @@ final class HotspotScenario {
     @Override
     public String toString() {
       return "%6d failed=%5d p50=%6.1f p99=%7.1f ms"
-          .formatted(getRequestCount(), failureCount, getPercentileMillis(50), getPercentileMillis(99));
+          .formatted(
+              getRequestCount(), failureCount, getPercentileMillis(50), getPercentileMillis(99));
     }
   }
 

@@ -1,28 +1,15 @@
 package dev.coppice.server.cell;
 
 import dev.coppice.protocol.message.ClientMessage.OkReply;
-import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.server.cell.CellCommand.Write;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
-import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.message.HandoffMessage.HandoffActivate;
 import dev.coppice.server.message.HandoffMessage.QuerySampleUpdate;
-import dev.coppice.server.message.PointChanges;
-import dev.coppice.server.message.PointChanges.Insertion;
-import dev.coppice.server.message.PointChanges.Removal;
-import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** The leader role of a cell. It takes the writes, and delegates changes of the cell's leaves. */
 public final class CellLeader implements LeaderRole {
@@ -66,9 +53,7 @@ public final class CellLeader implements LeaderRole {
 
   @Override
   public Message createProbeReply(QuorumProbe probe) {
-    return probe.requestsCellWriteReply()
-        ? proposer.createProbeReply()
-        : new OkReply();
+    return probe.requestsCellWriteReply() ? proposer.createProbeReply() : new OkReply();
   }
 
   @Override

@@ -1,12 +1,12 @@
 package dev.coppice.server.message;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.Message;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Writes that an ID shard's leader sends to a cell's leader. */
 public sealed interface CellWriteMessage extends NodeMessage {

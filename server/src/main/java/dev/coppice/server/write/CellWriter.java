@@ -4,13 +4,11 @@ import static dev.coppice.server.write.intent.RejectedLeaves.MIN_RETRY_DELAY_NAN
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.server.write.relay.CellCaller;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
-import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.PeerContacts;
@@ -24,6 +22,7 @@ import dev.coppice.server.write.intent.IntentBacklog;
 import dev.coppice.server.write.intent.IntentTask;
 import dev.coppice.server.write.intent.ReadOnlyLeaves;
 import dev.coppice.server.write.intent.RejectedLeaves;
+import dev.coppice.server.write.relay.CellCaller;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -191,13 +190,14 @@ public final class CellWriter {
             removalIntentVersions.toLongArray());
     destination.callCount++;
     long sentNanos = context.nanoTime();
-    caller.sendWrite(request,
-            sentNanos + CALL_TIMEOUT_NANOS,
-            outcome -> {
-              destination.callCount--;
-              handleOutcome(label, sentNanos, tasks, outcome);
-              scheduleSend(label, destination);
-            });
+    caller.sendWrite(
+        request,
+        sentNanos + CALL_TIMEOUT_NANOS,
+        outcome -> {
+          destination.callCount--;
+          handleOutcome(label, sentNanos, tasks, outcome);
+          scheduleSend(label, destination);
+        });
     scheduleSend(label, destination);
   }
 
@@ -269,24 +269,25 @@ public final class CellWriter {
     @Override
     public void probeCell(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
       long sentNanos = context.nanoTime();
-      caller.probeCell(label,
-              sentNanos + timeoutNanos,
-              outcome -> {
-                switch (outcome.reply()) {
-                  case CellWriteReply reply -> {
-                    monitor.setRefusesUpserts(label, reply.refusesUpserts());
-                    readOnlyLeaves.recordAnswer(
-                        label, outcome.address(), sentNanos, reply.readOnlyLeafIds());
-                    onDone.accept(ProbeResult.CONFIRMED);
-                  }
-                  case RedirectReply _ ->
-                      repairMap(
-                          outcome.address(),
-                          MIN_RETRY_DELAY_NANOS,
-                          () -> onDone.accept(ProbeResult.RETIRED));
-                  default -> onDone.accept(ProbeResult.TIMED_OUT);
-                }
-              });
+      caller.probeCell(
+          label,
+          sentNanos + timeoutNanos,
+          outcome -> {
+            switch (outcome.reply()) {
+              case CellWriteReply reply -> {
+                monitor.setRefusesUpserts(label, reply.refusesUpserts());
+                readOnlyLeaves.recordAnswer(
+                    label, outcome.address(), sentNanos, reply.readOnlyLeafIds());
+                onDone.accept(ProbeResult.CONFIRMED);
+              }
+              case RedirectReply _ ->
+                  repairMap(
+                      outcome.address(),
+                      MIN_RETRY_DELAY_NANOS,
+                      () -> onDone.accept(ProbeResult.RETIRED));
+              default -> onDone.accept(ProbeResult.TIMED_OUT);
+            }
+          });
     }
 
     @Override

@@ -1,19 +1,18 @@
 package dev.coppice.server.write.relay;
 
-import java.util.ArrayList;
-import dev.coppice.protocol.runtime.Scheduler;
-import dev.coppice.server.runtime.ClockTick;
-import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Role;
-import dev.coppice.server.message.CellWriteMessage.CellWrite;
+import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.message.CellWriteMessage.CellWriteBatch;
 import dev.coppice.server.message.CellWriteMessage.CellWriteBatchReply;
 import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.CellWriteMessage.CellWriteResult;
+import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
+import dev.coppice.server.runtime.ClockTick;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -11,7 +11,6 @@ import dev.coppice.server.message.CellWriteMessage.CellWriteBatchReply;
 import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.CellWriteMessage.CellWriteResult;
 import dev.coppice.server.message.CellWriteMessage.MergeableCall;
-import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.runtime.ClockTick;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -21,7 +20,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * Forwards the calls that other nodes have for a hot cell, as one message per tick. Its one probe is sent after all probes that it answers, so it shows what they would.
+ * Forwards the calls that other nodes have for a hot cell, as one message per tick. Its one probe
+ * is sent after all probes that it answers, so it shows what they would.
  */
 public final class WriteRelay {
   /** All relays forward at the same instants, so that their writes share an entry and a sync. */
