@@ -136,7 +136,7 @@ public final class CellCaller {
     /** {@code reply} is null if the relay has ignored a ping. */
     void handleRelayReply(String address, @Nullable Message reply) {
       switch (reply) {
-        case CellWriteReply _ -> finishCall(new Outcome(reply, address, true));
+        case CellWriteReply applied -> finishCall(new Outcome(applied, address, true));
         case ErrorReply error when error.code() == ErrorCode.OVERLOADED ->
             context
                 .scheduler()
