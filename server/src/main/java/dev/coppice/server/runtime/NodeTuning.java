@@ -67,7 +67,7 @@ public record NodeTuning(
 
   /** Returns the memory that the caches of hot cells may take, mostly outside the heap. */
   public long getMaxCacheBytes() {
-    return Math.max(4 * writeMemoryBytes, 16 << 20);
+    return 4 * writeMemoryBytes;
   }
 
   public static NodeTuning createDefault() {
