@@ -81,6 +81,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Striped voters](stripes.md)
 - [Scaling out a hotspot](scale-out.md)
 - [Read replicas by water-filling](water-filling.md)
+- [Caches outside Raft](caches.md)
 
 ### Storage and runtime
 
