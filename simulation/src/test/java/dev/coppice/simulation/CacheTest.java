@@ -92,7 +92,8 @@ final class CacheTest {
         switch (role) {
           case "relay" -> caches.getFirst();
           case "leader" -> leader;
-          default -> voters.stream().filter(voter -> !voter.equals(leader)).findFirst().orElseThrow();
+          default ->
+              voters.stream().filter(voter -> !voter.equals(leader)).findFirst().orElseThrow();
         };
     paused.process.pause(SECONDS.toNanos(3));
 
