@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 /** One TCP connection, from its handshake to its end: what both ends have in common. */
 abstract class Session extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
-  private static final int INITIAL_OUTPUT_BYTES = 2048;
+  private static final int MIN_OUTPUT_BYTES = 2048;
+  private static final int MAX_INITIAL_OUTPUT_BYTES = 16 << 10;
 
   /** An incomplete frame has stalled if less than this arrives within the stall timeout. */
   private static final int MIN_PROGRESS_BYTES = 16 << 10;
@@ -64,6 +65,9 @@ abstract class Session extends ChannelInboundHandlerAdapter {
 
   /** The part of {@code outputAccount} that belongs to {@code output}. */
   private int chargedOutputBytes;
+
+  /** The capacity of the next {@code output}, which follows the previous one to avoid copies. */
+  private int nextOutputBytes = MIN_OUTPUT_BYTES;
 
   private @Nullable Timer stallTimer;
   private long progressBytes;
@@ -170,7 +174,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
       return;
     }
     if (output == null) {
-      output = ByteBufAllocator.DEFAULT.directBuffer(INITIAL_OUTPUT_BYTES);
+      output = ByteBufAllocator.DEFAULT.directBuffer(nextOutputBytes);
       loop.flushLater(flushTask);
     }
     int start = output.writerIndex();
@@ -234,6 +238,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   final void flushOutput() {
     if (output != null && isOpen()) {
       ByteBuf frames = output;
+      nextOutputBytes = Math.clamp(2L * frames.readableBytes(), MIN_OUTPUT_BYTES, MAX_INITIAL_OUTPUT_BYTES);
       output = null;
       if (outputAccount == null) {
         write(frames);
