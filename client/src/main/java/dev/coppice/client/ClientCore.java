@@ -4,7 +4,10 @@ import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
@@ -126,7 +129,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<SearchResult> search(Query query) {
-    return startSearch(query, scheduler.nanoTime());
+    return startSearch(bindQuery(query), scheduler.nanoTime());
   }
 
   public CompletableFuture<SearchResult> searchById(
@@ -140,18 +143,24 @@ public final class ClientCore {
                       () ->
                           new CoppiceException(
                               ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)));
-              Query query = createQuery.apply(pointVector.clone());
+              BoundQuery query = bindQuery(createQuery.apply(pointVector.clone()));
               CompletableFuture<SearchResult> search = startSearch(query, startNanos);
-              return Arrays.equals(query.vector(), pointVector)
-                  ? search.thenApply(result -> QueryPoint.includeInResult(id, query.k(), result))
+              return Arrays.equals(query.query().vector(), pointVector)
+                  ? search.thenApply(
+                      result -> QueryPoint.includeInResult(id, Payloads.NONE, query, result))
                   : search;
             });
   }
 
-  private CompletableFuture<SearchResult> startSearch(Query query, long startNanos) {
+  private BoundQuery bindQuery(Query query) {
     Limits.checkSearch(query.vector(), query.k(), getSettings().dimension());
     Limits.checkMaxDistance(query.maxDistance());
-    return searchSender.search(query, computeDeadline(startNanos, query.timeout()));
+    CollectionRecord collection = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
+    return BoundQuery.create(query, collection.spec().id(), collection.fields().declared());
+  }
+
+  private CompletableFuture<SearchResult> startSearch(BoundQuery query, long startNanos) {
+    return searchSender.search(query, computeDeadline(startNanos, query.query().timeout()));
   }
 
   Duration getTimeout() {
