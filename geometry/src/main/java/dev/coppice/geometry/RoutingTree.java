@@ -154,6 +154,15 @@ public final class RoutingTree {
   }
 
   /**
+   * Returns the leaf {@code likelyLeafId}, which another copy of the tree has found for {@code
+   * vector}. If this copy has no such leaf, it returns the one that contains the vector.
+   */
+  public TreeNode resolveLikelyLeaf(float[] vector, long likelyLeafId) {
+    TreeNode node = getNode(likelyLeafId);
+    return node != null && node.isLeaf() ? node : findLeaf(vector);
+  }
+
+  /**
    * Visits every leaf that can contain a vector whose squared distance from {@code query} is at
    * most {@code squaredRadius}, which may be infinite. The distances computed by the previous
    * search are reused if it had an equal query. The visitor must not search or change this tree.

@@ -19,6 +19,7 @@ public sealed interface SearchMessage extends ClientMessage {
    * @param cellTimeoutMillis how long to wait for an unavailable cell; 0 for the longest wait
    * @param willRetry the client asks another node if this one finds a cell unavailable
    * @param options null for {@link SearchOptions#NONE}
+   * @param likelyLeafId the vector's leaf in the client's tree, or 0. It only saves routing.
    */
   record SearchRequest(
       float[] vector,
@@ -33,7 +34,8 @@ public sealed interface SearchMessage extends ClientMessage {
       @Added boolean isLeaseForbidden,
       @Added int cellTimeoutMillis,
       @Added boolean willRetry,
-      @Added @Nullable SearchOptions options)
+      @Added @Nullable SearchOptions options,
+ @Added long likelyLeafId)
       implements SearchMessage, Extensible {
     public SearchRequest(
         float[] vector,
@@ -58,7 +60,7 @@ public sealed interface SearchMessage extends ClientMessage {
           /* isLeaseForbidden= */ true,
           0,
           false,
-          null);
+          null, 0);
     }
 
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {

@@ -105,7 +105,7 @@ final class QueryServices {
                   context
                       .map()
                       .getTree(CollectionSpec.DEFAULT_ID)
-                      .findLeaf(search.vector())
+                      .resolveLikelyLeaf(search.vector(), search.likelyLeafId())
                       .owner());
           case ScanRequest scan -> scanner.canScan(scan.labels());
           case ReadProbe _ -> true;

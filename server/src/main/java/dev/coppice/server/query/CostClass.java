@@ -20,6 +20,9 @@ final class CostClass {
   private static final long SCAN_NANOS = 30_000;
   private static final long NEIGHBOR_NANOS = 1000;
 
+  /** The cost of a scan without a pass. Measuring it would add a tenth to it. */
+  static final long PRUNED_SCAN_NANOS = 2000;
+
   /** The CPU time of a request and its reply, on both nodes. */
   static final long MESSAGE_NANOS = 100_000;
 

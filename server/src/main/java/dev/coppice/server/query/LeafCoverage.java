@@ -58,12 +58,18 @@ final class LeafCoverage {
 
   private long candidatesTreeChangeCount = -1;
   private double candidatesSquaredRadius;
+  private long homeLeafId = TreeNode.ROOT_ID;
   private int scanCount;
 
   LeafCoverage(ClusterMap map, int collectionId, float[] query) {
     this.collectionId = collectionId;
     this.map = map;
     this.query = query;
+  }
+
+  /** Names the leaf that probably contains the query, which speeds up the search for the others. */
+  void setHomeLeaf(TreeNode leaf) {
+    homeLeafId = leaf.id();
   }
 
   /** Numbers a new scan of the cell {@code label}. */
@@ -211,7 +217,7 @@ final class LeafCoverage {
     map.getTree(collectionId)
         .findLeaves(
             query,
-            squaredRadius,
+            squaredRadius, homeLeafId,
             (leaf, lowerBound) -> {
               if (!isCovered(leaf, 0)) {
                 laterCandidates.add(new Candidate(leaf, lowerBound, laterCandidates.size()));

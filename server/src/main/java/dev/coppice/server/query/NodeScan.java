@@ -1,5 +1,6 @@
 package dev.coppice.server.query;
 
+import dev.coppice.index.Searcher;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.Neighbors;
@@ -121,6 +122,9 @@ final class NodeScan {
   /** The cells that are not started yet, are queued or are being scanned. */
   private int remainingCount;
 
+  /** The pruned cells that still count as remaining, until a deferred task ends them together. */
+  private int prunedCount;
+
   /** The cells that have neither been confirmed nor failed, and those of them with a result. */
   private int unconfirmedCount;
 
@@ -182,6 +186,49 @@ final class NodeScan {
     context.scheduler().defer(() -> failCell(cellIndex, failure));
   }
 
+  /**
+   * Completes the scan of a cell without a pass, if its bounds show that it has no row in the ball.
+   * That is so for most cells of a wide query. The reply never comes within this method.
+   */
+  boolean tryPruneCell(int cellIndex, Searcher searcher) {
+    CellScan cell = getCell(cellIndex);
+    double squaredRadius = getSquaredRadius();
+    if (request.lowerBounds()[cellIndex] == 0 || Double.isInfinite(squaredRadius) || cell.failure != null) {
+      return false;
+    }
+    CellView view = cell.target.acquireView();
+    if (view == null) {
+      return false;
+    }
+    boolean isPruned = !searcher.mayHaveRowWithin(view.snapshot(), request.query(), squaredRadius);
+    view.release();
+    if (isPruned) {
+      if (request.getOptions().isProfiled()) {
+        addProfile(view.label(), context.nanoTime(), CostClass.PRUNED_SCAN_NANOS, 0, 0);
+      }
+      recordLoad(view, CostClass.PRUNED_SCAN_NANOS, squaredRadius, /* isUseful= */ false);
+      addOutcome(cellIndex, view, cell.isConfirmed, 0, CostClass.PRUNED_SCAN_NANOS);
+      if (prunedCount++ == 0) {
+        context.scheduler().defer(this::endPrunedCells);
+      }
+    }
+    return isPruned;
+  }
+
+  private void endPrunedCells() {
+    context.counters().add(Counter.SCANS, prunedCount);
+    context.counters().add(Counter.SCANS_PRUNED, prunedCount);
+    remainingCount -= prunedCount;
+    prunedCount = 0;
+    finishIfDone();
+  }
+
+  void recordLoad(CellView view, long elapsedNanos, double squaredRadius, boolean isUseful) {
+    // No boundary helps the most expensive queries, so they stay out of the cell's sample.
+    boolean isSampled = !CostClass.isMostExpensive(request.costClass());
+    view.load().recordCompletedScan((double) elapsedNanos, request.query(), isSampled ? squaredRadius : Double.POSITIVE_INFINITY, isUseful);
+  }
+
   /** Drops the scans that have not started. There will be no reply. */
   void cancel() {
     isCancelled = true;
@@ -241,6 +288,11 @@ final class NodeScan {
   /** {@code isViewConfirmed} is what {@link #isConfirmed} returned when the view was acquired. */
   void completeCell(
       int cellIndex, CellView view, boolean isViewConfirmed, long vectorCount, long elapsedNanos) {
+    addOutcome(cellIndex, view, isViewConfirmed, vectorCount, elapsedNanos);
+    skipCell();
+  }
+
+  private void addOutcome(int cellIndex, CellView view, boolean isViewConfirmed, long vectorCount, long elapsedNanos) {
     CellScan cell = getCell(cellIndex);
     if (!isViewConfirmed) {
       cell.laterChanges = view.laterChanges();
@@ -251,7 +303,6 @@ final class NodeScan {
     vectorsScanned += vectorCount;
     scanNanos += elapsedNanos;
     outcomes.add(new CellOutcome(view.label(), view.leafIds(), null));
-    skipCell();
   }
 
   void failCell(int cellIndex, ClientMessage failure) {

@@ -1,5 +1,6 @@
 package dev.coppice.server.query;
 
+import dev.coppice.geometry.TreeNode;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.payload.PayloadSelection;
@@ -181,7 +182,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   private void scanHomeCell() {
-    homeLabel = context.map().getTree(collectionId).findLeaf(message.vector()).owner();
+    TreeNode homeLeaf = context.map().getTree(collectionId).resolveLikelyLeaf(message.vector(), message.likelyLeafId());
+homeLabel = homeLeaf.owner();
+coverage.setHomeLeaf(homeLeaf);
     queryNanos = getScanNanos();
     if (isUnreadyReadReplica(homeLabel)) {
       localScanner.recordDemand(homeLabel, demandCount);

@@ -135,14 +135,7 @@ final class ScanPass {
             outcome.vectorCount(),
             neighbors.ids().length);
       }
-      // No boundary helps the most expensive queries, so they stay out of the cell's sample.
-      boolean isSampled = !CostClass.isMostExpensive(nodeScan.request.costClass());
-      view.load()
-          .recordCompletedScan(
-              (double) outcome.elapsedNanos(),
-              nodeScan.request.query(),
-              isSampled ? neighbors.squaredRadius() : Double.POSITIVE_INFINITY,
-              neighbors.ids().length > 0);
+      nodeScan.recordLoad(view, outcome.elapsedNanos(), neighbors.squaredRadius(), neighbors.ids().length > 0);
       nodeScan.completeCell(
           scans.get(index).cellIndex(),
           view,

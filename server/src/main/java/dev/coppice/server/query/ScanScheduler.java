@@ -39,6 +39,7 @@ public final class ScanScheduler implements Admission.Delays {
           .limit(CostClass.COUNT)
           .toList();
   private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+  private final Searcher loopSearcher = new Searcher();
   private final ScanConfirmer confirmer;
   private long virtualTimeNanos;
   private boolean isDispatchScheduled;
@@ -120,6 +121,9 @@ public final class ScanScheduler implements Admission.Delays {
   }
 
   void add(ScanTarget target, QueuedScan scan) {
+    if (scan.nodeScan().tryPruneCell(scan.cellIndex(), loopSearcher)) {
+      return;
+    }
     ScanQueue<ScanTarget> queue = queues.get(scan.nodeScan().request.costClass());
     queue.virtualTimeNanos = Math.max(queue.virtualTimeNanos, virtualTimeNanos);
     queue.add(target, scan);

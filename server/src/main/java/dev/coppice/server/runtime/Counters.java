@@ -22,6 +22,7 @@ public final class Counters {
     QUERY_STALE_ROUTES("Scans whose cell no longer owned the expected leaves."),
     DEPARTURES_FOLLOWED("Cells scanned again because a point moved into them during a search."),
     SCANS("Searches of one cell for one query."),
+    SCANS_PRUNED("Scans that the bounds of a cell's parts answered without a pass."),
     SCAN_PASSES("Passes over a cell, each for a batch of scans."),
     SCAN_NANOS("Nanoseconds spent in scans."),
     SCANS_SHED("Scan requests refused because of overload."),
