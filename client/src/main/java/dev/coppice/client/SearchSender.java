@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import dev.coppice.geometry.TreeNode;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.rpc.Replies;
@@ -55,6 +56,7 @@ final class SearchSender {
     private final long deadlineNanos;
     private final int costKey;
     private final int costClass;
+    private long homeLeafId;
     private long homeLabel;
     private boolean isWide;
 
@@ -76,10 +78,15 @@ final class SearchSender {
     }
 
     void send() {
-      homeLabel = map.getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(query.vector()).owner();
+      setHomeLeaf(map.getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(query.vector()));
       homeTreeChangeCount = -1;
       caller.callReplica(
           homeLabel, costClass, chooseTarget(), this, deadlineNanos, this::handleOutcome);
+    }
+
+    private void setHomeLeaf(TreeNode leaf) {
+      homeLeafId = leaf.id();
+      homeLabel = leaf.owner();
     }
 
     private ReadTarget chooseTarget() {
@@ -95,7 +102,7 @@ final class SearchSender {
     public long findCurrentGroupId(long groupId) {
       if (homeTreeChangeCount != map.getTreeChangeCount(CollectionSpec.DEFAULT_ID)) {
         homeTreeChangeCount = map.getTreeChangeCount(CollectionSpec.DEFAULT_ID);
-        homeLabel = map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(query.vector()).owner();
+        setHomeLeaf(map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(query.vector()));
       }
       return homeLabel;
     }
@@ -116,7 +123,7 @@ final class SearchSender {
           /* isLeaseForbidden= */ true,
           cellTimeoutMillis,
           willRetry,
-          bound.options());
+          bound.options(), homeLeafId);
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {

@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import java.util.stream.LongStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,6 +110,27 @@ final class ReadConfirmationTest {
   }
 
   @Test
+  void prunedScanThatPrecedesAnAcknowledgedInsertionIsRepeated() {
+    // The bounds of a cell are those of the parts of its segments.
+    long[] ids = LongStream.range(100, 900).toArray();
+    float[] values = new float[ids.length];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = 1000 + index / 100f;
+    }
+    cluster.await(() -> client.delete(IDS, null));
+    cluster.await(() -> client.upsert(ids, values, null));
+    cluster.runSeconds(60);
+    Supplier<CompletableFuture<Message>> scan = () -> startRetriedScan(0.5, 100);
+    assertThat(((ScanReply) cluster.await(scan)).ids()).isEmpty();
+    assertThat(getCount(Counter.SCANS_PRUNED)).isEqualTo(1);
+
+    writeBeforeReaderLearnsOfIt(() -> client.upsert(IDS, new float[] {2}, null));
+
+    assertThat(((ScanReply) cluster.await(scan)).ids()).containsExactly(IDS);
+    assertThat(getCount(Counter.SCANS_PRUNED)).isEqualTo(2);
+  }
+
+  @Test
   void answerToAnEarlierProbeConfirmsNoLaterScan() {
     cluster.network.addRule(
         (_, destination, type) ->
@@ -135,13 +157,17 @@ final class ReadConfirmationTest {
 
   /** Unlike a first attempt, such a scan waits for a slow confirmation. */
   private CompletableFuture<Message> startRetriedScan() {
+    return startRetriedScan(0, Double.POSITIVE_INFINITY);
+  }
+
+  private CompletableFuture<Message> startRetriedScan(double lowerBound, double squaredRadius) {
     var request =
         new ScanRequest(
             new long[] {Ids.FIRST_LABEL},
-            new double[1],
+            new double[] {lowerBound},
             new float[1],
             /* k= */ 1,
-            Double.POSITIVE_INFINITY,
+            squaredRadius,
             /* lookbackNanos= */ 0,
             SECONDS.toNanos(5),
             /* costClass= */ 0,
