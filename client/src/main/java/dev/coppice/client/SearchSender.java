@@ -1,9 +1,9 @@
 package dev.coppice.client;
 
-import dev.coppice.geometry.TreeNode;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.rpc.Replies;
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -123,7 +123,8 @@ final class SearchSender {
           /* isLeaseForbidden= */ true,
           cellTimeoutMillis,
           willRetry,
-          bound.options(), homeLeafId);
+          bound.options(),
+          homeLeafId);
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {

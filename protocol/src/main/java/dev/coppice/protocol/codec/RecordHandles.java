@@ -1,6 +1,5 @@
 package dev.coppice.protocol.codec;
 
-import java.util.Map;
 import static java.lang.invoke.MethodType.methodType;
 
 import java.lang.invoke.MethodHandle;
@@ -10,6 +9,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Map;
 
 /**
  * One composed method handle per direction for a record type, which the JIT compiler inlines as a
@@ -37,7 +37,8 @@ record RecordHandles(MethodHandle writer, MethodHandle reader) {
             Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
     constructor.setAccessible(true);
 
-    MethodHandle writer = MethodHandles.empty(methodType(void.class, Object.class, Output.class, int.class));
+    MethodHandle writer =
+        MethodHandles.empty(methodType(void.class, Object.class, Output.class, int.class));
     MethodHandle reader = lookup.unreflectConstructor(constructor);
     reader = reader.asType(reader.type().changeReturnType(Object.class));
     reader = MethodHandles.dropArguments(reader, members.length, Input.class, int.class, int.class);
@@ -49,8 +50,11 @@ record RecordHandles(MethodHandle writer, MethodHandle reader) {
       MethodHandle getter = lookup.unreflect(accessor).asType(methodType(valueType, Object.class));
       writer =
           MethodHandles.foldArguments(
-              writer, MethodHandles.filterArguments(createWriter(members[index], valueType), 0, getter));
-      reader = MethodHandles.foldArguments(reader, index, createReader(members[index], index, valueType));
+              writer,
+              MethodHandles.filterArguments(createWriter(members[index], valueType), 0, getter));
+      reader =
+          MethodHandles.foldArguments(
+              reader, index, createReader(members[index], index, valueType));
     }
     return new RecordHandles(writer, reader);
   }
@@ -60,7 +64,8 @@ record RecordHandles(MethodHandle writer, MethodHandle reader) {
       throws ReflectiveOperationException {
     Class<?> passedType = getPassedType(valueType);
     return MethodHandles.lookup()
-        .findVirtual(Member.class, "write", methodType(void.class, passedType, Output.class, int.class))
+        .findVirtual(
+            Member.class, "write", methodType(void.class, passedType, Output.class, int.class))
         .bindTo(member)
         .asType(methodType(void.class, valueType, Output.class, int.class));
   }

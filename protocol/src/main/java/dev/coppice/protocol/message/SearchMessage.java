@@ -35,7 +35,7 @@ public sealed interface SearchMessage extends ClientMessage {
       @Added int cellTimeoutMillis,
       @Added boolean willRetry,
       @Added @Nullable SearchOptions options,
- @Added long likelyLeafId)
+      @Added long likelyLeafId)
       implements SearchMessage, Extensible {
     public SearchRequest(
         float[] vector,
@@ -60,7 +60,8 @@ public sealed interface SearchMessage extends ClientMessage {
           /* isLeaseForbidden= */ true,
           0,
           false,
-          null, 0);
+          null,
+          0);
     }
 
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {

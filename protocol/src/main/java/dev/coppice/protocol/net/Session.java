@@ -238,7 +238,8 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   final void flushOutput() {
     if (output != null && isOpen()) {
       ByteBuf frames = output;
-      nextOutputBytes = Math.clamp(2L * frames.readableBytes(), MIN_OUTPUT_BYTES, MAX_INITIAL_OUTPUT_BYTES);
+      nextOutputBytes =
+          Math.clamp(2L * frames.readableBytes(), MIN_OUTPUT_BYTES, MAX_INITIAL_OUTPUT_BYTES);
       output = null;
       if (outputAccount == null) {
         write(frames);

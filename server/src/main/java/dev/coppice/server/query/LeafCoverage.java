@@ -217,7 +217,8 @@ final class LeafCoverage {
     map.getTree(collectionId)
         .findLeaves(
             query,
-            squaredRadius, homeLeafId,
+            squaredRadius,
+            homeLeafId,
             (leaf, lowerBound) -> {
               if (!isCovered(leaf, 0)) {
                 laterCandidates.add(new Candidate(leaf, lowerBound, laterCandidates.size()));

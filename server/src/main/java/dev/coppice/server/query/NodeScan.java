@@ -1,10 +1,10 @@
 package dev.coppice.server.query;
 
-import dev.coppice.index.Searcher;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.Neighbors;
 import dev.coppice.index.ScanQuery;
+import dev.coppice.index.Searcher;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -193,7 +193,9 @@ final class NodeScan {
   boolean tryPruneCell(int cellIndex, Searcher searcher) {
     CellScan cell = getCell(cellIndex);
     double squaredRadius = getSquaredRadius();
-    if (request.lowerBounds()[cellIndex] == 0 || Double.isInfinite(squaredRadius) || cell.failure != null) {
+    if (request.lowerBounds()[cellIndex] == 0
+        || Double.isInfinite(squaredRadius)
+        || cell.failure != null) {
       return false;
     }
     CellView view = cell.target.acquireView();
@@ -226,7 +228,12 @@ final class NodeScan {
   void recordLoad(CellView view, long elapsedNanos, double squaredRadius, boolean isUseful) {
     // No boundary helps the most expensive queries, so they stay out of the cell's sample.
     boolean isSampled = !CostClass.isMostExpensive(request.costClass());
-    view.load().recordCompletedScan((double) elapsedNanos, request.query(), isSampled ? squaredRadius : Double.POSITIVE_INFINITY, isUseful);
+    view.load()
+        .recordCompletedScan(
+            (double) elapsedNanos,
+            request.query(),
+            isSampled ? squaredRadius : Double.POSITIVE_INFINITY,
+            isUseful);
   }
 
   /** Drops the scans that have not started. There will be no reply. */
@@ -292,7 +299,8 @@ final class NodeScan {
     skipCell();
   }
 
-  private void addOutcome(int cellIndex, CellView view, boolean isViewConfirmed, long vectorCount, long elapsedNanos) {
+  private void addOutcome(
+      int cellIndex, CellView view, boolean isViewConfirmed, long vectorCount, long elapsedNanos) {
     CellScan cell = getCell(cellIndex);
     if (!isViewConfirmed) {
       cell.laterChanges = view.laterChanges();

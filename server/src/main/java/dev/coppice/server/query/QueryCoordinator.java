@@ -56,7 +56,11 @@ public final class QueryCoordinator {
     if (activeBytes > maxActiveBytes
         || admission.shouldRefuseQuery(CostClass.classify(scanNanos, message), nowNanos)) {
       localScanner.recordDemand(
-          context.map().getTree(request.getCollectionId()).resolveLikelyLeaf(message.vector(), message.likelyLeafId()).owner(),
+          context
+              .map()
+              .getTree(request.getCollectionId())
+              .resolveLikelyLeaf(message.vector(), message.likelyLeafId())
+              .owner(),
           message.demandCount());
       query.onReply(new BusyReply(query.createFeedback(scanNanos, 0, true).pauseMicros()));
     } else {

@@ -1,8 +1,8 @@
 package dev.coppice.server.query;
 
-import dev.coppice.geometry.TreeNode;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.CellProfile;
@@ -182,9 +182,13 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   private void scanHomeCell() {
-    TreeNode homeLeaf = context.map().getTree(collectionId).resolveLikelyLeaf(message.vector(), message.likelyLeafId());
-homeLabel = homeLeaf.owner();
-coverage.setHomeLeaf(homeLeaf);
+    TreeNode homeLeaf =
+        context
+            .map()
+            .getTree(collectionId)
+            .resolveLikelyLeaf(message.vector(), message.likelyLeafId());
+    homeLabel = homeLeaf.owner();
+    coverage.setHomeLeaf(homeLeaf);
     queryNanos = getScanNanos();
     if (isUnreadyReadReplica(homeLabel)) {
       localScanner.recordDemand(homeLabel, demandCount);

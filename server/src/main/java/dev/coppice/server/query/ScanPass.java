@@ -135,7 +135,8 @@ final class ScanPass {
             outcome.vectorCount(),
             neighbors.ids().length);
       }
-      nodeScan.recordLoad(view, outcome.elapsedNanos(), neighbors.squaredRadius(), neighbors.ids().length > 0);
+      nodeScan.recordLoad(
+          view, outcome.elapsedNanos(), neighbors.squaredRadius(), neighbors.ids().length > 0);
       nodeScan.completeCell(
           scans.get(index).cellIndex(),
           view,
