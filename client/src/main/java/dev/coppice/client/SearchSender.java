@@ -3,9 +3,9 @@ package dev.coppice.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.rpc.Replies;
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -55,6 +55,7 @@ final class SearchSender {
     private final long deadlineNanos;
     private final int costKey;
     private final int costClass;
+    private long homeLeafId;
     private long homeLabel;
     private boolean isWide;
 
@@ -76,10 +77,15 @@ final class SearchSender {
     }
 
     void send() {
-      homeLabel = map.getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(query.vector()).owner();
+      setHomeLeaf(map.getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(query.vector()));
       homeTreeChangeCount = -1;
       caller.callReplica(
           homeLabel, costClass, chooseTarget(), this, deadlineNanos, this::handleOutcome);
+    }
+
+    private void setHomeLeaf(TreeNode leaf) {
+      homeLeafId = leaf.id();
+      homeLabel = leaf.owner();
     }
 
     private ReadTarget chooseTarget() {
@@ -95,7 +101,7 @@ final class SearchSender {
     public long findCurrentGroupId(long groupId) {
       if (homeTreeChangeCount != map.getTreeChangeCount(CollectionSpec.DEFAULT_ID)) {
         homeTreeChangeCount = map.getTreeChangeCount(CollectionSpec.DEFAULT_ID);
-        homeLabel = map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(query.vector()).owner();
+        setHomeLeaf(map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(query.vector()));
       }
       return homeLabel;
     }
@@ -116,7 +122,8 @@ final class SearchSender {
           /* isLeaseForbidden= */ true,
           cellTimeoutMillis,
           willRetry,
-          bound.options());
+          bound.options(),
+          homeLeafId);
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {
@@ -142,15 +149,16 @@ final class SearchSender {
 
   /** Fetches a newer map at once if it routes this query differently, and otherwise rarely. */
   private void updateMap(long homeLabel, SearchReply reply, @Nullable String address) {
-    if (reply.mapVersion() <= map.getVersion()) {
-      return;
-    }
-    Placement placement = map.getPlacement(homeLabel);
     long nowNanos = scheduler.nanoTime();
-    if (reply.homeLabel() != homeLabel
-        || placement == null
-        || reply.homePlacementVersion() > placement.version()
-        || nowNanos >= nextBackgroundSyncNanos) {
+    // Nodes hear of a cache set before their map has the version that publishes it.
+    boolean hasNewerCopies =
+        reply.homeLabel() == homeLabel
+            && reply.homePlacementVersion() > map.getCopiesVersion(homeLabel);
+    if (hasNewerCopies
+        || (reply.mapVersion() > map.getVersion()
+            && (reply.homeLabel() != homeLabel
+                || map.getPlacement(homeLabel) == null
+                || nowNanos >= nextBackgroundSyncNanos))) {
       nextBackgroundSyncNanos = nowNanos + BACKGROUND_SYNC_INTERVAL_NANOS;
       synchronizer.refresh(address);
     }

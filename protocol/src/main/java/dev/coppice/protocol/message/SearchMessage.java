@@ -19,6 +19,7 @@ public sealed interface SearchMessage extends ClientMessage {
    * @param cellTimeoutMillis how long to wait for an unavailable cell; 0 for the longest wait
    * @param willRetry the client asks another node if this one finds a cell unavailable
    * @param options null for {@link SearchOptions#NONE}
+   * @param likelyLeafId the vector's leaf in the client's tree, or 0. It only saves routing.
    */
   record SearchRequest(
       float[] vector,
@@ -33,7 +34,8 @@ public sealed interface SearchMessage extends ClientMessage {
       @Added boolean isLeaseForbidden,
       @Added int cellTimeoutMillis,
       @Added boolean willRetry,
-      @Added @Nullable SearchOptions options)
+      @Added @Nullable SearchOptions options,
+      @Added long likelyLeafId)
       implements SearchMessage, Extensible {
     public SearchRequest(
         float[] vector,
@@ -58,7 +60,8 @@ public sealed interface SearchMessage extends ClientMessage {
           /* isLeaseForbidden= */ true,
           0,
           false,
-          null);
+          null,
+          0);
     }
 
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
@@ -96,7 +99,8 @@ public sealed interface SearchMessage extends ClientMessage {
    * @param missingCells the cells that the query needed and could not read; empty if it is exact
    * @param mapVersion the version of the coordinator's map
    * @param homeLabel the cell that owns the query's leaf in that map
-   * @param homePlacementVersion the version of that cell's placement in that map, or 0
+   * @param homePlacementVersion the sum of the versions of that cell's placement and cache set in
+   *     that map, or 0
    * @param pauseMicros 0, or a mark of congestion: the time until the client's last credit is valid
    * @param congestion the queueing delay that the query met, divided by the target delay
    * @param isOverloaded the clients of the node start more queries of this class than it answers

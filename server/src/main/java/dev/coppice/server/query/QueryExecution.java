@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.CellProfile;
@@ -181,7 +182,13 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   private void scanHomeCell() {
-    homeLabel = context.map().getTree(collectionId).findLeaf(message.vector()).owner();
+    TreeNode homeLeaf =
+        context
+            .map()
+            .getTree(collectionId)
+            .resolveLikelyLeaf(message.vector(), message.likelyLeafId());
+    homeLabel = homeLeaf.owner();
+    coverage.setHomeLeaf(homeLeaf);
     queryNanos = getScanNanos();
     if (isUnreadyReadReplica(homeLabel)) {
       localScanner.recordDemand(homeLabel, demandCount);
@@ -566,7 +573,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     for (double lowerBound : missingCells.values()) {
       exactWithinDistance = Math.min(exactWithinDistance, lowerBound);
     }
-    Placement homePlacement = context.map().getPlacement(homeLabel);
+
     queryNanos += Math.max(0, addresses.size() - 1) * CostClass.MESSAGE_NANOS;
     Admission.Feedback feedback = createFeedback(/* isRefused= */ false);
     listener.onReply(
@@ -580,7 +587,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             vectorsScanned,
             context.map().getVersion(),
             homeLabel,
-            homePlacement == null ? 0 : homePlacement.version(),
+            context.map().getCopiesVersion(homeLabel),
             feedback.pauseMicros(),
             feedback.congestion(),
             feedback.isOverloaded(),

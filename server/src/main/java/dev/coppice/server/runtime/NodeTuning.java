@@ -67,7 +67,12 @@ public record NodeTuning(
 
   /** Returns the memory that the caches of hot cells may take, mostly outside the heap. */
   public long getMaxCacheBytes() {
-    return Math.max(4 * writeMemoryBytes, 16 << 20);
+    return 4 * writeMemoryBytes;
+  }
+
+  /** Returns the part of that memory which new caches may fill. The rest is for their growth. */
+  public long getAdmittedCacheBytes() {
+    return getMaxCacheBytes() * 3 / 4;
   }
 
   public static NodeTuning createDefault() {
