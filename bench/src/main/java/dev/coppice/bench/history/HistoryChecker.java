@@ -1,5 +1,7 @@
 package dev.coppice.bench.history;
 
+import dev.coppice.bench.history.HistoryEvent.PayloadRead;
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.bench.history.HistoryEvent.ClusterFailure;
@@ -61,6 +63,7 @@ public final class HistoryChecker {
     var writes = new ObservedWrites();
     var shapeChecker = new ShapeChecker();
     for (int index = 0; index < histories.size(); index++) {
+      int historyIndex = index;
       var requests = new ArrayList<WriteRequest>();
       histories
           .get(index)
@@ -69,7 +72,7 @@ public final class HistoryChecker {
                 shapeChecker.checkEvent(event);
                 if (event instanceof WriteRequest request) {
                   requests.add(request);
-                } else if (event instanceof Fault fault) {
+                } else if (event instanceof PayloadUpdate update) { writes.addUpdate(historyIndex, update); } else if (event instanceof Fault fault) {
                   faults.add(fault);
                 }
               });
@@ -79,12 +82,13 @@ public final class HistoryChecker {
     for (int index = 0; index < histories.size(); index++) {
       var reads =
           new ReadChecker(writes.getIds(), writes.getWrites(index, skewNanos), this::addViolation);
-      histories.get(index).readEvents(event -> checkEvent(event, reads, timeline));
+      var revisions = new RevisionChecker(writes.getRevisionWrites(index, skewNanos), this::addViolation);
+      histories.get(index).readEvents(event -> checkEvent(event, reads, revisions, timeline));
       reads.checkPendingSearches();
     }
   }
 
-  private void checkEvent(HistoryEvent event, ReadChecker reads, FaultTimeline timeline) {
+  private void checkEvent(HistoryEvent event, ReadChecker reads, RevisionChecker revisions, FaultTimeline timeline) {
     switch (event) {
       case WriteRequest write -> {
         int failedCount = write.refusedIds().length + write.unknownIds().length;
@@ -103,6 +107,15 @@ public final class HistoryChecker {
         addCount(search.partial() ? "partial_searches" : "exact_searches", 1);
         reads.addSearch(search);
         checkAvailability(search, search.partial() ? "a result was partial" : "", timeline);
+      }
+      case PayloadUpdate update -> {
+        addCount("payload_updates", 1);
+        revisions.checkUpdate(update);
+        checkAvailability(update, update.error().isEmpty() ? "" : "a payload update failed: " + update.error(), timeline);
+      }
+      case PayloadRead read -> {
+        addCount("read_payloads", read.ids().length);
+        revisions.checkRead(read);
       }
       case FailedRead read -> {
         addCount("failed_reads", 1);
@@ -132,7 +145,7 @@ public final class HistoryChecker {
     }
     long millis = NANOSECONDS.toMillis(request.endNanos() - request.startNanos());
     var latency =
-        request instanceof WriteRequest
+        request instanceof WriteRequest || request instanceof PayloadUpdate
             ? new FaultSummary(0, 0, millis)
             : new FaultSummary(0, millis, 0);
     for (Fault fault : faults) {

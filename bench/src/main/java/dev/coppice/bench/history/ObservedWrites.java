@@ -1,5 +1,7 @@
 package dev.coppice.bench.history;
 
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
+import java.util.stream.Stream;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.bench.oracle.Write;
 import dev.coppice.bench.oracle.Write.Outcome;
@@ -19,6 +21,7 @@ final class ObservedWrites {
   private record Entry(int historyIndex, Write write) {}
 
   private final List<Entry> entries = new ArrayList<>();
+  private final List<Entry> updateEntries = new ArrayList<>();
 
   /** Adds all write requests of one history. */
   void addRequests(int historyIndex, List<WriteRequest> requests) {
@@ -27,6 +30,10 @@ final class ObservedWrites {
         entries.add(new Entry(historyIndex, createWrite(request, row)));
       }
     }
+  }
+
+  void addUpdate(int historyIndex, PayloadUpdate update) {
+    updateEntries.add(new Entry(historyIndex, new Write(update.id(), new float[] {update.revision()}, update.startNanos(), update.endNanos(), update.outcome())));
   }
 
   long[] getIds() {
@@ -38,7 +45,18 @@ final class ObservedWrites {
    * {@code skewNanos} at both ends, so each contains the true interval on that clock.
    */
   List<Write> getWrites(int historyIndex, long skewNanos) {
-    return entries.stream()
+    return alignWrites(entries.stream(), historyIndex, skewNanos);
+  }
+
+  /** Like {@link #getWrites}, with the payload updates, and with revisions in place of vectors. */
+  List<Write> getRevisionWrites(int historyIndex, long skewNanos) {
+    float[] firstRevision = {CheckedPayloads.FIRST_REVISION};
+    Stream<Entry> resets = entries.stream().map(entry -> new Entry(entry.historyIndex, new Write(entry.write.id(), entry.write.vector() == null ? null : firstRevision, entry.write.startNanos(), entry.write.endNanos(), entry.write.outcome())));
+    return alignWrites(Stream.concat(resets, updateEntries.stream()), historyIndex, skewNanos);
+  }
+
+  private static List<Write> alignWrites(Stream<Entry> entries, int historyIndex, long skewNanos) {
+    return entries
         .map(
             entry -> widenInterval(entry.write, entry.historyIndex == historyIndex ? 0 : skewNanos))
         .toList();

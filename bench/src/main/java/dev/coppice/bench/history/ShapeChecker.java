@@ -1,5 +1,6 @@
 package dev.coppice.bench.history;
 
+import dev.coppice.bench.history.HistoryEvent.PayloadRead;
 import dev.coppice.bench.history.HistoryEvent.Export;
 import dev.coppice.bench.history.HistoryEvent.Get;
 import dev.coppice.bench.history.HistoryEvent.Search;
@@ -28,6 +29,8 @@ final class ShapeChecker {
                       search.squaredDistances().length));
         }
       }
+      case PayloadRead read when read.ids().length != read.revisions().length ->
+          throw new IllegalArgumentException("the payload read with start_nanos=%d has %d ids and %d revisions".formatted(event.startNanos(), read.ids().length, read.revisions().length));
       default -> {}
     }
   }
