@@ -61,7 +61,9 @@ final class WriteEndpoint {
     }
     String token = request.getWriteToken();
     return token == null
-        ? tokens.issueToken(write).thenApply(issued -> createRedirect(request, issued, 1))
+        ? tokens
+            .issueToken(cluster.getSpec(), write)
+            .thenApply(issued -> createRedirect(request, issued, 1))
         : tokens
             .write(cluster, write, token, request::isCancelled)
             .thenApply(_ -> Response.createOk());

@@ -12,6 +12,7 @@ import dev.coppice.gateway.cluster.TokenIssuer;
 import dev.coppice.gateway.cluster.Write;
 import dev.coppice.geometry.Distance;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CoppiceException;
@@ -106,14 +107,14 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CompletableFuture<Void> refreshShardTokens(long[] ids) {
+  public CompletableFuture<Void> refreshShardTokens(CollectionSpec collection, long[] ids) {
     refreshedIds = ids;
     return completedFuture(null);
   }
 
   @Override
   public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
-      HttpToken token, long[] ids) {
+      HttpToken token, CollectionSpec collection, long[] ids) {
     return completedFuture(
         token.equals(issueToken()) ? Optional.of(Map.of(0, SHARD_TOKEN)) : Optional.empty());
   }
@@ -141,8 +142,8 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public int getDimension() {
-    return DIMENSION;
+  public CollectionSpec getSpec() {
+    return CollectionSpec.createDefault(DIMENSION, 1);
   }
 
   @Override

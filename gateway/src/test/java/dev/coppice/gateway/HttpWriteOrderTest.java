@@ -7,6 +7,7 @@ import dev.coppice.gateway.TestConnection.Reply;
 import dev.coppice.gateway.cluster.Write;
 import dev.coppice.gateway.cluster.WriteTokens;
 import dev.coppice.gateway.message.HttpLimits;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.net.TransportSecurity;
@@ -86,7 +87,7 @@ final class HttpWriteOrderTest {
   void turnKeyOfARedirectSurvivesARenewal() {
     var tokens = new WriteTokens(cluster);
     var write = new Write.Delete(new long[] {1}, null);
-    String token = tokens.issueToken(write).join();
+    String token = tokens.issueToken(CollectionSpec.createDefault(1, 1), write).join();
     assertThat(cluster.refreshedIds).containsExactly(1);
     tokens.write(cluster, write, token, () -> false).join();
     long turnKey = cluster.lastCaller.getTurnKey();

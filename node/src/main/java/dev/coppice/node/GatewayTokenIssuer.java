@@ -3,6 +3,7 @@ package dev.coppice.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.gateway.cluster.TokenIssuer;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.write.order.HttpTokenIssuer;
@@ -30,19 +31,21 @@ record GatewayTokenIssuer(HttpTokenIssuer issuer, Executor ownerThread) implemen
   }
 
   @Override
-  public CompletableFuture<@Nullable Void> refreshShardTokens(long[] ids) {
-    int[] shardIndexes = issuer.findShardIndexes(ids);
+  public CompletableFuture<@Nullable Void> refreshShardTokens(
+      CollectionSpec collection, long[] ids) {
+    int[] shardIndexes = HttpTokenIssuer.findShardIndexes(collection, ids);
     return this.<@Nullable Void>callOwnerThread(
-        () -> issuer.refreshShardTokens(shardIndexes), null);
+        () -> issuer.refreshShardTokens(collection, shardIndexes), null);
   }
 
   @Override
   public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
-      HttpToken token, long[] ids) {
-    int[] shardIndexes = issuer.findShardIndexes(ids);
-    return issuer.canResolveOnAnyThread(token)
-        ? issuer.resolveToken(token, shardIndexes)
-        : callOwnerThread(() -> issuer.resolveToken(token, shardIndexes), Optional.empty());
+      HttpToken token, CollectionSpec collection, long[] ids) {
+    int[] shardIndexes = HttpTokenIssuer.findShardIndexes(collection, ids);
+    return issuer.canResolveOnAnyThread(token, collection)
+        ? issuer.resolveToken(token, collection, shardIndexes)
+        : callOwnerThread(
+            () -> issuer.resolveToken(token, collection, shardIndexes), Optional.empty());
   }
 
   /** Returns {@code fallback} if the owner thread has stopped or does not finish in time. */

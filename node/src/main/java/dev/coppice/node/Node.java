@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
@@ -15,6 +16,7 @@ import dev.coppice.protocol.message.AdminMessage.StatsRequest;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
@@ -282,12 +284,15 @@ public final class Node {
     rpc.getScheduler().schedule(REVOCATION_INTERVAL_NANOS, this::revokeFoundingPermission);
   }
 
-  private void handleRequest(Request request) {
+  private void handleRequest(Request envelopeRequest) {
+    NodeServices current = services;
+    Request request =
+        current == null ? envelopeRequest : current.fence.unwrapRequest(envelopeRequest);
     Message message = request.getMessage();
     try {
       RequestValidator.checkPermission(message, request.getRole());
-      if (context != null) {
-        RequestValidator.checkArguments(message, context.getSettings());
+      if (context != null && !admitCollection(context, request)) {
+        return;
       }
     } catch (CoppiceException e) {
       request.reply(e.toReply());
@@ -318,6 +323,23 @@ public final class Node {
           request.reply(createNotReadyError());
       default -> request.reply(new RedirectReply(0, null));
     }
+  }
+
+  /** Validates a request against its collection. Returns false if it has answered the request. */
+  private static boolean admitCollection(NodeContext context, Request request) {
+    CollectionRecord record =
+        context.map().getCollections().findRecord(RequestValidator.findCollectionId(request));
+    if (record == null) {
+      context.synchronizer().refresh(null);
+      request.reply(new RedirectReply(0, null));
+      return false;
+    }
+    if (record.fences(request.getRouteVersion())) {
+      request.reply(new CollectionChanged(record));
+      return false;
+    }
+    RequestValidator.checkArguments(request.getMessage(), record.spec());
+    return true;
   }
 
   private ErrorReply createNotReadyError() {

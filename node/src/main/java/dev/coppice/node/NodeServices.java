@@ -4,8 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.planner.PlannerOptions;
-import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -18,6 +19,10 @@ import dev.coppice.protocol.message.AdminMessage.StatsRequest;
 import dev.coppice.protocol.message.AdminMessage.StatusReply;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.CollectionMessage.CatalogReply;
+import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
+import dev.coppice.protocol.message.CollectionMessage.RecordRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
@@ -35,6 +40,7 @@ import dev.coppice.repair.RepairService;
 import dev.coppice.repair.eviction.EvictionService;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
+import dev.coppice.server.collection.CollectionFence;
 import dev.coppice.server.confirmation.OwnerReadBarriers;
 import dev.coppice.server.confirmation.ProbeResponder;
 import dev.coppice.server.confirmation.ScanConfirmer;
@@ -51,6 +57,7 @@ import dev.coppice.server.loop.OwnerServices;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.message.CatalogMessage.CollectionAnnouncement;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
@@ -105,6 +112,7 @@ final class NodeServices implements GroupFactory {
   private static final long DIRECTORY_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
 
   final ReplicaSet replicas;
+  final CollectionFence fence;
   final RecoveryMonitor recoveryMonitor;
   final HealthMonitor health;
   final HttpTokenIssuer tokenIssuer;
@@ -144,6 +152,7 @@ final class NodeServices implements GroupFactory {
     this.onEvicted = onEvicted;
     plannerOptions = config.plannerOptions();
     seeds = config.seeds();
+    fence = new CollectionFence(context.map());
     replicas = new ReplicaSet(context, store, this);
     replicas.getErasureRule().setLocalSocketId(config.socketId());
     recoveryMonitor = new RecoveryMonitor(replicas, self);
@@ -188,6 +197,8 @@ final class NodeServices implements GroupFactory {
               for (Fact fact : facts) {
                 if (fact instanceof Placement placement) {
                   replicas.onPlacementChanged(placement);
+                } else if (fact instanceof CollectionRecord record) {
+                  fence.updateRecord(record);
                 }
               }
               // An operator can then start a node on the data that is set aside, to export it.
@@ -215,7 +226,7 @@ final class NodeServices implements GroupFactory {
 
   void startQueryLoops(QueryLoops loops, List<String> seeds) {
     queryLoops = loops;
-    ClusterSettings settings = context.getSettings();
+
     var publisher =
         new CellPublisher(
             context.scheduler(),
@@ -230,7 +241,8 @@ final class NodeServices implements GroupFactory {
             publisher,
             new OwnerReadBarriers(replicas),
             replicas.getScrubber()::removeUsers,
-            (message, role) -> RequestValidator.isValid(message, role, settings)),
+            fence,
+            RequestValidator::isValid),
         self);
   }
 
@@ -313,6 +325,13 @@ final class NodeServices implements GroupFactory {
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));
       case StatusRequest status -> getStatus(status, request);
       case PurgeRequest purge -> request.reply(purger.handleRequest(purge.purgeId()));
+      case CatalogRequest catalog ->
+          callDirectory(catalog, DIRECTORY_TIMEOUT_NANOS, request::reply);
+      case RecordRequest read -> readRecord(Ids.getShardGroupId(read.shardIndex()), request);
+      case CollectionAnnouncement announcement -> {
+        context.map().learnFacts(announcement.facts());
+        request.reply(new OkReply());
+      }
       case DrainRequest drain -> callDirectory(drain, DIRECTORY_TIMEOUT_NANOS, request::reply);
       case HandoffReadiness readiness ->
           request.reply(
@@ -329,6 +348,22 @@ final class NodeServices implements GroupFactory {
               ErrorCode.INVALID_ARGUMENT,
               request.getMessage().getClass().getSimpleName() + " is not a request");
     }
+  }
+
+  /** The node's map has the replica's record, or a later one. */
+  private void readRecord(long groupId, Request request) {
+    Replica replica = replicas.getServing(groupId);
+    if (replica == null) {
+      request.reply(replicas.createRedirect(groupId));
+      return;
+    }
+    CollectionTable collections = context.map().getCollections();
+    replica.read(
+        request,
+        () ->
+            request.reply(
+                new CatalogReply(
+                    true, 0, List.of(collections.getRecord(Ids.getCollectionId(groupId))))));
   }
 
   /** A directory that is known to be unavailable gets only the time of one attempt. */

@@ -2,7 +2,7 @@ package dev.coppice.node;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
-import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
 import dev.coppice.protocol.message.AdminMessage.InitRequest;
@@ -11,6 +11,8 @@ import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
+import dev.coppice.protocol.message.CollectionMessage.RecordRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -19,6 +21,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Role;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -35,6 +38,7 @@ final class RequestValidator {
           case WriteRequest _, RelayedWrite _, PartitionRequest _ -> Role.READ_WRITE;
           case InitRequest _, DrainRequest _, PurgeRequest _, RecoverRequest _, RecoverPoll _ ->
               Role.ADMIN;
+          case CatalogRequest catalog when catalog.operation().isChange() -> Role.READ_WRITE;
           case ClientMessage _ -> Role.READ_ONLY;
           default -> Role.NODE;
         };
@@ -45,11 +49,23 @@ final class RequestValidator {
     }
   }
 
+  /** Returns the collection of the group that a request names, or else that of its route. */
+  static int findCollectionId(Request request) {
+    return switch (request.getMessage()) {
+      case WriteRequest write -> Ids.getCollectionId(Ids.getShardGroupId(write.shardIndex()));
+      case RelayedWrite relayed ->
+          Ids.getCollectionId(Ids.getShardGroupId(relayed.write().shardIndex()));
+      case ExportRequest export -> Ids.getCollectionId(Ids.getShardGroupId(export.shardIndex()));
+      case PartitionRequest partition -> Ids.getCollectionId(partition.label());
+      default -> request.getCollectionId();
+    };
+  }
+
   /** Returns whether a message passes both checks. Thread-safe. */
-  static boolean isValid(Message message, Role role, ClusterSettings settings) {
+  static boolean isValid(Message message, Role role, CollectionSpec collection) {
     try {
       checkPermission(message, role);
-      checkArguments(message, settings);
+      checkArguments(message, collection);
       return true;
     } catch (CoppiceException _) {
       return false;
@@ -57,10 +73,10 @@ final class RequestValidator {
   }
 
   /** Throws a {@link CoppiceException} if a client's arguments are invalid. */
-  static void checkArguments(Message message, ClusterSettings settings) {
+  static void checkArguments(Message message, CollectionSpec collection) {
     switch (message) {
       case SearchRequest search -> {
-        Limits.checkSearchRequest(search.vector(), search.k(), settings.dimension());
+        Limits.checkSearchRequest(search.vector(), search.k(), collection.dimension());
         Limits.checkTimeout(search.timeoutMillis());
         Limits.checkMaxDistance(search.maxDistance());
         if (search.demandCount() < 0 || search.demandCount() > Limits.MAX_DEMAND_COUNT) {
@@ -69,18 +85,21 @@ final class RequestValidator {
                   .formatted(search.demandCount(), Limits.MAX_DEMAND_COUNT));
         }
       }
-      case WriteRequest write -> checkWrite(write, settings);
-      case RelayedWrite relayed -> checkWrite(relayed.write(), settings);
-      case ExportRequest export
-          when export.shardIndex() < 0 || export.shardIndex() >= settings.shardCount() ->
+      case WriteRequest write -> checkWrite(write, collection);
+      case RelayedWrite relayed -> checkWrite(relayed.write(), collection);
+      case ExportRequest export when !collection.hasShard(export.shardIndex()) ->
           throw Limits.createInvalidArgument(
               "shardIndex=%d does not exist".formatted(export.shardIndex()));
-      case PartitionRequest partition -> checkPartition(partition, settings);
+      case CatalogRequest catalog -> catalog.operation().checkArguments();
+      case RecordRequest read when !collection.hasShard(read.shardIndex()) ->
+          throw Limits.createInvalidArgument(
+              "shardIndex=%d does not exist".formatted(read.shardIndex()));
+      case PartitionRequest partition -> checkPartition(partition, collection);
       default -> {}
     }
   }
 
-  private static void checkWrite(WriteRequest write, ClusterSettings settings) {
+  private static void checkWrite(WriteRequest write, CollectionSpec collection) {
     if (write.precondition() == null) {
       throw Limits.createInvalidArgument(
           "the write has no precondition; its client or gateway must be of release 0.6.0 or later");
@@ -89,7 +108,7 @@ final class RequestValidator {
     Limits.checkWriteIdentity(write.clientId(), write.sequence());
     Limits.checkPointCount(write.ids().length);
     if (write.vectors().length > 0) {
-      Limits.checkPoints(write.ids(), write.vectors(), settings.dimension());
+      Limits.checkPoints(write.ids(), write.vectors(), collection.dimension());
     }
     Limits.checkPayloadSizes(write.ids(), write.vectors(), write.payloads());
     for (int row = 0; row < write.payloads().size(); row++) {
@@ -106,15 +125,15 @@ final class RequestValidator {
     if (distinctIds.isEmpty()
         || distinctIds.size() != write.ids().length
         || Arrays.stream(write.ids())
-            .anyMatch(id -> Ids.findShardIndex(id, settings.shardCount()) != write.shardIndex())) {
+            .anyMatch(id -> collection.findShardIndex(id) != write.shardIndex())) {
       throw Limits.createInvalidArgument(
           "ids must be one or more distinct ids of shardIndex=" + write.shardIndex());
     }
   }
 
-  private static void checkPartition(PartitionRequest partition, ClusterSettings settings) {
+  private static void checkPartition(PartitionRequest partition, CollectionSpec collection) {
     try {
-      RoutingTree.validate(partition.nodes(), settings.dimension());
+      RoutingTree.validate(partition.nodes(), collection.dimension());
     } catch (IllegalArgumentException e) {
       throw Limits.createInvalidArgument(String.valueOf(e.getMessage()));
     }

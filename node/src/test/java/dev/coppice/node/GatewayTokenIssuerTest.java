@@ -27,8 +27,13 @@ final class GatewayTokenIssuerTest {
             });
     long[] ids = {1};
 
-    assertThat(issuer.refreshShardTokens(ids)).isCompleted();
-    assertThat(issuer.resolveToken(new HttpToken(context.nodeId() + 1, 1, 1), ids))
+    assertThat(issuer.refreshShardTokens(context.getSettings().getDefaultCollection(), ids))
+        .isCompleted();
+    assertThat(
+            issuer.resolveToken(
+                new HttpToken(context.nodeId() + 1, 1, 1),
+                context.getSettings().getDefaultCollection(),
+                ids))
         .isCompletedWithValue(Optional.empty());
   }
 }

@@ -182,7 +182,12 @@ final class CellRebuild {
             label,
             attempt,
             requireNonNull(recipientsByLabel.get(label)).chunkCount,
-            new LeafTransfer(pathNodes, watermarks, List.of(), List.of()),
+            new LeafTransfer(
+                pathNodes,
+                watermarks,
+                List.of(),
+                List.of(),
+                caller.context.map().getCollections().findChangedRecord(collection.id())),
             DepartureHistory.createEmpty(),
             /* isReadOnly= */ false),
         HandoffStatus.ACTIVATED);

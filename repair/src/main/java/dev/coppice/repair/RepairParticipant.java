@@ -318,7 +318,14 @@ final class RepairParticipant {
         > (long) MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount()) {
       request.replyError(ErrorCode.OVERLOADED, "the ID shard has too many rows to flush");
     } else {
-      replica.propose(ShardRecovery.encodeCommand(refill), request::reply);
+      replica.propose(
+          ShardRecovery.encodeCommand(
+              refill,
+              context
+                  .map()
+                  .getCollections()
+                  .findChangedRecord(Ids.getCollectionId(replica.getGroupId()))),
+          request::reply);
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
@@ -56,7 +57,11 @@ final class SimulatedGateway {
 
   /** Returns the token of a redirect. */
   CompletableFuture<HttpToken> issueFreshToken(long... ids) {
-    return callNode(() -> getIssuer().refreshShardTokens(getIssuer().findShardIndexes(ids)))
+    return callNode(
+            () ->
+                getIssuer()
+                    .refreshShardTokens(
+                        getCollection(), HttpTokenIssuer.findShardIndexes(getCollection(), ids)))
         .thenApply(_ -> getToken());
   }
 
@@ -67,7 +72,13 @@ final class SimulatedGateway {
       HttpToken token,
       @Nullable WriteIdentity identity,
       long turnKey) {
-    return callNode(() -> getIssuer().resolveToken(token, getIssuer().findShardIndexes(ids)))
+    return callNode(
+            () ->
+                getIssuer()
+                    .resolveToken(
+                        token,
+                        getCollection(),
+                        HttpTokenIssuer.findShardIndexes(getCollection(), ids)))
         .thenCompose(
             tokens -> {
               if (tokens.isEmpty()) {
@@ -104,6 +115,10 @@ final class SimulatedGateway {
                         && redirectCount < MAX_REDIRECT_COUNT
                     ? followRedirect(ids, vectors, getToken(), turnKey, redirectCount + 1)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private CollectionSpec getCollection() {
+    return client.getSettings().getDefaultCollection();
   }
 
   private HttpTokenIssuer getIssuer() {

@@ -3,6 +3,7 @@ package dev.coppice.gateway.cluster;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** A cluster that is reached through the routing client. */
 public record ClientCluster(CoppiceClient client) implements Cluster {
   @Override
-  public int getDimension() {
-    return client.getSettings().dimension();
+  public CollectionSpec getSpec() {
+    return client.getSettings().getDefaultCollection();
   }
 
   @Override

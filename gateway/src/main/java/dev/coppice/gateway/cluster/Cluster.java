@@ -2,6 +2,7 @@ package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -9,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations that the gateway forwards, with the contracts of the routing client. */
 public interface Cluster extends AutoCloseable {
-  int getDimension();
+  /** Returns the collection that this instance addresses, as far as it is known. */
+  CollectionSpec getSpec();
+
+  default int getDimension() {
+    return getSpec().dimension();
+  }
 
   CompletableFuture<SearchResult> search(Search search);
 

@@ -1,5 +1,6 @@
 package dev.coppice.gateway.cluster;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import java.util.Map;
@@ -16,11 +17,12 @@ public interface TokenIssuer {
   void recordShardToken(int shardIndex, WriteToken token);
 
   /** Asks the ID shards of {@code ids} for new tokens. It succeeds also if some do not answer. */
-  CompletableFuture<@Nullable Void> refreshShardTokens(long[] ids);
+  CompletableFuture<@Nullable Void> refreshShardTokens(CollectionSpec collection, long[] ids);
 
   /**
    * Returns the shard tokens for which {@code token} stands, by shard index, for at least the
    * shards of {@code ids}. The result is empty if its issuer has restarted or does not answer.
    */
-  CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(HttpToken token, long[] ids);
+  CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
+      HttpToken token, CollectionSpec collection, long[] ids);
 }

@@ -1,6 +1,7 @@
 package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.WriteException;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.HttpToken;
@@ -40,9 +41,9 @@ public final class WriteTokens {
   }
 
   /** Returns a token for a redirect, which covers all acknowledged writes of the write's ids. */
-  public CompletableFuture<String> issueToken(Write write) {
+  public CompletableFuture<String> issueToken(CollectionSpec collection, Write write) {
     return requireIssuer()
-        .refreshShardTokens(write.ids())
+        .refreshShardTokens(collection, write.ids())
         .thenApply(
             _ -> {
               String token = getToken();
@@ -72,11 +73,11 @@ public final class WriteTokens {
     long turnKey = parseGroup(matcher, TURN_KEY_GROUP);
     TokenIssuer issuer = requireIssuer();
     return issuer
-        .resolveToken(token, write.ids())
+        .resolveToken(token, cluster.getSpec(), write.ids())
         .<@Nullable Void>thenCompose(
             tokens ->
                 tokens.isEmpty()
-                    ? refuseUnknownToken(issuer, write)
+                    ? refuseUnknownToken(issuer, cluster.getSpec(), write)
                     : cluster.write(
                         write, new HttpWriteCaller(issuer, tokens.get(), turnKey, isAbandoned)));
   }
@@ -88,9 +89,9 @@ public final class WriteTokens {
   }
 
   private static CompletableFuture<@Nullable Void> refuseUnknownToken(
-      TokenIssuer issuer, Write write) {
+      TokenIssuer issuer, CollectionSpec collection, Write write) {
     return issuer
-        .refreshShardTokens(write.ids())
+        .refreshShardTokens(collection, write.ids())
         .<@Nullable Void>thenCompose(
             _ ->
                 CompletableFuture.failedFuture(

@@ -19,6 +19,7 @@ public record ApiError(int status, String code, String message) {
           case UNAUTHENTICATED -> 401;
           case PERMISSION_DENIED -> 403;
           case NOT_FOUND -> 404;
+          case CONFLICT -> 409;
           case TOO_LARGE -> 413;
           case OVERLOADED -> 429;
           case UNAVAILABLE -> 503;

@@ -3,13 +3,17 @@ package dev.coppice.protocol.cluster;
 import dev.coppice.payload.Fields;
 import dev.coppice.protocol.codec.Added;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A collection, and the names that stand or stood for it. The directory writes it, and then has
- * every cell and ID shard of the collection commit it; see docs/protocols/collections.md.
+ * A collection, and the names that stand or stood for it. The directory writes it, and then has the
+ * collection's groups commit it; see docs/protocols/collections.md. Its versions, and those of its
+ * parts, are versions of the directory's map, so they increase across all collections.
  *
  * @param fenceVersion the version at which the collection was created, or a name last left it. A
  *     request that was routed by an earlier version is refused.
+ * @param settledVersion every group has committed the changes up to this version that concern it
  * @param names the latest binding, as of this version, of each name that has stood for it
  */
 @Added
@@ -18,31 +22,49 @@ public record CollectionRecord(
     String name,
     long version,
     long fenceVersion,
+    long settledVersion,
     State state,
     List<NameBinding> names,
     FieldDeclarations fields)
     implements Fact {
-  /** Whether all groups of the collection have committed the last change, and what that was. */
+  /** The stages of a collection's life. */
   public enum State {
-    CREATING,
-    READY,
-    UPDATING,
+    ACTIVE,
+    /** It has lost its name, and its groups are committing that. */
     DELETING,
     /** The nodes remove the replicas. The record stays, so that no old map can revive them. */
     DELETED
   }
 
-  /** Returns the record that every map has of the default collection until that changes. */
+  /** The version of the default collection's record until its first change. No map sends it. */
+  public static final long IMPLICIT_VERSION = 1;
+
   public static CollectionRecord createDefault(ClusterSettings settings) {
-    String name = CollectionSpec.DEFAULT_NAME;
+    return create(
+            settings.getDefaultCollection(),
+            CollectionSpec.DEFAULT_NAME,
+            Fields.NONE,
+            IMPLICIT_VERSION)
+        .settle(IMPLICIT_VERSION, IMPLICIT_VERSION);
+  }
+
+  public static CollectionRecord create(
+      CollectionSpec spec, String name, Fields fields, long version) {
     return new CollectionRecord(
-        settings.getDefaultCollection(),
+        spec,
         name,
-        1,
-        1,
-        State.READY,
-        List.of(new NameBinding(name, 1, CollectionSpec.DEFAULT_ID)),
-        FieldDeclarations.create(Fields.NONE));
+        version,
+        version,
+        0,
+        State.ACTIVE,
+        List.of(new NameBinding(name, version, spec.id())),
+        FieldDeclarations.create(fields));
+  }
+
+  /** Returns the one with the higher version. */
+  public static @Nullable CollectionRecord chooseLater(
+      @Nullable CollectionRecord first, @Nullable CollectionRecord second) {
+    return first == null || (second != null && second.version > first.version) ? second : first;
   }
 
   public int getId() {
@@ -51,5 +73,57 @@ public record CollectionRecord(
 
   public boolean isDeleted() {
     return state == State.DELETED;
+  }
+
+  /** Returns whether a request that was routed by {@code routeVersion} must be routed again. */
+  public boolean fences(long routeVersion) {
+    return state != State.ACTIVE || (routeVersion != 0 && routeVersion < fenceVersion);
+  }
+
+  /** Returns whether some cell or ID shard may not have committed the fence. */
+  public boolean hasUnsettledFence() {
+    return fenceVersion > settledVersion;
+  }
+
+  /** Returns whether some ID shard may not have committed the outcome of a declaration. */
+  public boolean hasUnsettledFields() {
+    return fields.version() > settledVersion;
+  }
+
+  /** Returns the next record, of the version of {@code binding}. */
+  public CollectionRecord withBinding(NameBinding binding) {
+    List<NameBinding> newNames =
+        Stream.concat(
+                names.stream().filter(old -> !old.name().equals(binding.name())),
+                Stream.of(binding))
+            .toList();
+    return new CollectionRecord(
+        spec,
+        name,
+        binding.version(),
+        binding.collectionId() == getId() ? fenceVersion : binding.version(),
+        settledVersion,
+        binding.name().equals(name) ? State.DELETING : state,
+        newNames,
+        fields);
+  }
+
+  public CollectionRecord withFields(long newVersion, FieldDeclarations newFields) {
+    return new CollectionRecord(
+        spec, name, newVersion, fenceVersion, settledVersion, state, names, newFields);
+  }
+
+  /** Returns the record that follows once the groups have committed {@code committedVersion}. */
+  public CollectionRecord settle(long newVersion, long committedVersion) {
+    boolean isGone = state == State.DELETING && committedVersion >= fenceVersion;
+    return new CollectionRecord(
+        spec,
+        name,
+        newVersion,
+        fenceVersion,
+        committedVersion,
+        isGone ? State.DELETED : state,
+        names,
+        isGone ? FieldDeclarations.create(Fields.NONE) : fields);
   }
 }

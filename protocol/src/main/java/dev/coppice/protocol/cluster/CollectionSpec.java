@@ -1,5 +1,7 @@
 package dev.coppice.protocol.cluster;
 
+import java.util.Arrays;
+import java.util.Locale;
 import java.util.stream.IntStream;
 
 /**
@@ -18,7 +20,23 @@ public record CollectionSpec(int id, int dimension, Metric metric, int shardCoun
   public enum Metric {
     EUCLIDEAN,
     /** Clients normalize the vectors, so the nodes measure Euclidean distances here too. */
-    COSINE
+    COSINE;
+
+    /** Returns the metric whose {@link #toString} is {@code name}. */
+    public static Metric parse(String name) {
+      return Arrays.stream(values())
+          .filter(metric -> metric.toString().equals(name))
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "metric=%s: expected one of %s".formatted(name, Arrays.toString(values()))));
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   public static CollectionSpec createDefault(int dimension, int shardCount) {

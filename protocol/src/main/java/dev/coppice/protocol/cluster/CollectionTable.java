@@ -57,6 +57,12 @@ public final class CollectionTable {
     return getEntry(collectionId).record;
   }
 
+  /** The same, but null for the default collection's implicit record, which 0.6.0 cannot store. */
+  public @Nullable CollectionRecord findChangedRecord(int collectionId) {
+    CollectionRecord record = getRecord(collectionId);
+    return record.version() > CollectionRecord.IMPLICIT_VERSION ? record : null;
+  }
+
   /** Returns all records, those of deleted collections included. */
   public Stream<CollectionRecord> streamRecords() {
     return entriesById.values().stream().map(entry -> entry.record);

@@ -12,15 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param initial those that the collection was created with
  * @param declared those that filters may name. Every stored payload has their types.
  * @param pending a field whose type the ID shards require of new payloads while they check the old
+ * @param version that at which the last declaration has ended, or 0
  * @param conflict the last declaration that an old payload has prevented
  */
 public record FieldDeclarations(
-    Fields initial, Fields declared, @Nullable Field pending, @Nullable Conflict conflict) {
-  /** A failed declaration. {@code version} is that of the first record that has it. */
+    Fields initial,
+    Fields declared,
+    @Nullable Field pending,
+    long version,
+    @Nullable Conflict conflict) {
+  /** A declaration that has failed at {@code version}. */
   public record Conflict(Field field, long version, String message) {}
 
   public static FieldDeclarations create(Fields fields) {
-    return new FieldDeclarations(fields, fields, null, null);
+    return new FieldDeclarations(fields, fields, null, 0, null);
   }
 
   /** Returns the fields whose types a new payload must have. */
@@ -29,15 +34,19 @@ public record FieldDeclarations(
   }
 
   public FieldDeclarations withPending(Field field) {
-    return new FieldDeclarations(initial, declared, field, conflict);
+    return new FieldDeclarations(initial, declared, field, version, conflict);
   }
 
-  public FieldDeclarations acceptPending() {
-    return new FieldDeclarations(initial, getEnforced(), null, conflict);
+  public FieldDeclarations acceptPending(long newVersion) {
+    return new FieldDeclarations(initial, getEnforced(), null, newVersion, conflict);
   }
 
-  public FieldDeclarations rejectPending(long version, String message) {
+  public FieldDeclarations rejectPending(long newVersion, String message) {
     return new FieldDeclarations(
-        initial, declared, null, new Conflict(requireNonNull(pending), version, message));
+        initial,
+        declared,
+        null,
+        newVersion,
+        new Conflict(requireNonNull(pending), newVersion, message));
   }
 }

@@ -16,6 +16,7 @@ public sealed interface ClientMessage extends Message
         SearchMessage,
         WriteMessage,
         LookupMessage,
+        CollectionMessage,
         AdminMessage {
   /** The reply to a request that succeeded and has no result. */
   record OkReply() implements ClientMessage {}

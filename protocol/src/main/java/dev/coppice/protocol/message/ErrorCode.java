@@ -10,5 +10,7 @@ public enum ErrorCode {
   UNAVAILABLE,
   DEADLINE_EXCEEDED,
   OUTCOME_UNKNOWN,
-  PERMISSION_DENIED
+  PERMISSION_DENIED,
+  /** A collection, alias or field exists with other settings, or is in use. */
+  CONFLICT
 }

@@ -18,6 +18,7 @@ import dev.coppice.protocol.codec.Added;
  * @param skippedIds the ids whose rows must be refused, in increasing order
  * @param httpConnection set by a 0.6.0 gateway that got no token
  * @param turnKey if not 0, it identifies the attempts of a caller that has no identity
+ * @param routeVersion see {@link RoutedMessage#routeVersion}
  */
 public record WritePrecondition(
     WriteToken token,
@@ -29,7 +30,8 @@ public record WritePrecondition(
     boolean forbidsOverwrite,
     long[] skippedIds,
     HttpConnection httpConnection,
-    @Added long turnKey) {
+    @Added long turnKey,
+    @Added long routeVersion) {
   /** The connection and the request of a write to a 0.6.0 gateway; otherwise zeros. */
   public record HttpConnection(long connectionId, long requestIndex) {}
 
@@ -63,7 +65,8 @@ public record WritePrecondition(
         forbidsOverwrite,
         NO_IDS,
         NO_CONNECTION,
-        turnKey);
+        turnKey,
+        /* routeVersion= */ 0);
   }
 
   /** Creates that of a first attempt, whose caller still waits and has no identity. */
@@ -78,6 +81,14 @@ public record WritePrecondition(
   }
 
   public WritePrecondition withSkippedIds(long[] ids) {
+    return copy(ids, routeVersion);
+  }
+
+  public WritePrecondition withRouteVersion(long version) {
+    return version == routeVersion ? this : copy(skippedIds, version);
+  }
+
+  private WritePrecondition copy(long[] ids, long newRouteVersion) {
     return new WritePrecondition(
         token,
         latestToken,
@@ -88,7 +99,8 @@ public record WritePrecondition(
         forbidsOverwrite,
         ids,
         httpConnection,
-        turnKey);
+        turnKey,
+        newRouteVersion);
   }
 
   /** Returns whether the sender cannot use a later token, because its caller may have left. */

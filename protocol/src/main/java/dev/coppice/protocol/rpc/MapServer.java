@@ -3,6 +3,7 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.Division;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -163,7 +164,10 @@ public final class MapServer {
     if (map.getRecovery().version() > 0) {
       facts.add(map.getRecovery());
     }
-    map.getCollections().streamRecords().filter(record -> record.version() > 1).forEach(facts::add);
+    map.getCollections()
+        .streamRecords()
+        .filter(record -> record.version() > CollectionRecord.IMPLICIT_VERSION)
+        .forEach(facts::add);
     int rootIndex = facts.size();
     for (CollectionSpec collection : map.getCollections().getSpecs()) {
       map.getTree(collection.id())

@@ -9,6 +9,7 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage;
 import dev.coppice.protocol.message.Message;
@@ -455,7 +456,14 @@ public final class Rpc implements Transport.Listener {
                 requestId, false, clusterId, Envelope.REQUEST_LOAD, getHistoryId(), message));
   }
 
-  private static void completeCall(PeerState peer, long requestId, Message reply) {
+  private void completeCall(PeerState peer, long requestId, Message reply) {
+    if (reply instanceof CollectionChanged change && map != null) {
+      map.learnFacts(List.of(change.record()));
+    }
+    endCall(peer, requestId, reply);
+  }
+
+  private static void endCall(PeerState peer, long requestId, Message reply) {
     Call call = peer.calls.remove(requestId);
     if (call != null) {
       call.onReply().accept(reply);
@@ -469,7 +477,7 @@ public final class Rpc implements Transport.Listener {
         requestIds.add(entry.getLongKey());
       }
     }
-    requestIds.forEach((long requestId) -> completeCall(peer, requestId, new NoReply()));
+    requestIds.forEach((long requestId) -> endCall(peer, requestId, new NoReply()));
   }
 
   private record LocalRequest(Message message, Consumer<Message> onReply) implements Request {

@@ -7,9 +7,11 @@ import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.PointStore;
 import dev.coppice.payload.Fields;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.CellCommand.Abort;
@@ -25,6 +27,7 @@ import dev.coppice.server.cell.CellCommand.Stage;
 import dev.coppice.server.cell.CellCommand.StageChunk;
 import dev.coppice.server.cell.CellCommand.Write;
 import dev.coppice.server.departure.DepartureLog;
+import dev.coppice.server.message.CatalogMessage.RecordCommitted;
 import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.HandoffAttempt;
@@ -65,7 +68,8 @@ public final class Cell implements StateMachine {
       @Nullable OutgoingHandoff outgoing,
       @Nullable IncomingHandoff incoming,
       List<HandoffAttempt> activations,
-      boolean isRetired) {}
+      boolean isRetired,
+      @Added @Nullable CollectionRecord record) {}
 
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final Message ACCEPTED = new HandoffReply(HandoffStatus.ACCEPTED);
@@ -95,6 +99,10 @@ public final class Cell implements StateMachine {
   private final RegionPublisher regionPublisher;
   private CellRegions regions;
   private boolean isRetired;
+
+  /** The latest record of the collection in this log, whose fence the node must enforce. */
+  private @Nullable CollectionRecord record;
+
   private Consumer<PointChanges> changeListener = _ -> {};
 
   /**
@@ -122,7 +130,7 @@ public final class Cell implements StateMachine {
     Metadata metadata =
         encodedMetadata.length == 0
             ? new Metadata(
-                CellRegions.createInitial(label), List.of(), null, null, List.of(), false)
+                CellRegions.createInitial(label), List.of(), null, null, List.of(), false, null)
             : METADATA_CODEC.decode(encodedMetadata);
     points = stores.isEmpty() ? context.createStore(collection, true) : stores.get(0);
     handoffs =
@@ -134,6 +142,7 @@ public final class Cell implements StateMachine {
     regions = metadata.regions().compactPaths();
     watermarks.merge(metadata.watermarks());
     isRetired = metadata.isRetired();
+    record = metadata.record();
     activationGate =
         new ActivationGate(
             context.scheduler(),
@@ -252,6 +261,11 @@ public final class Cell implements StateMachine {
       case Abort abort -> endOutgoing(abort.handoffId(), false);
       case Finish finish -> endOutgoing(finish.handoffId(), true);
       case Retire _ -> retireIfEmpty();
+      case CellCommand.StoreRecord store -> {
+        record = CollectionRecord.chooseLater(record, store.record());
+        publishFacts();
+        yield createRecordReply();
+      }
       case Stage stage -> {
         departures.recordStage();
         yield new HandoffReply(handoffs.stageAttempt(stage.attempt(), isRetired));
@@ -277,7 +291,8 @@ public final class Cell implements StateMachine {
             getOutgoing(),
             getIncoming(),
             handoffs.getActivations(),
-            isRetired));
+            isRetired,
+            record));
   }
 
   @Override
@@ -380,6 +395,14 @@ public final class Cell implements StateMachine {
     };
   }
 
+  boolean hasRecord(long version) {
+    return record != null && record.version() >= version;
+  }
+
+  RecordCommitted createRecordReply() {
+    return new RecordCommitted(Arrays.stream(regions.leafIds()).filter(this::isWritable).toArray());
+  }
+
   boolean isWritable(long leafId) {
     return regions.ownsLeaf(leafId) && !handoffs.isReadOnly(leafId);
   }
@@ -429,7 +452,8 @@ public final class Cell implements StateMachine {
         regions.plannedGroups().stream()
             .filter(group -> Arrays.stream(group).allMatch(handoff::movesLeaf))
             .toList();
-    return new LeafTransfer(paths, watermarks.toList(), movedGroups);
+    return new LeafTransfer(
+        paths.nodes(), watermarks.toList(), movedGroups, paths.partialNodes(), record);
   }
 
   private Message applySeal(long handoffId) {
@@ -482,6 +506,7 @@ public final class Cell implements StateMachine {
     }
     departures.importHistory(activate.departures(), regions.leafIds().length > 0);
     watermarks.merge(transfer.watermarks());
+    record = CollectionRecord.chooseLater(record, transfer.record());
     changeRegions(
         transfer.getPaths(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());
     load.clearSample();
@@ -505,6 +530,9 @@ public final class Cell implements StateMachine {
       if (transfer != null) {
         paths.add(transfer.getPaths());
       }
+    }
+    if (record != null) {
+      facts.add(record);
     }
     if (isRetired) {
       facts.add(Placement.createRetired(label));

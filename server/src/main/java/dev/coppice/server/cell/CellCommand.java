@@ -1,7 +1,9 @@
 package dev.coppice.server.cell;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.message.HandoffAttempt;
@@ -51,6 +53,10 @@ public sealed interface CellCommand {
    * left.
    */
   record Finish(long handoffId) implements CellCommand {}
+
+  /** Stores a record of the collection, unless the cell has a later one. */
+  @Added
+  record StoreRecord(CollectionRecord record) implements CellCommand {}
 
   /** A cell without leaves, and without a handoff, retires. */
   record Retire() implements CellCommand {}

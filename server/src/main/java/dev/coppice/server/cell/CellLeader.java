@@ -5,6 +5,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.CellCommand.Write;
+import dev.coppice.server.message.CatalogMessage.RecordUpdate;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
@@ -60,6 +61,10 @@ public final class CellLeader implements LeaderRole {
         watermarkFilter.addWatermarks(activate.transfer().watermarks());
         operations.handleRequest(request);
       }
+      case RecordUpdate update when cell.hasRecord(update.record().version()) ->
+          request.reply(cell.createRecordReply());
+      case RecordUpdate update ->
+          replica.propose(new CellCommand.StoreRecord(update.record()).encode(), request::reply);
       case QuerySampleUpdate update -> {
         cell.getLoad().completeSample(update.queries());
         request.reply(new OkReply());

@@ -18,12 +18,14 @@ import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.server.collection.CatalogLeader;
 import dev.coppice.server.health.DirectoryStatus;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
@@ -71,6 +73,7 @@ public final class DirectoryLeader implements LeaderRole {
   private final PlannerRunner plannerRunner;
   private final FailureDetector failureDetector;
   private final DirectoryStatus status;
+  private final CatalogLeader catalog;
   private final Set<Long> completelyReportedNodeIds = new HashSet<>();
   private final Long2IntMap durableLevelsByNodeId = new Long2IntOpenHashMap();
 
@@ -101,6 +104,9 @@ public final class DirectoryLeader implements LeaderRole {
     failureDetector = new FailureDetector(context.nanoTime());
     directory.map.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
     drainingNodeIds = new LongLinkedOpenHashSet(directory.drainingNodeIds);
+    // The broadcasts route by the node's map.
+    context.map().merge(directory.map.createDelta(context.map().getVersion()));
+    catalog = new CatalogLeader(context, directory.map, this::proposeFacts);
     context.scheduler().defer(this::runPlanner);
   }
 
@@ -108,6 +114,10 @@ public final class DirectoryLeader implements LeaderRole {
   public void handleRequest(Request request) {
     switch (request.getMessage()) {
       case NodeReport report -> request.reply(recordReport(report));
+      case DirectoryRequest(CatalogRequest message) ->
+          replica.read(
+              request,
+              () -> context.scheduler().defer(() -> catalog.handleRequest(message, request)));
       case DirectoryRequest(DrainRequest drain) -> drainNode(drain, request);
       case DirectoryRequest(StatusRequest(boolean isSummary)) ->
           status.addRequest(isSummary, request::reply);
@@ -120,6 +130,7 @@ public final class DirectoryLeader implements LeaderRole {
   @Override
   public void close() {
     isClosed = true;
+    catalog.close();
   }
 
   private Message recordReport(NodeReport report) {
@@ -328,6 +339,7 @@ public final class DirectoryLeader implements LeaderRole {
     long nowNanos = context.nanoTime();
     failureDetector.advanceClock(nowNanos);
     admitLocalNode();
+    catalog.tick();
     for (NodeRecord node : List.copyOf(nodes.values())) {
       boolean isLive = node.state() == NodeState.UP || node.state() == NodeState.DRAINING;
       if (isLive && failureDetector.hasTimedOut(node.nodeId())) {
@@ -376,6 +388,15 @@ public final class DirectoryLeader implements LeaderRole {
       proposedCacheSets.put(label, cacheSet);
       addPendingFact(cacheSet);
     }
+  }
+
+  private void proposeFacts(List<Fact> facts, Runnable onDone) {
+    replica.propose(
+        DirectoryUpdate.CODEC.encode(new DirectoryUpdate(facts, List.of(), 0, null)),
+        _ -> {
+          context.map().merge(directory.map.createDelta(context.map().getVersion()));
+          onDone.run();
+        });
   }
 
   private void proposePending() {

@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
 import dev.coppice.payload.Fields;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.StateMachine;
@@ -41,7 +43,8 @@ public final class IdShard implements StateMachine {
       long lastVersion,
       List<Intent> openIntents,
       SessionTable.Image sessions,
-      @Added long writeEndIndex) {}
+      @Added long writeEndIndex,
+      @Added @Nullable CollectionRecord record) {}
 
   /** The shards of a collection share this fraction of the write memory for surplus sessions. */
   private static final int SESSION_MEMORY_DIVISOR = 4;
@@ -51,6 +54,7 @@ public final class IdShard implements StateMachine {
 
   private final CollectionSpec collection;
   private final int shardIndex;
+  private final ClusterMap map;
   private final int dimension;
   private final PointStore rows;
   private final SessionTable sessions;
@@ -62,6 +66,8 @@ public final class IdShard implements StateMachine {
 
   private final Long2ObjectMap<Intent> openById = new Long2ObjectOpenHashMap<>();
   private Consumer<Intent> intentListener = _ -> {};
+  private @Nullable CollectionRecord record;
+  private Fields enforcedFields;
   private long lastVersion;
   private long intentBytes;
 
@@ -73,10 +79,14 @@ public final class IdShard implements StateMachine {
       List<PointStore> stores) {
     this.collection = collection;
     this.shardIndex = shardIndex;
+    map = context.map();
+    enforcedFields = map.getCollections().getRecord(collection.id()).fields().initial();
     dimension = collection.dimension();
     sessions =
         new SessionTable(
-            context.tuning().writeMemoryBytes() / SESSION_MEMORY_DIVISOR / collection.shardCount());
+            context.tuning().writeMemoryBytes()
+                / SESSION_MEMORY_DIVISOR
+                / Math.max(collection.shardCount(), context.getSettings().shardCount()));
     rows = stores.isEmpty() ? context.createStore(collection, false) : stores.getFirst();
     order = new WriteOrder(shardIndex, context.map(), context.caches().recentWrites());
     if (encodedMetadata.length > 0) {
@@ -86,6 +96,7 @@ public final class IdShard implements StateMachine {
       order.recordRestoredRows(lastVersion);
       metadata.openIntents().forEach(this::openIntent);
       sessions.load(metadata.sessions());
+      storeRecord(metadata.record());
     }
   }
 
@@ -105,7 +116,20 @@ public final class IdShard implements StateMachine {
 
   /** Returns the fields whose types each payload of the next batch must have. */
   public Fields getEnforcedFields() {
-    return Fields.NONE;
+    return enforcedFields;
+  }
+
+  /** Returns the latest record of the collection in this log, if it has one. */
+  public @Nullable CollectionRecord getRecord() {
+    return record;
+  }
+
+  private void storeRecord(@Nullable CollectionRecord newRecord) {
+    if (newRecord != null && (record == null || newRecord.version() > record.version())) {
+      record = newRecord;
+      enforcedFields = newRecord.fields().getEnforced();
+      map.learnFacts(List.of(newRecord));
+    }
   }
 
   public int getShardIndex() {
@@ -147,6 +171,7 @@ public final class IdShard implements StateMachine {
   @Override
   public Message apply(long index, byte[] command) {
     ShardBatch batch = ShardBatch.CODEC.decode(command);
+    storeRecord(batch.record());
     Refill refill = batch.refill();
     if (refill != null) {
       lastVersion = Math.max(lastVersion, refill.maxVersion());
@@ -199,7 +224,8 @@ public final class IdShard implements StateMachine {
             lastVersion,
             List.copyOf(openByVersion.values()),
             sessions.save(),
-            order.getWriteEndIndex()));
+            order.getWriteEndIndex(),
+            record));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.coppice.server.idshard;
 
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.server.message.RecoveryCall.Refill;
@@ -13,15 +14,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param elapsedMillis monotonic time since the leader's previous batch, which ages the sessions
  * @param completedVersions intents that the cells have applied; they close before any new one opens
- * @param refill the only content of an entry of a recovery
+ * @param refill the only content of an entry of a recovery, apart from {@code record}
+ * @param record of the collection; it holds for the admissions of later batches
  */
 public record ShardBatch(
     long elapsedMillis,
     long[] completedVersions,
     List<Admission> admissions,
-    @Nullable Refill refill) {
+    @Nullable Refill refill,
+    @Added @Nullable CollectionRecord record) {
   public ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> admissions) {
-    this(elapsedMillis, completedVersions, admissions, null);
+    this(elapsedMillis, completedVersions, admissions, null, null);
   }
 
   public static final RecordCodec<ShardBatch> CODEC = RecordCodec.of(ShardBatch.class);

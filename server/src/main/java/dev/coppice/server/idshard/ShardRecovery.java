@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a recovery reads from an ID shard, and writes to a new one. */
 public final class ShardRecovery {
@@ -106,8 +108,8 @@ public final class ShardRecovery {
     return moves;
   }
 
-  public static byte[] encodeCommand(Refill refill) {
-    return ShardBatch.CODEC.encode(new ShardBatch(0, new long[0], List.of(), refill));
+  public static byte[] encodeCommand(Refill refill, @Nullable CollectionRecord record) {
+    return ShardBatch.CODEC.encode(new ShardBatch(0, new long[0], List.of(), refill, record));
   }
 
   /** Applies {@code changes}, and replies with the stored rows that differ from an insertion. */

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.RoutedMessage;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Connection;
@@ -107,10 +109,11 @@ final class QueryLoop {
   }
 
   private void routeRequest(Connection socket, Envelope envelope) {
+    Message message = RoutedMessage.unwrap(envelope.message());
     if (envelope.requestId() == 0
-        || !(envelope.message() instanceof SearchRequest
-            || envelope.message() instanceof ScanRequest
-            || envelope.message() instanceof ReadProbe)) {
+        || !(message instanceof SearchRequest
+            || message instanceof ScanRequest
+            || message instanceof ReadProbe)) {
       forwardToOwner(this, socket, envelope);
       return;
     }

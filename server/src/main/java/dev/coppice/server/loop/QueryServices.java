@@ -3,12 +3,14 @@ package dev.coppice.server.loop;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.RoutedMessage;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -93,20 +95,23 @@ final class QueryServices {
     probeResponder = new ProbeResponder(context, owner.barriers().getProbeStates());
     sampler = new LoopSampler(context, admission);
     rpc.setLoadSupplier(admission::getLoad);
-    rpc.setRequestHandler(this::dispatchRequest);
+    rpc.setRequestHandler(request -> dispatchRequest(owner.fence().unwrapRequest(request)));
   }
 
   /** Returns whether this loop can start a request. The owner also answers the invalid ones. */
-  boolean canServe(Message message, Role role) {
-    return owner.validator().test(message, role)
+  boolean canServe(Message envelopeMessage, Role role) {
+    Message message = RoutedMessage.unwrap(envelopeMessage);
+    int collectionId =
+        envelopeMessage instanceof RoutedMessage routed
+            ? routed.collectionId()
+            : CollectionSpec.DEFAULT_ID;
+    CollectionRecord record = context.map().getCollections().findRecord(collectionId);
+    return record != null
+        && owner.validator().isValid(message, role, record.spec())
         && switch (message) {
           case SearchRequest search ->
               scanner.canScan(
-                  context
-                      .map()
-                      .getTree(CollectionSpec.DEFAULT_ID)
-                      .findLeaf(search.vector())
-                      .owner());
+                  context.map().getTree(collectionId).findLeaf(search.vector()).owner());
           case ScanRequest scan -> scanner.canScan(scan.labels());
           case ReadProbe _ -> true;
           default -> false;

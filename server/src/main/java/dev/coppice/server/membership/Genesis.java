@@ -5,10 +5,10 @@ import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
 import java.util.ArrayList;
@@ -18,25 +18,33 @@ import java.util.List;
 import java.util.function.Function;
 
 /** The first map of a cluster: one cell, the ID shards and the directory, on the seeds. */
-final class Genesis {
+public final class Genesis {
   private Genesis() {}
 
   static ClusterMap createMap(long clusterId, ClusterSettings settings, List<NodeRecord> nodes) {
     var facts = new ArrayList<Fact>(nodes);
-    facts.add(new Region(TreeNode.createLeaf(TreeNode.ROOT_ID, Ids.FIRST_LABEL)));
+
     facts.add(createPlacement(Ids.DIRECTORY, nodes, 0, METADATA_VOTER_COUNT));
-    facts.add(createPlacement(Ids.FIRST_LABEL, nodes, 1, CELL_VOTER_COUNT));
-    for (int shardIndex = 0; shardIndex < settings.shardCount(); shardIndex++) {
-      facts.add(
-          createPlacement(
-              Ids.getShardGroupId(shardIndex), nodes, shardIndex, METADATA_VOTER_COUNT));
-    }
+    facts.addAll(createGroups(settings.getDefaultCollection(), nodes));
     var map = new ClusterMap(clusterId, settings);
     map.learnFacts(facts);
     map.commitFeatureLevel();
     // Every node stores the level with its first map.
     map.enableFeatureLevel(map.getCommittedFeatureLevel());
     return map;
+  }
+
+  /** Returns the root and the placements of a new collection. */
+  public static List<Fact> createGroups(CollectionSpec collection, List<NodeRecord> nodes) {
+    long label = Ids.createLabel(collection.id(), Ids.FIRST_LABEL);
+    var facts = new ArrayList<Fact>();
+    facts.add(Fact.TreeFact.create(collection.id(), TreeNode.createLeaf(TreeNode.ROOT_ID, label)));
+    facts.add(createPlacement(label, nodes, 1, CELL_VOTER_COUNT));
+    for (int index = 0; index < collection.shardCount(); index++) {
+      long groupId = Ids.getShardGroupId(collection.getFirstShardIndex() + index);
+      facts.add(createPlacement(groupId, nodes, index, METADATA_VOTER_COUNT));
+    }
+    return facts;
   }
 
   /** Takes nodes from {@code firstIndex} on, spread evenly over zones and then over machines. */

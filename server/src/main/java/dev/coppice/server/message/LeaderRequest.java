@@ -5,6 +5,7 @@ public sealed interface LeaderRequest extends NodeMessage
     permits CellWriteMessage.QuorumProbe,
         CellWriteMessage.CellWrite,
         TokenMessage.TokenRefresh,
+        CatalogMessage.RecordUpdate,
         HandoffMessage.HandoffStage,
         HandoffMessage.HandoffChunk,
         HandoffMessage.HandoffActivate,

@@ -3,7 +3,10 @@ package dev.coppice.server.message;
 import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.PartialNode;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.codec.Added;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What moves with the points in a handoff.
@@ -11,14 +14,16 @@ import java.util.List;
  * @param pathNodes the leaves, already owned by the recipient, and their complete ancestors
  * @param plannedGroups the leaves of the cells that a bulk import still expects among them
  * @param partialNodes the other ancestors
+ * @param record the donor's record of the collection, if it has committed one
  */
 public record LeafTransfer(
     List<TreeNode> pathNodes,
     List<Watermark> watermarks,
     List<long[]> plannedGroups,
-    List<PartialNode> partialNodes) {
+    List<PartialNode> partialNodes,
+    @Added @Nullable CollectionRecord record) {
   public LeafTransfer(LeafPaths paths, List<Watermark> watermarks, List<long[]> plannedGroups) {
-    this(paths.nodes(), watermarks, plannedGroups, paths.partialNodes());
+    this(paths.nodes(), watermarks, plannedGroups, paths.partialNodes(), null);
   }
 
   public LeafPaths getPaths() {

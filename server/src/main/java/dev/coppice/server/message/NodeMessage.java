@@ -13,6 +13,7 @@ public sealed interface NodeMessage extends Message
         TokenMessage,
         HandoffMessage,
         RepairMessage,
+        CatalogMessage,
         LeaderRequest {
   @Override
   default boolean allowsFragments() {

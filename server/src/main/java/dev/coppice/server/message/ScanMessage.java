@@ -2,6 +2,7 @@ package dev.coppice.server.message;
 
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.RoutedMessage;
 import dev.coppice.raft.ProbeAnswer;
 import dev.coppice.server.message.ReplicationMessage.BatchStamp;
 import java.util.List;
@@ -84,4 +85,9 @@ public sealed interface ScanMessage extends NodeMessage {
   @Added
   record ReadProbeReply(List<ProbeAnswer> answers, long intervalNanos, BatchStamp stamp)
       implements ScanMessage {}
+
+  /** A scan for a query that has named its collection; see {@link RoutedMessage}. */
+  @Added
+  record RoutedScan(int collectionId, long routeVersion, ScanRequest request)
+      implements ScanMessage, RoutedMessage {}
 }

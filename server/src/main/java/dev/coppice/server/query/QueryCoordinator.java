@@ -49,7 +49,14 @@ public final class QueryCoordinator {
       query.onReply(new BusyReply(query.createFeedback(scanNanos, 0, true).pauseMicros()));
     } else {
       QueryExecution.start(
-          context, localScanner, peerCursors, request.getCollectionId(), message, query, nowNanos);
+          context,
+          localScanner,
+          peerCursors,
+          request.getCollectionId(),
+          request.getRouteVersion(),
+          message,
+          query,
+          nowNanos);
     }
   }
 

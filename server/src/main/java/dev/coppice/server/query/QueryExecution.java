@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
@@ -15,6 +16,7 @@ import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.server.departure.PeerCursors;
 import dev.coppice.server.departure.QueryWindow;
+import dev.coppice.server.message.ScanMessage.RoutedScan;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -78,6 +80,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final NodeContext context;
   private final LocalScanner localScanner;
   private final int collectionId;
+  private final long routeVersion;
   private final SearchRequest message;
   private final Listener listener;
   private final long startNanos;
@@ -118,6 +121,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       NodeContext context,
       LocalScanner localScanner,
       int collectionId,
+      long routeVersion,
       SearchRequest message,
       long deadlineNanos,
       CellTimeouts timeouts,
@@ -127,6 +131,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     this.context = context;
     this.localScanner = localScanner;
     this.collectionId = collectionId;
+    this.routeVersion = routeVersion;
     this.message = message;
     this.deadlineNanos = deadlineNanos;
     this.timeouts = timeouts;
@@ -145,6 +150,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       LocalScanner localScanner,
       PeerCursors peerCursors,
       int collectionId,
+      long routeVersion,
       SearchRequest message,
       Listener listener,
       long nowNanos) {
@@ -155,6 +161,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             context,
             localScanner,
             collectionId,
+            routeVersion,
             message,
             deadlineNanos,
             new CellTimeouts(context, message, deadlineNanos),
@@ -307,6 +314,19 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
     isPartialPossible &= read.failure.code() != ErrorCode.OVERLOADED;
     return !isPartialPossible;
+  }
+
+  @Override
+  public Message addRoute(ScanRequest request) {
+    return routeVersion == 0 ? request : new RoutedScan(collectionId, routeVersion, request);
+  }
+
+  @Override
+  public void redirectQuery(CollectionChanged change) {
+    if (!isDone) {
+      close();
+      listener.onReply(change);
+    }
   }
 
   @Override
@@ -466,6 +486,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             context,
             localScanner,
             collectionId,
+            routeVersion,
             message,
             deadlineNanos,
             timeouts,
@@ -511,6 +532,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
                   context,
                   localScanner,
                   collectionId,
+                  routeVersion,
                   message,
                   deadlineNanos,
                   timeouts,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -43,6 +44,12 @@ final class ScanDispatcher {
 
     /** Ends the query, because the replicas of a needed cell are overloaded. */
     void refuseQuery();
+
+    /** Returns the message that carries {@code request} to another node. */
+    Message addRoute(ScanRequest request);
+
+    /** Ends the query, because its name may have left the collection. */
+    void redirectQuery(CollectionChanged change);
   }
 
   private final NodeContext context;
@@ -258,7 +265,7 @@ final class ScanDispatcher {
           .rpc()
           .call(
               assignment.peer.getAddress(),
-              request,
+              owner.addRoute(request),
               Math.min(deadlineNanos - nowNanos, MAX_CELL_WAIT_NANOS),
               noReplyCount,
               reply -> handleReply(attempt, reply));
@@ -337,6 +344,10 @@ final class ScanDispatcher {
     String address = attempt.assignment.peer.getAddress();
     List<CellRead> reads = attempt.getPendingReads();
     List<CellOutcome> outcomes = List.of();
+    if (reply instanceof CollectionChanged change) {
+      owner.redirectQuery(change);
+      return;
+    }
     if (reply instanceof ScanReply scanReply) {
       if (!attempt.assignment.isLocal) {
         window.recordCursor(address, scanReply);

@@ -119,6 +119,7 @@ final class AdmissionRound {
     }
     boolean isDone =
         write.resolveEarlierAttempts()
+            || write.refuseIfFenced()
             || write.refuseSessionGrowth()
             || write.refuseIfInvalid()
             || admitRows(write, isPartialAdmissionDue);

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
@@ -404,6 +406,21 @@ public final class PendingWrite implements IdReservations.Attempt {
       refusalReason = "the client sent a later write before these ids were admitted";
     }
     finishAdmission();
+    return true;
+  }
+
+  /**
+   * Refuses the write, and returns true, if a name has left the collection since it was routed.
+   * Earlier attempts must be resolved. A write with an admitted row began before the fence, and
+   * continues. No attempt of any other is admitted from now on, so its client may redirect it.
+   */
+  boolean refuseIfFenced() {
+    CollectionRecord record = view.getShard().getRecord();
+    if (record == null || hasAdmittedRows() || !record.fences(precondition.routeVersion())) {
+      return false;
+    }
+    releaseReservations();
+    sendReply(new CollectionChanged(record));
     return true;
   }
 

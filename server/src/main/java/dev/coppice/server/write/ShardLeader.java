@@ -17,6 +17,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.idshard.ShardBatch;
+import dev.coppice.server.message.CatalogMessage.RecordUpdate;
 import dev.coppice.server.message.TokenMessage.ShardToken;
 import dev.coppice.server.message.TokenMessage.TokenRefresh;
 import dev.coppice.server.message.TokenMessage.TokenReply;
@@ -64,6 +65,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private final CellWriter cellWriter;
   private final ShardMemory memory;
   private final IdReservations reservations;
+  private final RecordUpdates recordUpdates;
   private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>();
 
   /** The requests that left the queue and may not have been answered. */
@@ -91,6 +93,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     this.replica = replica;
     this.shard = (IdShard) replica.getMachine();
     this.cellWriter = cellWriter;
+    recordUpdates = new RecordUpdates(context, replica);
     reservations = new IdReservations(context.scheduler(), admissionTrigger);
     lastBatchNanos = context.nanoTime();
 
@@ -106,6 +109,10 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
         waitingWrites.add(new PendingWrite(context, this, message, request, this::getProposedIds));
         scheduleAdmission();
       }
+      case RecordUpdate update -> {
+        recordUpdates.addRequest(update, request);
+        scheduleAdmission();
+      }
       case TokenRefresh _ -> {
         WriteToken token = shard.getOrder().createToken(WriteToken.UNKNOWN_START);
         request.reply(new TokenReply(List.of(new ShardToken(shard.getShardIndex(), token))));
@@ -119,6 +126,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
 
   @Override
   public void tick() {
+    recordUpdates.tick();
     admittedWrites.removeIf(PendingWrite::isAnswered);
     if (context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS
         // A batch proves to a later recovery that the refill has ended.
@@ -137,6 +145,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public void close() {
     isClosed = true;
+    recordUpdates.close();
     shard.setIntentListener(_ -> {});
     openTasks.values().forEach(cellWriter.getBacklog()::removeTask);
     openTasks.values().forEach(cellWriter.getWindows()::removeStep);
@@ -329,7 +338,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
       replica.dropAsCorrupt(corruption);
       return;
     }
-    if (!round.admissions.isEmpty() || isCompletionDue) {
+    if (!round.admissions.isEmpty() || isCompletionDue || recordUpdates.findDueRecord() != null) {
       proposeBatch(round);
     }
   }
@@ -353,7 +362,12 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     lastBatchNanos += MILLISECONDS.toNanos(elapsedMillis);
     byte[] command =
         ShardBatch.CODEC.encode(
-            new ShardBatch(elapsedMillis, completedVersions.toLongArray(), round.admissions));
+            new ShardBatch(
+                elapsedMillis,
+                completedVersions.toLongArray(),
+                round.admissions,
+                null,
+                recordUpdates.findDueRecord()));
     completedVersions.clear();
     isCompletionDue = false;
     if (completionTimer != null) {
@@ -373,6 +387,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
               onCommitted(admitted);
             }
             admittedWrites.removeIf(PendingWrite::isAnswered);
+            recordUpdates.answerRequests();
             scheduleAdmission();
           }
         });

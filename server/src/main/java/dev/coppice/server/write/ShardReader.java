@@ -112,7 +112,7 @@ public final class ShardReader {
         .rpc()
         .call(
             address,
-            message,
+            request.addRoute(message),
             IntentBarrier.TIMEOUT_NANOS,
             reply -> {
               boolean isFinal =

@@ -39,6 +39,6 @@ final class ShardRecoveryTest {
   private void applyRefill(long maxVersion) {
     var changes =
         new PointChanges(List.of(new Insertion(7, 5, 0, new float[1], Row.NO_PAYLOAD)), List.of());
-    shard.apply(1, ShardRecovery.encodeCommand(new Refill(changes, maxVersion)));
+    shard.apply(1, ShardRecovery.encodeCommand(new Refill(changes, maxVersion), null));
   }
 }

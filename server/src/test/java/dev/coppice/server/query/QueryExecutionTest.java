@@ -410,6 +410,7 @@ class QueryExecutionTest {
         new NoReplicas(),
         peerCursors,
         CollectionSpec.DEFAULT_ID,
+        0,
         request,
         listener,
         context.nanoTime());

@@ -3,6 +3,7 @@ package dev.coppice.server.write.order;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
@@ -26,13 +27,15 @@ import dev.coppice.server.write.order.ThinnedHistory.Sample;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +52,7 @@ public final class HttpTokenIssuer {
   private static final long LOOKUP_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   private final long nodeId;
-  private final int shardCount;
+
   private final Rpc rpc;
   private final ClusterMap map;
   private final GroupCaller caller;
@@ -59,7 +62,8 @@ public final class HttpTokenIssuer {
   /** The latest token of each other node whose shard tokens are in {@link #history}. */
   private final Long2ObjectMap<HttpToken> mergedTokensByNode = new Long2ObjectOpenHashMap<>();
 
-  private volatile boolean hasRefreshedUnknownShards;
+  /** The collections whose unknown ID shards this node has asked for their tokens. */
+  private final Set<Integer> refreshedCollectionIds = ConcurrentHashMap.newKeySet();
 
   public HttpTokenIssuer(
       long nodeId, Rpc rpc, ClusterMap map, GroupCaller caller, RecentWrites recentWrites) {
@@ -67,7 +71,7 @@ public final class HttpTokenIssuer {
     this.rpc = rpc;
     this.map = map;
     this.caller = caller;
-    shardCount = map.getSettings().shardCount();
+
     counter = recentWrites.getCounter();
     history = recentWrites.getShardTokens();
   }
@@ -83,9 +87,9 @@ public final class HttpTokenIssuer {
   }
 
   /** Returns the distinct ID shards of {@code ids}. Thread-safe. */
-  public int[] findShardIndexes(long[] ids) {
+  public static int[] findShardIndexes(CollectionSpec collection, long[] ids) {
     var shardIndexes = new IntOpenHashSet();
-    Arrays.stream(ids).forEach(id -> shardIndexes.add(Ids.findShardIndex(id, shardCount)));
+    Arrays.stream(ids).forEach(id -> shardIndexes.add(collection.findShardIndex(id)));
     return shardIndexes.toIntArray();
   }
 
@@ -93,12 +97,13 @@ public final class HttpTokenIssuer {
    * Asks the leaders of the shards for their tokens, so that the next HTTP token covers all their
    * acknowledged writes. The future completes normally also if some do not answer.
    */
-  public CompletableFuture<@Nullable Void> refreshShardTokens(int[] shardIndexes) {
+  public CompletableFuture<@Nullable Void> refreshShardTokens(
+      CollectionSpec collection, int[] shardIndexes) {
     CompletableFuture<?>[] refreshes =
         Arrays.stream(shardIndexes)
             .mapToObj(this::refreshShardToken)
             .toArray(CompletableFuture<?>[]::new);
-    refreshUnknownShardsOnce(shardIndexes);
+    refreshUnknownShardsOnce(collection, shardIndexes);
     return CompletableFuture.allOf(refreshes).<@Nullable Void>thenApply(_ -> null);
   }
 
@@ -107,8 +112,8 @@ public final class HttpTokenIssuer {
    * issuer has restarted, runs release 0.6.0 or does not answer.
    */
   public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
-      HttpToken token, int[] shardIndexes) {
-    refreshUnknownShardsOnce(shardIndexes);
+      HttpToken token, CollectionSpec collection, int[] shardIndexes) {
+    refreshUnknownShardsOnce(collection, shardIndexes);
     if (token.nodeId() == nodeId) {
       return completedFuture(resolveOwnToken(token, shardIndexes));
     }
@@ -133,8 +138,8 @@ public final class HttpTokenIssuer {
   }
 
   /** Returns whether {@link #resolveToken} needs no message for {@code token}. Thread-safe. */
-  public boolean canResolveOnAnyThread(HttpToken token) {
-    return token.nodeId() == nodeId && hasRefreshedUnknownShards;
+  public boolean canResolveOnAnyThread(HttpToken token, CollectionSpec collection) {
+    return token.nodeId() == nodeId && refreshedCollectionIds.contains(collection.id());
   }
 
   public Message answerLookup(TokenLookup lookup) {
@@ -143,14 +148,17 @@ public final class HttpTokenIssuer {
     if (requested == null) {
       return new ErrorReply(ErrorCode.NOT_FOUND, "this run of the node has not issued " + token);
     }
-    var tokens = new ArrayList<ShardToken>();
-    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+    var shardIndexes = new TreeSet<>(requested.keySet());
+    for (int shardIndex : history.findShardsChangedAfter(lookup.knownCounter())) {
       Sample<WriteToken> sample = history.findSample(shardIndex, token.counter());
-      if (requested.containsKey(shardIndex)
-          || (sample != null && sample.key() > lookup.knownCounter())) {
-        tokens.add(new ShardToken(shardIndex, findToken(shardIndex, token.counter())));
+      if (sample != null && sample.key() > lookup.knownCounter()) {
+        shardIndexes.add(shardIndex);
       }
     }
+    List<ShardToken> tokens =
+        shardIndexes.stream()
+            .map(index -> new ShardToken(index, findToken(index, token.counter())))
+            .toList();
     return new TokenReply(tokens);
   }
 
@@ -208,11 +216,12 @@ public final class HttpTokenIssuer {
   }
 
   /** Otherwise a caller with a token in the header could get one 409 per shard. */
-  private void refreshUnknownShardsOnce(int[] exceptShardIndexes) {
-    if (!hasRefreshedUnknownShards && isClockFree()) {
-      hasRefreshedUnknownShards = true;
+  private void refreshUnknownShardsOnce(CollectionSpec collection, int[] exceptShardIndexes) {
+    if (!refreshedCollectionIds.contains(collection.id()) && isClockFree()) {
+      refreshedCollectionIds.add(collection.id());
       var exceptions = new IntOpenHashSet(exceptShardIndexes);
-      IntStream.range(0, shardCount)
+      collection
+          .streamShardIndexes()
           .filter(index -> !exceptions.contains(index))
           .filter(index -> history.findSample(index, Long.MAX_VALUE) == null)
           .forEach(
@@ -224,7 +233,11 @@ public final class HttpTokenIssuer {
 
   private CompletableFuture<@Nullable Void> refreshShardToken(int shardIndex) {
     long groupId = Ids.getShardGroupId(shardIndex);
-    Message request = isClockFree() ? new TokenRefresh(groupId) : createSkippedWrite(shardIndex);
+    // Another collection proves the level, which this node may not have heard of yet.
+    Message request =
+        isClockFree() || Ids.getCollectionId(groupId) != CollectionSpec.DEFAULT_ID
+            ? new TokenRefresh(groupId)
+            : createSkippedWrite(shardIndex);
     var result = new CompletableFuture<@Nullable Void>();
     caller.callLeader(
         groupId,
@@ -249,7 +262,7 @@ public final class HttpTokenIssuer {
   private WriteRequest createSkippedWrite(int shardIndex) {
     long[] ids =
         LongStream.iterate(0, id -> id + 1)
-            .filter(id -> Ids.findShardIndex(id, shardCount) == shardIndex)
+            .filter(id -> map.getSettings().getDefaultCollection().findShardIndex(id) == shardIndex)
             .limit(1)
             .toArray();
     long sequence = counter.nextValue();

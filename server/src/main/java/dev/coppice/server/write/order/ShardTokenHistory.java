@@ -1,9 +1,11 @@
 package dev.coppice.server.write.order;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.write.order.ThinnedHistory.Sample;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +18,11 @@ final class ShardTokenHistory {
 
   private final WriteCounter counter;
   private final long maxSampleCount;
-  private final Int2ObjectMap<ThinnedHistory<WriteToken>> historiesByShard =
-      new Int2ObjectOpenHashMap<>();
+
+  /** The shard with the latest sample comes first. */
+  private final Int2ObjectLinkedOpenHashMap<ThinnedHistory<WriteToken>> historiesByShard =
+      new Int2ObjectLinkedOpenHashMap<>();
+
   private long lastIssuedCounter;
 
   ShardTokenHistory(WriteCounter counter, long maxBytesPerShard) {
@@ -57,6 +62,18 @@ final class ShardTokenHistory {
     return history == null ? null : history.findFloor(issuedCounter);
   }
 
+  /** Returns the shards whose last token was received after {@code sinceCounter}. */
+  synchronized int[] findShardsChangedAfter(long sinceCounter) {
+    var shardIndexes = new IntArrayList();
+    for (var entry : historiesByShard.int2ObjectEntrySet()) {
+      if (requireNonNull(entry.getValue().getLastSample()).key() <= sinceCounter) {
+        break;
+      }
+      shardIndexes.add(entry.getIntKey());
+    }
+    return shardIndexes.toIntArray();
+  }
+
   /** The counter and the log index are separate proofs, so each may be the higher of the two. */
   private static WriteToken combineTokens(WriteToken preferred, WriteToken other) {
     WriteToken token = preferred.withLogIndex(Math.max(preferred.logIndex(), other.logIndex()));
@@ -83,5 +100,6 @@ final class ShardTokenHistory {
       history.removeLastSample();
     }
     history.addSample(counter.nextValue(), token);
+    historiesByShard.putAndMoveToFirst(shardIndex, history);
   }
 }

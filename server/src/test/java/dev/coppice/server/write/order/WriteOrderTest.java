@@ -72,6 +72,7 @@ final class WriteOrderTest {
             false,
             new long[0],
             new WritePrecondition.HttpConnection(5, 0),
+            0,
             0);
     assertThat(leader.isStale(guessed, ID)).isFalse();
 
@@ -181,6 +182,7 @@ final class WriteOrderTest {
         false,
         new long[0],
         new WritePrecondition.HttpConnection(0, 0),
+        0,
         0);
   }
 }

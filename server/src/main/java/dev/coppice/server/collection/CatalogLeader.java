@@ -1,0 +1,297 @@
+package dev.coppice.server.collection;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.payload.Field;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.CollectionTable;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NameBinding;
+import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.CatalogOperation.ReadCollections;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.CollectionMessage.CatalogReply;
+import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.collection.RecordBroadcast.Scope;
+import dev.coppice.server.message.CatalogMessage.FieldConflict;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the directory's leader that changes collections, aliases and fields. It has one
+ * change in flight at a time and derives it from the applied state. The records show what is
+ * unfinished, so it keeps nothing that a new leader would need.
+ */
+public final class CatalogLeader {
+  /** The directory's log. */
+  public interface Log {
+    /** Proposes {@code facts}, and runs {@code onDone} once they are applied or the term ends. */
+    void proposeFacts(List<Fact> facts, Runnable onDone);
+  }
+
+  /** A request that waits is answered after this time, well within its caller's timeout. */
+  private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(800);
+
+  private record HeldRequest(CatalogRequest message, Request request, long expiryNanos) {}
+
+  private final NodeContext context;
+  private final ClusterMap map;
+  private final CollectionTable collections;
+  private final Log log;
+  private final CollectionFounder founder;
+  private final List<HeldRequest> heldRequests = new ArrayList<>();
+  private final Map<Integer, RecordBroadcast> broadcastsById = new TreeMap<>();
+  private final Map<Integer, RecordBroadcast> fieldChecksById = new TreeMap<>();
+
+  /** The results of broadcasts. Each turns a new version into its collection's next record. */
+  private final Deque<LongFunction<@Nullable CollectionRecord>> results = new ArrayDeque<>();
+
+  private boolean isChanging;
+  private boolean isClosed;
+
+  /** {@code map} is the directory's. */
+  public CatalogLeader(NodeContext context, ClusterMap map, Log log) {
+    this.context = context;
+    this.map = map;
+    this.log = log;
+    collections = map.getCollections();
+    founder = new CollectionFounder(context, map);
+    collections.streamRecords().forEach(this::startBroadcasts);
+  }
+
+  /** The directory's state must be current as of the arrival of {@code request}. */
+  public void handleRequest(CatalogRequest message, Request request) {
+    if (isClosed) {
+      request.reply(new RedirectReply(0, null));
+      return;
+    }
+    if (message.operation().isChange() && map.getFeatureLevel() < FeatureLevel.CLOCK_FREE) {
+      request.replyError(
+          ErrorCode.INVALID_ARGUMENT,
+          "collections, aliases and fields need release 0.7.0 on every node; the upgrade waits for %s"
+              .formatted(map.findUpgradeBlockers()));
+      return;
+    }
+    var held = new HeldRequest(message, request, context.nanoTime() + MAX_HOLD_NANOS);
+    if (!advanceRequest(held)) {
+      heldRequests.add(held);
+    }
+  }
+
+  /** Call it periodically. */
+  public void tick() {
+    advanceAll();
+  }
+
+  public void close() {
+    isClosed = true;
+    broadcastsById.values().forEach(RecordBroadcast::cancel);
+    fieldChecksById.values().forEach(RecordBroadcast::cancel);
+    heldRequests.forEach(held -> held.request().reply(new RedirectReply(0, null)));
+    heldRequests.clear();
+  }
+
+  private void advanceAll() {
+    if (isClosed) {
+      return;
+    }
+    while (canChange() && !results.isEmpty()) {
+      CollectionRecord record = results.remove().apply(getNextVersion());
+      if (record != null) {
+        commitRecords(List.of(record));
+      }
+    }
+    List<HeldRequest> requests = List.copyOf(heldRequests);
+    heldRequests.clear();
+    requests.stream().filter(held -> !advanceRequest(held)).forEach(heldRequests::add);
+  }
+
+  /** A repair relies on the set of groups, and on the records that it has read. */
+  private boolean canChange() {
+    return !isChanging && !isClosed && !context.map().getRecovery().isRunning();
+  }
+
+  private long getNextVersion() {
+    return Math.max(map.getVersion(), CollectionRecord.IMPLICIT_VERSION) + 1;
+  }
+
+  /** Returns whether the request is answered. */
+  private boolean advanceRequest(HeldRequest held) {
+    CatalogRequest message = held.message();
+    Message reply = null;
+    switch (CatalogRules.chooseStep(collections, message, getNextVersion())) {
+      case CatalogRules.Finish _ ->
+          reply = new CatalogReply(true, message.startVersion(), findFacts(message.operation()));
+      case CatalogRules.Refuse refuse -> reply = new ErrorReply(refuse.code(), refuse.message());
+      case CatalogRules.Restart _ ->
+          reply = new CatalogReply(false, getNextVersion() - 1, List.of());
+      case CatalogRules.Commit commit when canChange() -> commitRecords(commit.records());
+      case CatalogRules.Found _ when founder.getNextId() > Ids.MAX_COLLECTION_ID ->
+          reply =
+              new ErrorReply(
+                  ErrorCode.CONFLICT,
+                  "the cluster has created %d collections, which is the limit"
+                      .formatted(Ids.MAX_COLLECTION_ID));
+      case CatalogRules.Found found when canChange() -> foundCollection(found);
+      case CatalogRules.Wait _, CatalogRules.Commit _, CatalogRules.Found _ -> {}
+    }
+    if (reply == null && context.nanoTime() >= held.expiryNanos()) {
+      reply = new CatalogReply(false, message.startVersion(), List.of());
+    }
+    if (reply != null) {
+      held.request().reply(reply);
+    }
+    return reply != null;
+  }
+
+  private List<Fact> findFacts(CatalogOperation operation) {
+    boolean isList = operation instanceof ReadCollections read && read.isList();
+    NameBinding binding = collections.getBinding(operation.name());
+    // An unbound name has its last binding in the record of its last target.
+    List<Fact> facts =
+        collections
+            .streamRecords()
+            .filter(record -> isList || record.names().contains(binding))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (!isList && binding.isBound() && binding.collectionId() != CollectionSpec.DEFAULT_ID) {
+      CollectionSpec spec = collections.getRecord(binding.collectionId()).spec();
+      TreeNode root = requireNonNull(map.getTree(spec.id()).getNode(TreeNode.ROOT_ID));
+      facts.add(Fact.TreeFact.create(spec.id(), root));
+      LongStream.concat(
+              spec.streamShardIndexes().mapToLong(Ids::getShardGroupId),
+              LongStream.of(root.owner()))
+          .mapToObj(map::getPlacement)
+          .filter(Objects::nonNull)
+          .forEach(facts::add);
+    }
+    return facts;
+  }
+
+  private void foundCollection(CatalogRules.Found found) {
+    isChanging = true;
+    founder.prepareCollection(
+        found.operation(),
+        getNextVersion(),
+        facts -> {
+          isChanging = false;
+          // Without facts, the next tick tries again.
+          if (!facts.isEmpty() && canChange()) {
+            var record = (CollectionRecord) facts.getFirst();
+            commitFacts(
+                facts,
+                () ->
+                    founder.announceCollection(
+                        facts, () -> startBroadcasts(collections.getRecord(record.getId()))));
+          }
+        });
+  }
+
+  private void commitRecords(List<CollectionRecord> records) {
+    commitFacts(List.copyOf(records), () -> records.forEach(this::startBroadcasts));
+  }
+
+  private void commitFacts(List<Fact> facts, Runnable onCommitted) {
+    isChanging = true;
+    log.proposeFacts(
+        facts,
+        () ->
+            context
+                .scheduler()
+                .defer(
+                    () -> {
+                      isChanging = false;
+                      if (!isClosed && !map.isNewer(facts.getFirst())) {
+                        onCommitted.run();
+                      }
+                      advanceAll();
+                    }));
+  }
+
+  private void startBroadcasts(CollectionRecord record) {
+    int id = record.getId();
+    if (isClosed) {
+      return;
+    }
+    if (record.state() != CollectionRecord.State.ACTIVE && fieldChecksById.containsKey(id)) {
+      fieldChecksById.remove(id).cancel();
+    }
+    // A running broadcast settles its own version, and the next one starts from that commit.
+    if ((record.hasUnsettledFence() || record.hasUnsettledFields())
+        && !broadcastsById.containsKey(id)) {
+      Scope scope = record.hasUnsettledFence() ? Scope.ALL_GROUPS : Scope.ID_SHARDS;
+      startBroadcast(
+          broadcastsById,
+          record,
+          scope,
+          (version, _) -> collections.getRecord(id).settle(version, record.version()));
+    }
+    Field field = record.fields().pending();
+    if (field != null
+        && record.state() == CollectionRecord.State.ACTIVE
+        && !fieldChecksById.containsKey(id)) {
+      startBroadcast(
+          fieldChecksById,
+          record,
+          Scope.FIELD_CHECK,
+          (version, conflict) -> endDeclaration(id, field, version, conflict));
+    }
+  }
+
+  private void startBroadcast(
+      Map<Integer, RecordBroadcast> runningById,
+      CollectionRecord record,
+      Scope scope,
+      BiFunction<Long, @Nullable FieldConflict, @Nullable CollectionRecord> createNextRecord) {
+    var broadcast =
+        new RecordBroadcast(
+            context,
+            record,
+            scope,
+            conflict -> {
+              results.add(
+                  version -> {
+                    runningById.remove(record.getId());
+                    return createNextRecord.apply(version, conflict);
+                  });
+              advanceAll();
+            });
+    runningById.put(record.getId(), broadcast);
+    broadcast.start();
+  }
+
+  private @Nullable CollectionRecord endDeclaration(
+      int collectionId, Field field, long version, @Nullable FieldConflict conflict) {
+    CollectionRecord record = collections.getRecord(collectionId);
+    if (record.state() != CollectionRecord.State.ACTIVE) {
+      return null;
+    }
+    if (conflict == null) {
+      return record.withFields(version, record.fields().acceptPending(version));
+    }
+    String message =
+        "field %s cannot have type=%s: the payload of id=%s has a value of another type"
+            .formatted(field.key(), field.type(), Long.toUnsignedString(conflict.pointId()));
+    return record.withFields(version, record.fields().rejectPending(version, message));
+  }
+}

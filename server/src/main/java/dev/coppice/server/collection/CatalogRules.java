@@ -1,0 +1,258 @@
+package dev.coppice.server.collection;
+
+import dev.coppice.payload.Field;
+import dev.coppice.payload.Fields;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.CollectionTable;
+import dev.coppice.protocol.cluster.FieldDeclarations;
+import dev.coppice.protocol.cluster.FieldDeclarations.Conflict;
+import dev.coppice.protocol.cluster.NameBinding;
+import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
+import dev.coppice.protocol.message.CatalogOperation.DeclareField;
+import dev.coppice.protocol.message.CatalogOperation.DeleteAlias;
+import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
+import dev.coppice.protocol.message.CatalogOperation.ReadCollections;
+import dev.coppice.protocol.message.CatalogOperation.SetAlias;
+import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
+import dev.coppice.protocol.message.CollectionOptions;
+import dev.coppice.protocol.message.ErrorCode;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Decides the next step of an operation from the directory's records alone, so any leader can
+ * continue it. An operation that finds its name changed since its start overlaps that change, and
+ * counts as having taken effect just before it.
+ */
+final class CatalogRules {
+  /** What an operation needs next. */
+  sealed interface Step {}
+
+  /** The operation has succeeded. */
+  record Finish() implements Step {}
+
+  /** The operation has failed, without an effect. */
+  record Refuse(ErrorCode code, String message) implements Step {}
+
+  /** The groups have yet to commit a change. */
+  record Wait() implements Step {}
+
+  /** The sender must show that it still waits, by echoing the current version. */
+  record Restart() implements Step {}
+
+  /** The directory must commit these records. */
+  record Commit(List<CollectionRecord> records) implements Step {}
+
+  /** The directory must choose the nodes of a new collection, and commit it. */
+  record Found(CreateCollection operation) implements Step {}
+
+  /** Bounds a collection's record, which keeps each name that has ever stood for it. */
+  private static final int MAX_NAME_COUNT = 10_000;
+
+  private final CollectionTable collections;
+  private final long startVersion;
+  private final long nextVersion;
+
+  private CatalogRules(CollectionTable collections, long startVersion, long nextVersion) {
+    this.collections = collections;
+    this.startVersion = startVersion;
+    this.nextVersion = nextVersion;
+  }
+
+  /** {@code nextVersion} exceeds every version in {@code collections}. */
+  static Step chooseStep(CollectionTable collections, CatalogRequest request, long nextVersion) {
+    if (request.operation().isChange() && request.startVersion() == 0) {
+      return new Restart();
+    }
+    var rules = new CatalogRules(collections, request.startVersion(), nextVersion);
+    NameBinding binding = collections.getBinding(request.operation().name());
+    return switch (request.operation()) {
+      case ReadCollections _ -> new Finish();
+      case CreateCollection create -> rules.createCollection(binding, create);
+      case DeleteCollection _ -> rules.deleteCollection(binding);
+      case DeclareField declare -> rules.declareField(binding, declare.field());
+      case SetAlias set -> rules.setAlias(binding, set.targetName());
+      case DeleteAlias _ -> rules.deleteAlias(binding);
+    };
+  }
+
+  private Step createCollection(NameBinding binding, CreateCollection create) {
+    if (!binding.isBound()) {
+      return hasChanged(binding)
+          ? refuseAsConflict("name=%s was created and deleted during this request", binding.name())
+          : new Found(create);
+    }
+    CollectionRecord record = collections.getRecord(binding.collectionId());
+    if (isAlias(binding)) {
+      return refuseAsConflict(
+          "name=%s is an alias of collection %s", binding.name(), record.name());
+    }
+    if (!hasOptions(record, create.options())) {
+      CollectionSpec spec = record.spec();
+      return refuseAsConflict(
+          "collection %s exists with dimension=%d, metric=%s, shard_count=%d and fields=%s",
+          record.name(),
+          spec.dimension(),
+          spec.metric(),
+          spec.shardCount(),
+          record.fields().declared().list().stream()
+              .map(field -> field.key() + ":" + field.type())
+              .toList());
+    }
+    return record.settledVersion() == 0 ? new Wait() : waitForFences(binding, new Finish());
+  }
+
+  /** A field that was declared later may be named or omitted. */
+  private static boolean hasOptions(CollectionRecord record, CollectionOptions options) {
+    CollectionSpec spec = record.spec();
+    return spec.dimension() == options.dimension()
+        && spec.metric() == options.metric()
+        && (options.shardCount() == 0 || options.shardCount() == spec.shardCount())
+        && options.fields().list().containsAll(record.fields().initial().list())
+        && record.fields().declared().list().containsAll(options.fields().list());
+  }
+
+  private Step deleteCollection(NameBinding binding) {
+    if (binding.collectionId() == CollectionSpec.DEFAULT_ID && !isAlias(binding)) {
+      return refuseAsConflict("collection %s cannot be deleted", binding.name());
+    }
+    if (hasChanged(binding)) {
+      return waitForFences(binding, new Finish());
+    }
+    if (!binding.isBound()) {
+      return waitForFences(binding, refuseAsAbsent("collection", binding.name()));
+    }
+    CollectionRecord record = collections.getRecord(binding.collectionId());
+    if (isAlias(binding)) {
+      return refuseAsConflict(
+          "name=%s is an alias of collection %s; delete the alias, or name the collection",
+          binding.name(), record.name());
+    }
+    List<String> aliases = collections.findAliases(record);
+    return aliases.isEmpty()
+        ? bindName(binding, NameBinding.NO_COLLECTION)
+        : refuseAsConflict("collection %s is the target of the aliases %s", record.name(), aliases);
+  }
+
+  private Step declareField(NameBinding binding, Field field) {
+    if (!binding.isBound()) {
+      return refuseAsAbsent("collection or alias", binding.name());
+    }
+    if (hasChanged(binding)) {
+      return new Restart();
+    }
+    CollectionRecord record = collections.getRecord(binding.collectionId());
+    FieldDeclarations fields = record.fields();
+    Field declared = fields.declared().find(field.key());
+    if (declared != null && !declared.equals(field)) {
+      return refuseAsConflict(
+          "field %s of collection %s already has type=%s",
+          field.key(), record.name(), declared.type());
+    }
+    if (record.hasUnsettledFields()) {
+      return new Wait();
+    }
+    if (declared != null) {
+      return new Finish();
+    }
+    Conflict conflict = fields.conflict();
+    if (conflict != null && conflict.field().equals(field) && conflict.version() > startVersion) {
+      return new Refuse(ErrorCode.CONFLICT, conflict.message());
+    }
+    if (fields.declared().list().size() == Fields.MAX_COUNT) {
+      return new Refuse(
+          ErrorCode.INVALID_ARGUMENT,
+          "collection %s has %d fields, which is the limit"
+              .formatted(record.name(), Fields.MAX_COUNT));
+    }
+    return fields.pending() == null
+        ? new Commit(List.of(record.withFields(nextVersion, fields.withPending(field))))
+        : new Wait();
+  }
+
+  private Step setAlias(NameBinding binding, String targetName) {
+    if (binding.isBound() && !isAlias(binding)) {
+      return refuseAsConflict("name=%s is a collection, not an alias", binding.name());
+    }
+    NameBinding target = collections.getBinding(targetName);
+    if (!target.isBound() && !(hasChanged(binding) && hasChanged(target))) {
+      return refuseAsAbsent("collection", targetName);
+    }
+    if (target.isBound() && isAlias(target)) {
+      return new Refuse(
+          ErrorCode.INVALID_ARGUMENT,
+          "collection=%s is an alias; the target of an alias must be a collection"
+              .formatted(targetName));
+    }
+    if (hasChanged(binding) || binding.collectionId() == target.collectionId()) {
+      return waitForFences(binding, new Finish());
+    }
+    List<NameBinding> names = collections.getRecord(target.collectionId()).names();
+    if (names.size() >= MAX_NAME_COUNT
+        && names.stream().noneMatch(each -> each.name().equals(binding.name()))) {
+      return refuseAsConflict(
+          "collection %s has had %d different names, which is the limit",
+          targetName, MAX_NAME_COUNT);
+    }
+    return bindName(binding, target.collectionId());
+  }
+
+  private Step deleteAlias(NameBinding binding) {
+    if (binding.isBound() && !isAlias(binding)) {
+      return refuseAsConflict("name=%s is a collection, not an alias", binding.name());
+    }
+    if (hasChanged(binding)) {
+      return waitForFences(binding, new Finish());
+    }
+    return binding.isBound()
+        ? bindName(binding, NameBinding.NO_COLLECTION)
+        : waitForFences(binding, refuseAsAbsent("alias", binding.name()));
+  }
+
+  /** The old target's record gets the binding too, so that its refusals carry the new target. */
+  private Step bindName(NameBinding old, int collectionId) {
+    var binding = new NameBinding(old.name(), nextVersion, collectionId);
+    return new Commit(
+        IntStream.of(old.collectionId(), collectionId)
+            .filter(id -> id != NameBinding.NO_COLLECTION)
+            .mapToObj(id -> collections.getRecord(id).withBinding(binding))
+            .toList());
+  }
+
+  /** Returns {@code next} once no collection that the name has left can still serve it. */
+  private Step waitForFences(NameBinding binding, Step next) {
+    boolean isSettled =
+        collections
+            .streamRecords()
+            .filter(CollectionRecord::hasUnsettledFence)
+            .noneMatch(record -> hasUnsettledDeparture(record, binding.name()));
+    return isSettled ? next : new Wait();
+  }
+
+  private static boolean hasUnsettledDeparture(CollectionRecord record, String name) {
+    return record.names().stream()
+        .anyMatch(
+            binding ->
+                binding.name().equals(name)
+                    && binding.collectionId() != record.getId()
+                    && binding.version() > record.settledVersion());
+  }
+
+  private boolean hasChanged(NameBinding binding) {
+    return binding.version() > startVersion;
+  }
+
+  private boolean isAlias(NameBinding binding) {
+    return !collections.getRecord(binding.collectionId()).name().equals(binding.name());
+  }
+
+  private static Step refuseAsAbsent(String kind, String name) {
+    return new Refuse(ErrorCode.NOT_FOUND, "no %s has name=%s".formatted(kind, name));
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private static Step refuseAsConflict(String format, Object... arguments) {
+    return new Refuse(ErrorCode.CONFLICT, format.formatted(arguments));
+  }
+}

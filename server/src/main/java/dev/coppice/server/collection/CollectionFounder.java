@@ -1,0 +1,123 @@
+package dev.coppice.server.collection;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
+import dev.coppice.protocol.message.CollectionOptions;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.PeerState;
+import dev.coppice.server.membership.Genesis;
+import dev.coppice.server.message.CatalogMessage.CollectionAnnouncement;
+import dev.coppice.server.replica.restart.GroupFounder;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Chooses the id and the nodes of a new collection, and starts its groups. */
+final class CollectionFounder {
+  private static final long ANNOUNCEMENT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  private final NodeContext context;
+  private final ClusterMap map;
+
+  /** {@code map} is the directory's. */
+  CollectionFounder(NodeContext context, ClusterMap map) {
+    this.context = context;
+    this.map = map;
+  }
+
+  /** Returns the id of the next collection. */
+  int getNextId() {
+    return map.getCollections().streamRecords().mapToInt(CollectionRecord::getId).max().orElse(0)
+        + 1;
+  }
+
+  /**
+   * Passes the facts of the collection to {@code onDone}, for the directory to commit; none if a
+   * chosen node has not answered.
+   */
+  void prepareCollection(CreateCollection create, long version, Consumer<List<Fact>> onDone) {
+    var nodes = new ArrayList<NodeRecord>();
+    for (NodeRecord node : map.getNodes()) {
+      PeerState peer = context.rpc().getPeer(node.address());
+      if (node.state() == NodeState.UP && peer.isUnresponsive(context.nanoTime())) {
+        context.rpc().pingPeer(peer);
+      } else if (node.state() == NodeState.UP) {
+        nodes.add(node);
+      }
+    }
+    long upCount = map.getNodes().stream().filter(node -> node.state() == NodeState.UP).count();
+    // With fewer voters than the cluster can offer, one fault could lose acknowledged writes.
+    if (nodes.isEmpty() || nodes.size() < Math.min(ClusterSettings.CELL_VOTER_COUNT, upCount)) {
+      onDone.accept(List.of());
+      return;
+    }
+    CollectionOptions options = create.options();
+    int shardCount =
+        options.shardCount() > 0
+            ? options.shardCount()
+            : Math.min(
+                Math.ceilDiv(nodes.size(), 2),
+                Math.min(map.getSettings().shardCount(), Ids.MAX_SHARD_COUNT));
+    var spec = new CollectionSpec(getNextId(), options.dimension(), options.metric(), shardCount);
+    Collections.shuffle(nodes, context.scheduler().getRandom());
+    var facts = new ArrayList<Fact>();
+    facts.add(CollectionRecord.create(spec, create.name(), options.fields(), version));
+    facts.addAll(Genesis.createGroups(spec, nodes));
+    List<Placement> placements = selectPlacements(facts);
+    var remainingCount = new AtomicInteger(placements.size());
+    for (Placement placement : placements) {
+      GroupFounder.prepareVoters(
+          context,
+          placement,
+          isPrepared -> {
+            if (!isPrepared) {
+              facts.clear();
+            }
+            if (remainingCount.decrementAndGet() == 0) {
+              onDone.accept(facts);
+            }
+          });
+    }
+  }
+
+  /** Saves the voters the wait for their next report. They also learn the facts from that. */
+  void announceCollection(List<Fact> facts, Runnable onDone) {
+    List<String> addresses =
+        selectPlacements(facts).stream()
+            .flatMapToLong(placement -> Arrays.stream(placement.voterNodeIds()))
+            .distinct()
+            .mapToObj(map::getAddress)
+            .filter(Objects::nonNull)
+            .toList();
+    var remainingCount = new AtomicInteger(addresses.size() + 1);
+    Runnable countReply =
+        () -> {
+          if (remainingCount.decrementAndGet() == 0) {
+            onDone.run();
+          }
+        };
+    var announcement = new CollectionAnnouncement(facts);
+    for (String address : addresses) {
+      context.rpc().call(address, announcement, ANNOUNCEMENT_TIMEOUT_NANOS, _ -> countReply.run());
+    }
+    countReply.run();
+  }
+
+  private static List<Placement> selectPlacements(List<Fact> facts) {
+    return facts.stream().filter(Placement.class::isInstance).map(Placement.class::cast).toList();
+  }
+}

@@ -1,0 +1,150 @@
+package dev.coppice.server.collection;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Backoff;
+import dev.coppice.server.message.CatalogMessage.FieldConflict;
+import dev.coppice.server.message.CatalogMessage.RecordCommitted;
+import dev.coppice.server.message.CatalogMessage.RecordUpdate;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the groups of a collection commit one record. It retries until it is done or cancelled.
+ *
+ * <p>Cells come and go, so it covers the leaves of the tree, as a query does. A cell reports only
+ * the leaves that take writes. Those are in no frozen handoff, so no other cell answers for them,
+ * and a later handoff carries the record along.
+ */
+final class RecordBroadcast {
+  /** The groups that must answer, and what they do. */
+  enum Scope {
+    ALL_GROUPS,
+    ID_SHARDS,
+    FIELD_CHECK
+  }
+
+  private static final int MAX_CALL_COUNT = 256;
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long MIN_ROUND_DELAY_NANOS = MILLISECONDS.toNanos(5);
+  private static final long MAX_ROUND_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  private final CollectionRecord record;
+  private final NodeContext context;
+  private final Scope scope;
+  private final Consumer<@Nullable FieldConflict> onDone;
+  private final LongSet committedShardIds = new LongOpenHashSet();
+  private final LongSet coveredLeafIds = new LongOpenHashSet();
+  private final Deque<Long> waitingGroupIds = new ArrayDeque<>();
+  private final Backoff backoff = new Backoff(MIN_ROUND_DELAY_NANOS, MAX_ROUND_DELAY_NANOS);
+  private int callCount;
+  private boolean isEnded;
+
+  /** {@code onDone} receives the first conflict of a field check, or else null. */
+  RecordBroadcast(
+      NodeContext context,
+      CollectionRecord record,
+      Scope scope,
+      Consumer<@Nullable FieldConflict> onDone) {
+    this.context = context;
+    this.record = record;
+    this.scope = scope;
+    this.onDone = onDone;
+  }
+
+  void start() {
+    waitingGroupIds.addAll(findRemainingGroupIds());
+    sendUpdates();
+  }
+
+  void cancel() {
+    isEnded = true;
+  }
+
+  private Set<Long> findRemainingGroupIds() {
+    var groupIds = new LinkedHashSet<Long>();
+    record
+        .spec()
+        .streamShardIndexes()
+        .mapToLong(Ids::getShardGroupId)
+        .filter(groupId -> !committedShardIds.contains(groupId))
+        .forEach(groupIds::add);
+    if (scope == Scope.ALL_GROUPS) {
+      RoutingTree tree = context.map().getTree(record.getId());
+      var nodeIds = LongArrayList.of(TreeNode.ROOT_ID);
+      while (!nodeIds.isEmpty()) {
+        TreeNode node = requireNonNull(tree.getNode(nodeIds.popLong()));
+        node.streamChildIds().forEach(nodeIds::add);
+        if (node.isLeaf() && (node.version() == 0 || !coveredLeafIds.contains(node.id()))) {
+          groupIds.add(node.owner());
+        }
+      }
+    }
+    return groupIds;
+  }
+
+  private void sendUpdates() {
+    while (!isEnded && callCount < MAX_CALL_COUNT && !waitingGroupIds.isEmpty()) {
+      var update = new RecordUpdate(waitingGroupIds.remove(), record, scope == Scope.FIELD_CHECK);
+      callCount++;
+      context
+          .caller()
+          .callLeader(
+              update.groupId(),
+              () -> update,
+              context.nanoTime() + CALL_TIMEOUT_NANOS,
+              outcome -> handleReply(update.groupId(), outcome.reply()));
+    }
+  }
+
+  private void handleReply(long groupId, Message reply) {
+    callCount--;
+    if (reply instanceof FieldConflict conflict) {
+      finish(conflict);
+    } else if (reply instanceof RecordCommitted && Ids.isShard(groupId)) {
+      committedShardIds.add(groupId);
+    } else if (reply instanceof RecordCommitted committed) {
+      coveredLeafIds.addAll(LongArrayList.wrap(committed.leafIds()));
+    }
+    sendUpdates();
+    if (callCount > 0 || isEnded) {
+      return;
+    }
+    if (findRemainingGroupIds().isEmpty()) {
+      finish(null);
+    } else {
+      context
+          .scheduler()
+          .schedule(backoff.recordFailure(context.scheduler().getRandom()), this::startNextRound);
+    }
+  }
+
+  private void startNextRound() {
+    start();
+    if (callCount == 0) {
+      finish(null);
+    }
+  }
+
+  private void finish(@Nullable FieldConflict conflict) {
+    if (!isEnded) {
+      isEnded = true;
+      onDone.accept(conflict);
+    }
+  }
+}

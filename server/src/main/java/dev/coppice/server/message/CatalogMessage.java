@@ -1,0 +1,38 @@
+package dev.coppice.server.message;
+
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.codec.Added;
+import java.util.List;
+
+/** How the directory gives a collection's record to its groups. */
+public sealed interface CatalogMessage extends NodeMessage {
+  /** Gives a node the facts of a new collection, before its groups get their first request. */
+  @Added
+  record CollectionAnnouncement(List<Fact> facts) implements CatalogMessage {}
+
+  /**
+   * Asks a group to commit {@code record}, unless it has that or a later one.
+   *
+   * @param checksField an ID shard then also checks its payloads against the pending field
+   */
+  @Added
+  record RecordUpdate(long groupId, CollectionRecord record, boolean checksField)
+      implements CatalogMessage, LeaderRequest {}
+
+  /**
+   * The group has committed the record.
+   *
+   * @param leafIds of a cell, the leaves whose every present and future owner has the record
+   */
+  @Added
+  record RecordCommitted(long[] leafIds) implements CatalogMessage {}
+
+  /** The ID shard is still checking its payloads. The sender asks again. */
+  @Added
+  record FieldCheckRunning() implements CatalogMessage {}
+
+  /** The payload of {@code pointId} has a value of another type than the pending field. */
+  @Added
+  record FieldConflict(long pointId) implements CatalogMessage {}
+}
