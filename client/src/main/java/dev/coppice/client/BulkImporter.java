@@ -89,10 +89,11 @@ public final class BulkImporter {
 
   /** With {@code forbidsOverwrite}, the import fails at an id that already has another vector. */
   public BulkImporter(CoppiceClient client, LongConsumer onAcknowledged, boolean forbidsOverwrite) {
+    CoppiceClient fixedClient = client.fixCollection();
     this(
-        client,
+        fixedClient,
         onAcknowledged,
-        createUploader(client, new ImportCaller(forbidsOverwrite)),
+        createUploader(fixedClient, new ImportCaller(forbidsOverwrite)),
         BulkImporter::sleepNanos);
   }
 

@@ -2,12 +2,13 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.rpc.Replies;
-import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
@@ -41,8 +42,8 @@ final class SearchSender {
     this.caller = caller;
   }
 
-  CompletableFuture<SearchResult> search(Query query, long deadlineNanos) {
-    var search = new PendingSearch(query, deadlineNanos);
+  CompletableFuture<SearchResult> search(CollectionRoute route, Query query, long deadlineNanos) {
+    var search = new PendingSearch(route, query, deadlineNanos);
     search.send();
     return search.future;
   }
@@ -50,6 +51,7 @@ final class SearchSender {
   private final class PendingSearch implements GroupCaller.ReadFactory {
     final CompletableFuture<SearchResult> future = new CompletableFuture<>();
     private final Query query;
+    private final CollectionRoute route;
     private final long deadlineNanos;
     private final int costKey;
     private final int costClass;
@@ -64,7 +66,8 @@ final class SearchSender {
     /** The tree in which {@link #homeLabel} was found exactly, or -1 while it is only likely. */
     private long homeTreeChangeCount = -1;
 
-    PendingSearch(Query query, long deadlineNanos) {
+    PendingSearch(CollectionRoute route, Query query, long deadlineNanos) {
+      this.route = route;
       this.query = query;
       this.deadlineNanos = deadlineNanos;
       requestedCount = query.k() + (Double.isFinite(query.maxDistance()) ? 1 : 0);
@@ -73,7 +76,7 @@ final class SearchSender {
     }
 
     void send() {
-      homeLabel = map.getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(query.vector()).owner();
+      homeLabel = map.getTree(route.getSpec().id()).findLikelyLeaf(query.vector()).owner();
       homeTreeChangeCount = -1;
       caller.callReplica(
           homeLabel, costClass, chooseTarget(), this, deadlineNanos, this::handleOutcome);
@@ -90,29 +93,30 @@ final class SearchSender {
 
     @Override
     public long findCurrentGroupId(long groupId) {
-      if (homeTreeChangeCount != map.getTreeChangeCount(CollectionSpec.DEFAULT_ID)) {
-        homeTreeChangeCount = map.getTreeChangeCount(CollectionSpec.DEFAULT_ID);
-        homeLabel = map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(query.vector()).owner();
+      if (homeTreeChangeCount != map.getTreeChangeCount(route.getSpec().id())) {
+        homeTreeChangeCount = map.getTreeChangeCount(route.getSpec().id());
+        homeLabel = map.getTree(route.getSpec().id()).findLeaf(query.vector()).owner();
       }
       return homeLabel;
     }
 
     @Override
-    public SearchRequest createRequest(
+    public Message createRequest(
         int demandCount, boolean isLastCredit, int cellTimeoutMillis, boolean willRetry) {
-      return new SearchRequest(
-          query.vector(),
-          requestedCount,
-          query.allowPartial(),
-          Replies.getRemainingMillis(scheduler, deadlineNanos),
-          isWide,
-          demandCount,
-          isLastCredit,
-          query.maxDistance(),
-          costClass,
-          /* isLeaseForbidden= */ true,
-          cellTimeoutMillis,
-          willRetry);
+      return route.wrap(
+          new SearchRequest(
+              query.vector(),
+              requestedCount,
+              query.allowPartial(),
+              Replies.getRemainingMillis(scheduler, deadlineNanos),
+              isWide,
+              demandCount,
+              isLastCredit,
+              query.maxDistance(),
+              costClass,
+              /* isLeaseForbidden= */ true,
+              cellTimeoutMillis,
+              willRetry));
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {

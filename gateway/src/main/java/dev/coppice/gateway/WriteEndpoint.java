@@ -50,8 +50,7 @@ final class WriteEndpoint {
         componentCount * BYTES_PER_WRITTEN_COMPONENT
             + (long) write.ids().length * BYTES_PER_WRITTEN_ID);
     return connector
-        .getCluster()
-        .thenCompose(cluster -> startWrite(request, write, cluster))
+        .callCollection(request.getCollectionName(), cluster -> startWrite(request, write, cluster))
         .exceptionallyAsync(failure -> createFailureResponse(request, write, failure), executor);
   }
 
@@ -91,7 +90,7 @@ final class WriteEndpoint {
   }
 
   private static Response createRedirect(Request request, String token, int attempt) {
-    String location = WriteRedirect.create(token, attempt, request.getRoute()).formatLocation();
+    String location = new WriteRedirect(token, attempt, request.getPath()).formatLocation();
     return Response.createError(REDIRECT_ERROR).withHeader(HttpHeaderNames.LOCATION, location);
   }
 }

@@ -3,6 +3,7 @@ package dev.coppice.gateway.cluster;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,14 @@ public final class ClusterConnector implements AutoCloseable {
     return new CoppiceException(ErrorCode.UNAVAILABLE, "the node is not ready; try another node");
   }
 
-  /** Returns the cluster, or fails with {@code UNAVAILABLE}. */
-  public synchronized CompletableFuture<Cluster> getCluster() {
+  /** See {@link Cluster#callCollection}. It fails with {@code UNAVAILABLE} without a cluster. */
+  public <T> CompletableFuture<T> callCollection(
+      String name, Function<Cluster, CompletableFuture<T>> call) {
+    return connectCluster().thenCompose(cluster -> cluster.callCollection(name, call));
+  }
+
+  /** Returns the cluster, for a request that concerns no collection's points. */
+  public synchronized CompletableFuture<Cluster> connectCluster() {
     if (isClosed || !node.isReady()) {
       return CompletableFuture.failedFuture(createNotReadyException());
     }

@@ -175,6 +175,24 @@ public final class JsonReader {
     return parser.getString();
   }
 
+  /** Reads an object whose keys the sender chooses. */
+  void readMap(String name, int maxSize, Consumer<String> readValue) {
+    checkToken(JsonToken.START_OBJECT, name, "an object");
+    int size = 0;
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      if (++size > maxSize) {
+        throw createInvalidArgument("%s has more than %d keys".formatted(name, maxSize));
+      }
+      parser.nextToken();
+      readValue.accept(key);
+    }
+  }
+
+  String readString(String name) {
+    checkToken(JsonToken.VALUE_STRING, name, "a string");
+    return parser.getString();
+  }
+
   double readNumber(String name) {
     if (!parser.currentToken().isNumeric()) {
       throw createTypeError(name, "a number");

@@ -1,0 +1,144 @@
+package dev.coppice.client.collection;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.coppice.client.rpc.Replies;
+import dev.coppice.payload.UndeclaredFieldException;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.CollectionTable;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.runtime.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs each request on the collection that a name stands for. It resolves the name in the cached
+ * map, and repeats the request whole if that turns out to be outdated. The collection's groups show
+ * that, so a name that is once known needs no directory.
+ */
+public final class CollectionRouter {
+  /** A failure that may follow an effect, which rules out a repetition on another collection. */
+  public interface PartialFailure {
+    boolean mayHaveEffect();
+  }
+
+  private final Scheduler scheduler;
+  private final CollectionTable collections;
+  private final CatalogSender catalog;
+  private final String name;
+
+  /** The collection of every request, or null if the name is resolved for each. */
+  private final @Nullable CollectionSpec fixedSpec;
+
+  private volatile @Nullable CollectionRecord lastRecord;
+
+  /** With {@code fixedRecord}, the router ignores what becomes of the name. */
+  public CollectionRouter(
+      Scheduler scheduler,
+      ClusterMap map,
+      CatalogSender catalog,
+      String name,
+      @Nullable CollectionRecord fixedRecord) {
+    this.scheduler = scheduler;
+    this.catalog = catalog;
+    this.name = name;
+    collections = map.getCollections();
+    fixedSpec = fixedRecord == null ? null : fixedRecord.spec();
+    lastRecord = fixedRecord;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns whether the name stands for the same collection in every request. Thread-safe. */
+  public boolean isFixed() {
+    return fixedSpec != null;
+  }
+
+  /** Returns the record of the last attempt, or null if that found none. Thread-safe. */
+  public @Nullable CollectionRecord getLastRecord() {
+    return lastRecord;
+  }
+
+  /** Yields the record that the name stands for now, with all acknowledged fields. */
+  public CompletableFuture<CollectionRecord> confirmRecord(long deadlineNanos) {
+    return route(
+        deadlineNanos,
+        route ->
+            catalog
+                .confirmRecord(route, deadlineNanos)
+                .thenApply(
+                    _ -> {
+                      CollectionRecord record = collections.getRecord(route.getSpec().id());
+                      if (record.fences(route.routeVersion())) {
+                        throw Replies.toError(new CollectionChanged(record)).toException();
+                      }
+                      lastRecord = record;
+                      return record;
+                    }));
+  }
+
+  /**
+   * Runs {@code attempt}, again after each change of the route. It must throw an invalid argument
+   * before it sends anything. If a later record could make the argument valid, that is checked.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> route(
+      long deadlineNanos, Function<CollectionRoute, CompletableFuture<T>> attempt) {
+    CollectionRecord record =
+        fixedSpec == null ? collections.resolveName(name) : collections.getRecord(fixedSpec.id());
+    lastRecord = record;
+    if (record == null) {
+      return catalog
+          .lookUpName(name, deadlineNanos)
+          .<T>thenCompose(_ -> route(deadlineNanos, attempt));
+    }
+    var route = new CollectionRoute(record, fixedSpec == null ? record.version() : 0);
+    CompletableFuture<T> result;
+    try {
+      result = attempt.apply(route);
+    } catch (CoppiceException e) {
+      if (!mayDependOnRecord(e)) {
+        throw e;
+      }
+      return catalog
+          .confirmRecord(route, deadlineNanos)
+          .<T>handle(
+              (_, failure) -> {
+                throw failure == null ? e : new CompletionException(failure);
+              })
+          .exceptionallyCompose(
+              failure -> hasChanged(route) ? route(deadlineNanos, attempt) : failedFuture(failure));
+    }
+    return fixedSpec != null
+        ? result
+        : result.exceptionallyCompose(
+            failure ->
+                mayRepeat(route, failure, deadlineNanos)
+                    ? route(deadlineNanos, attempt)
+                    : failedFuture(failure));
+  }
+
+  /** Returns whether another record than the cached one may accept the argument. Thread-safe. */
+  public boolean mayDependOnRecord(CoppiceException invalidArgument) {
+    return invalidArgument.getCode() == ErrorCode.INVALID_ARGUMENT
+        && (fixedSpec == null || invalidArgument.getCause() instanceof UndeclaredFieldException);
+  }
+
+  private boolean hasChanged(CollectionRoute route) {
+    return collections.getRecord(route.getSpec().id()).version() != route.record().version();
+  }
+
+  private boolean mayRepeat(CollectionRoute route, Throwable failure, long deadlineNanos) {
+    return collections.getRecord(route.getSpec().id()).fences(route.routeVersion())
+        && scheduler.nanoTime() < deadlineNanos
+        && !(CoppiceException.unwrapFailure(failure) instanceof PartialFailure partial
+            && partial.mayHaveEffect());
+  }
+}
