@@ -1,22 +1,26 @@
 package dev.coppice.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.client.collection.CatalogSender;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.collection.CollectionRouter;
+import dev.coppice.client.collection.Cosine;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -231,7 +235,11 @@ public final class ClientCore {
     long startNanos = scheduler.nanoTime();
     return router.route(
         computeDeadline(startNanos, query.timeout()),
-        route -> startSearch(route, query, startNanos));
+        route -> {
+          BoundQuery bound = BoundQuery.create(query, route);
+          CompletableFuture<SearchResult> search = startSearch(route, bound, startNanos);
+          return route.isCosine() ? search.thenApply(bound::convertResult) : search;
+        });
   }
 
   public CompletableFuture<SearchResult> searchById(
@@ -257,18 +265,34 @@ public final class ClientCore {
                           new CoppiceException(
                               ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)));
               Query query = createQuery.apply(pointVector.clone());
-              CompletableFuture<SearchResult> search = startSearch(route, query, startNanos);
-              return Arrays.equals(query.vector(), pointVector)
-                  ? search.thenApply(result -> QueryPoint.includeInResult(id, query.k(), result))
-                  : search;
+              // Routing again confirms the fields, and notices a switch since the get.
+              return router.route(
+                  computeDeadline(startNanos, query.timeout()),
+                  current -> {
+                    if (current.getSpec().id() != route.getSpec().id()) {
+                      return failedFuture(
+                          Replies.toError(new CollectionChanged(route.record())).toException());
+                    }
+                    BoundQuery bound = BoundQuery.create(query, current);
+                    return startSearch(current, bound, startNanos)
+                        .thenApply(
+                            result ->
+                                bound.convertResult(
+                                    Arrays.equals(query.vector(), pointVector)
+                                        ? QueryPoint.includeInResult(
+                                            id, Payloads.NONE, bound, result)
+                                        : result));
+                  });
             });
   }
 
   private CompletableFuture<SearchResult> startSearch(
-      CollectionRoute route, Query query, long startNanos) {
-    Limits.checkSearch(query.vector(), query.k(), route.getSpec().dimension());
-    Limits.checkMaxDistance(query.maxDistance());
-    return searchSender.search(route, query, computeDeadline(startNanos, query.timeout()));
+      CollectionRoute route, BoundQuery query, long startNanos) {
+    return searchSender.search(route, query, computeDeadline(startNanos, query.query().timeout()));
+  }
+
+  Duration getTimeout() {
+    return timeout;
   }
 
   private long computeDeadline(long startNanos, @Nullable Duration requestTimeout) {
@@ -296,7 +320,15 @@ public final class ClientCore {
         writeCaller,
         (route, deadlineNanos) -> {
           Limits.checkPoints(points.ids(), points.vectors(), route.getSpec().dimension());
-          return writeSender.write(route, points, null, identity, writeCaller, deadlineNanos);
+          PointBatch stored =
+              route.isCosine()
+                  ? new PointBatch(
+                      points.ids(),
+                      Cosine.normalizePoints(
+                          points.ids(), points.vectors(), route.getSpec().dimension()),
+                      points.payloads())
+                  : points;
+          return writeSender.write(route, stored, null, identity, writeCaller, deadlineNanos);
         });
   }
 

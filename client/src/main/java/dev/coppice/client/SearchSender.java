@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.rpc.Replies;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -42,7 +43,8 @@ final class SearchSender {
     this.caller = caller;
   }
 
-  CompletableFuture<SearchResult> search(CollectionRoute route, Query query, long deadlineNanos) {
+  CompletableFuture<SearchResult> search(
+      CollectionRoute route, BoundQuery query, long deadlineNanos) {
     var search = new PendingSearch(route, query, deadlineNanos);
     search.send();
     return search.future;
@@ -50,6 +52,7 @@ final class SearchSender {
 
   private final class PendingSearch implements GroupCaller.ReadFactory {
     final CompletableFuture<SearchResult> future = new CompletableFuture<>();
+    private final BoundQuery bound;
     private final Query query;
     private final CollectionRoute route;
     private final long deadlineNanos;
@@ -66,9 +69,10 @@ final class SearchSender {
     /** The tree in which {@link #homeLabel} was found exactly, or -1 while it is only likely. */
     private long homeTreeChangeCount = -1;
 
-    PendingSearch(CollectionRoute route, Query query, long deadlineNanos) {
+    PendingSearch(CollectionRoute route, BoundQuery bound, long deadlineNanos) {
       this.route = route;
-      this.query = query;
+      this.bound = bound;
+      query = bound.query();
       this.deadlineNanos = deadlineNanos;
       requestedCount = query.k() + (Double.isFinite(query.maxDistance()) ? 1 : 0);
       costKey = CostPredictor.computeKey(query);
@@ -116,7 +120,8 @@ final class SearchSender {
               costClass,
               /* isLeaseForbidden= */ true,
               cellTimeoutMillis,
-              willRetry));
+              willRetry,
+              bound.options()));
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {
@@ -124,7 +129,7 @@ final class SearchSender {
         costPredictor.recordClass(
             costKey, reply.costClass(), reply.isCongested() || reply.isOverloaded());
         updateMap(homeLabel, reply, outcome.address());
-        future.complete(createResult(reply, query.k(), requestedCount));
+        future.complete(createResult(reply, bound, requestedCount));
       } else if (outcome.reply() instanceof WideQueryReply && !isWide) {
         isWide = true;
         send();
@@ -156,16 +161,31 @@ final class SearchSender {
     }
   }
 
-  private static SearchResult createResult(SearchReply reply, int k, int requestedCount) {
-    var neighborArray = new SearchResult.Neighbor[Math.min(k, reply.ids().length)];
+  private static SearchResult createResult(
+      SearchReply reply, BoundQuery bound, int requestedCount) {
+    int foundCount = bound.countWithinDistance(reply.squaredDistances());
+    var neighborArray = new SearchResult.Neighbor[Math.min(bound.query().k(), foundCount)];
     Arrays.setAll(
         neighborArray,
         index -> new SearchResult.Neighbor(reply.ids()[index], reply.squaredDistances()[index]));
-    List<SearchResult.Neighbor> neighbors = List.of(neighborArray);
+    List<SearchResult.Neighbor> page = List.of(neighborArray);
+    boolean isExact = reply.missingCells().length == 0;
+    boolean hasMore = !isExact || foundCount == requestedCount;
+    List<String> payloads =
+        reply.payloads().isEmpty()
+            ? List.of()
+            : reply.payloads().stream().limit(page.size()).map(Payloads::toJson).toList();
+    var neighbors =
+        new NeighborList(
+            page,
+            payloads,
+            reply.profiles(),
+            hasMore,
+            isExact && hasMore ? bound.cursor().advance(page) : null);
     var stats =
         new SearchResult.Stats(reply.cellsVisited(), reply.nodesVisited(), reply.vectorsScanned());
-    if (reply.missingCells().length == 0) {
-      return SearchResult.Exact.create(neighbors, stats, reply.ids().length == requestedCount);
+    if (isExact) {
+      return new SearchResult.Exact(neighbors, stats);
     }
     return new SearchResult.Partial(
         neighbors,

@@ -3,6 +3,10 @@ package dev.coppice.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.SearchResult.Neighbor;
+import dev.coppice.client.collection.CollectionRoute;
+import dev.coppice.payload.Payloads;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +42,11 @@ final class QueryPointTest {
   private static SearchResult includeInCompleteResult(Neighbor... neighbors) {
     var result =
         SearchResult.Exact.create(List.of(neighbors), new SearchResult.Stats(1, 1, 1), false);
-    return QueryPoint.includeInResult(POINT.id(), 3, result);
+    var query =
+        BoundQuery.create(
+            Query.create(new float[1], 3),
+            new CollectionRoute(
+                CollectionRecord.createDefault(new ClusterSettings(1, 1, 1000, true)), 0));
+    return QueryPoint.includeInResult(POINT.id(), Payloads.NONE, query, result);
   }
 }

@@ -7,7 +7,9 @@ import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The parts of a snapshot that one query has yet to scan. Parts are numbered across the snapshot,
@@ -30,29 +32,35 @@ final class PartQueue {
   private float minCentroidDistance;
   private float takenCentroidDistance;
 
-  /** Fills the queue with all parts of {@code views}. */
-  void addParts(List<RowView> views, float[] query, ByteCodes.Scratch scratch) {
+  /** Fills the queue with the parts of the views whose indexes pass {@code isNeeded}. */
+  void addParts(
+      List<RowView> views, float[] query, IntPredicate isNeeded, ByteCodes.Scratch scratch) {
     remainingCount = 0;
     takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
     for (int index = 0; index < views.size(); index++) {
       if (views.get(index).source() instanceof Segment segment) {
-        addParts(segment, query, scratch);
+        addParts(segment, query, isNeeded.test(index), scratch);
       }
     }
   }
 
-  private void addParts(Segment segment, float[] query, ByteCodes.Scratch scratch) {
+  private void addParts(
+      Segment segment, float[] query, boolean areNeeded, ByteCodes.Scratch scratch) {
     int capacity = remainingCount + PartKernels.padCount(segment.getPartCount());
     lowerBounds = FloatArrays.grow(lowerBounds, capacity);
     centroidDistances = FloatArrays.grow(centroidDistances, capacity);
     remainingParts = IntArrays.grow(remainingParts, capacity);
-    float minDistance =
-        segment
-            .getPartBounds()
-            .computeBounds(query, scratch, centroidDistances, lowerBounds, remainingCount);
-    minCentroidDistance = Math.min(minCentroidDistance, minDistance);
     int end = remainingCount + segment.getPartCount();
+    if (areNeeded) {
+      float minDistance =
+          segment
+              .getPartBounds()
+              .computeBounds(query, scratch, centroidDistances, lowerBounds, remainingCount);
+      minCentroidDistance = Math.min(minCentroidDistance, minDistance);
+    } else {
+      Arrays.fill(lowerBounds, remainingCount, end, Float.NaN);
+    }
     for (int part = remainingCount; part < end; part++) {
       remainingParts[part] = part;
     }

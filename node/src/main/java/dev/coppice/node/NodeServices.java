@@ -24,8 +24,7 @@ import dev.coppice.protocol.message.CollectionMessage.CatalogReply;
 import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
 import dev.coppice.protocol.message.CollectionMessage.RecordRequest;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.LookupMessage.ExportRequest;
-import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.LookupMessage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
@@ -54,6 +53,7 @@ import dev.coppice.server.health.MeasuredWrite;
 import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.health.StatusSurvey;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.lookup.ShardReader;
 import dev.coppice.server.loop.OwnerServices;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
@@ -102,7 +102,6 @@ import dev.coppice.server.storage.Disk;
 import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
 import dev.coppice.server.write.ShardMemory;
-import dev.coppice.server.write.ShardReader;
 import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -329,8 +328,7 @@ final class NodeServices implements GroupFactory {
       case RelayedWrite relayed ->
           context.caller().relayRequest(relayed.nodeId(), relayed.write(), request);
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
-      case GetRequest get -> shardReader.getPoint(get, request);
-      case ExportRequest export -> shardReader.exportPage(export, request);
+      case LookupMessage lookup -> shardReader.handleRequest(lookup, request);
       // It follows the eviction check, because an evicted seed's map names groups that are gone.
       case JoinRequest join ->
           request.reply(new JoinReply(self, MapServer.createJoinDelta(context.map())));

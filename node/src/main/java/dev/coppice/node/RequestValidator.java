@@ -16,7 +16,8 @@ import dev.coppice.protocol.message.CollectionMessage.RecordRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
-import dev.coppice.protocol.message.LookupMessage.ExportRequest;
+import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
+import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
@@ -55,7 +56,7 @@ final class RequestValidator {
       case WriteRequest write -> Ids.getCollectionId(Ids.getShardGroupId(write.shardIndex()));
       case RelayedWrite relayed ->
           Ids.getCollectionId(Ids.getShardGroupId(relayed.write().shardIndex()));
-      case ExportRequest export -> Ids.getCollectionId(Ids.getShardGroupId(export.shardIndex()));
+      case ShardLookup lookup -> Ids.getCollectionId(Ids.getShardGroupId(lookup.shardIndex()));
       case PartitionRequest partition -> Ids.getCollectionId(partition.label());
       default -> request.getCollectionId();
     };
@@ -79,6 +80,7 @@ final class RequestValidator {
         Limits.checkSearchRequest(search.vector(), search.k(), collection.dimension());
         Limits.checkTimeout(search.timeoutMillis());
         Limits.checkMaxDistance(search.maxDistance());
+        Limits.checkMaxCellCount(search.getOptions().maxCellCount(), search.allowPartial());
         if (search.demandCount() < 0 || search.demandCount() > Limits.MAX_DEMAND_COUNT) {
           throw Limits.createInvalidArgument(
               "demandCount=%d is outside the range 0 to %d"
@@ -87,9 +89,13 @@ final class RequestValidator {
       }
       case WriteRequest write -> checkWrite(write, collection);
       case RelayedWrite relayed -> checkWrite(relayed.write(), collection);
-      case ExportRequest export when !collection.hasShard(export.shardIndex()) ->
+      case GetPointsRequest get when get.ids().length > Limits.MAX_IDS_PER_SHARD_GET ->
           throw Limits.createInvalidArgument(
-              "shardIndex=%d does not exist".formatted(export.shardIndex()));
+              "the request has %d ids; the limit is %d"
+                  .formatted(get.ids().length, Limits.MAX_IDS_PER_SHARD_GET));
+      case ShardLookup lookup when !collection.hasShard(lookup.shardIndex()) ->
+          throw Limits.createInvalidArgument(
+              "shardIndex=%d does not exist".formatted(lookup.shardIndex()));
       case CatalogRequest catalog -> catalog.operation().checkArguments();
       case RecordRequest read when !collection.hasShard(read.shardIndex()) ->
           throw Limits.createInvalidArgument(

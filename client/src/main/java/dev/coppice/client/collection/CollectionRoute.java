@@ -17,6 +17,10 @@ public record CollectionRoute(CollectionRecord record, long routeVersion) {
     return record.spec();
   }
 
+  public boolean isCosine() {
+    return getSpec().metric() == CollectionSpec.Metric.COSINE;
+  }
+
   /** Returns the fields that a filter may name. */
   public Fields getFields() {
     return record.fields().declared();

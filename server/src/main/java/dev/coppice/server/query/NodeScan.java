@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.Neighbors;
 import dev.coppice.index.ScanQuery;
+import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.server.cell.ChangeChain;
 import dev.coppice.server.confirmation.PendingRead;
 import dev.coppice.server.confirmation.ScanConfirmer;
@@ -111,6 +113,8 @@ final class NodeScan {
   private final @Nullable CellScan[] cells;
 
   private final List<CellOutcome> outcomes;
+  private final List<CellProfile> profiles = new ArrayList<>(0);
+  private final PointQualifier qualifier;
   private NeighborMerger neighbors;
   private ReplyDepartures departures;
 
@@ -145,6 +149,7 @@ final class NodeScan {
     unconfirmedCount = remainingCount;
     cells = new CellScan[remainingCount];
     outcomes = new ArrayList<>(remainingCount);
+    qualifier = new PointQualifier(request.query(), request.getOptions());
     neighbors = new NeighborMerger(request.k(), request.squaredRadius());
     departures = ReplyDepartures.create(context, request, arrivalNanos);
   }
@@ -203,11 +208,30 @@ final class NodeScan {
     if (request.lowerBounds()[cellIndex] > Math.nextUp(Math.sqrt(squaredRadius))) {
       return null;
     }
-    return new ScanQuery(request.query(), request.k(), squaredRadius);
+    SearchOptions options = request.getOptions();
+    return new ScanQuery(
+        request.query(),
+        request.k(),
+        squaredRadius,
+        options.filter(),
+        options.after(),
+        options.payloadSelection());
   }
 
   synchronized void addNeighbors(Neighbors found) {
-    neighbors.addNeighbors(found.ids(), found.squaredDistances());
+    neighbors.addNeighbors(found.ids(), found.squaredDistances(), found.payloads());
+  }
+
+  void addProfile(
+      long label, long startNanos, long elapsedNanos, long vectorCount, int neighborCount) {
+    profiles.add(
+        new CellProfile(
+            label,
+            context.nodeId(),
+            startNanos - arrivalNanos,
+            elapsedNanos,
+            vectorCount,
+            neighborCount));
   }
 
   private synchronized double getSquaredRadius() {
@@ -222,7 +246,8 @@ final class NodeScan {
       cell.laterChanges = view.laterChanges();
       provisionalCount += cell.isConfirmed || cell.failure != null ? 0 : 1;
     }
-    departures.addFromLog(view.departures(), request.query(), getSquaredRadius());
+    departures.addFromLog(
+        view.departures(), request.query(), getSquaredRadius(), qualifier::qualifies);
     vectorsScanned += vectorCount;
     scanNanos += elapsedNanos;
     outcomes.add(new CellOutcome(view.label(), view.leafIds(), null));
@@ -275,6 +300,7 @@ final class NodeScan {
                   cell.targetIndex,
                   request.query(),
                   neighbors.getSquaredRadius(),
+                  qualifier::qualifies,
                   neighbors::contains))) {
         context.counters().increment(Counter.SCANS_OUTDATED);
         return true;
@@ -311,6 +337,8 @@ final class NodeScan {
             scanNanos,
             scheduler.getDelayNanos(request.costClass(), nowNanos),
             context.caches().departureCounter().getCursor(),
-            departures.isComplete()));
+            departures.isComplete(),
+            neighbors.getPayloads(),
+            profiles));
   }
 }
