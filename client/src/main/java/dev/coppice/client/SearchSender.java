@@ -1,9 +1,11 @@
 package dev.coppice.client;
 
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.rpc.Replies;
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -58,6 +60,7 @@ final class SearchSender {
     private final long deadlineNanos;
     private final int costKey;
     private final int costClass;
+    private long homeLeafId;
     private long homeLabel;
     private boolean isWide;
 
@@ -80,10 +83,15 @@ final class SearchSender {
     }
 
     void send() {
-      homeLabel = map.getTree(route.getSpec().id()).findLikelyLeaf(query.vector()).owner();
+      setHomeLeaf(map.getTree(route.getSpec().id()).findLikelyLeaf(query.vector()));
       homeTreeChangeCount = -1;
       caller.callReplica(
           homeLabel, costClass, chooseTarget(), this, deadlineNanos, this::handleOutcome);
+    }
+
+    private void setHomeLeaf(TreeNode leaf) {
+      homeLeafId = leaf.id();
+      homeLabel = leaf.owner();
     }
 
     private ReadTarget chooseTarget() {
@@ -99,7 +107,7 @@ final class SearchSender {
     public long findCurrentGroupId(long groupId) {
       if (homeTreeChangeCount != map.getTreeChangeCount(route.getSpec().id())) {
         homeTreeChangeCount = map.getTreeChangeCount(route.getSpec().id());
-        homeLabel = map.getTree(route.getSpec().id()).findLeaf(query.vector()).owner();
+        setHomeLeaf(map.getTree(route.getSpec().id()).findLeaf(query.vector()));
       }
       return homeLabel;
     }
@@ -121,7 +129,8 @@ final class SearchSender {
               /* isLeaseForbidden= */ true,
               cellTimeoutMillis,
               willRetry,
-              bound.options()));
+              bound.options(),
+              homeLeafId));
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {

@@ -92,7 +92,7 @@ final class QueryServices {
         new PublishedScanner(context, owner.publisher(), scheduler, admission, this::callOwner);
 
     coordinator = new QueryCoordinator(context, scanner, admission);
-    probeResponder = new ProbeResponder(context, owner.barriers().getProbeStates());
+    probeResponder = new ProbeResponder(owner.barriers().getProbeStates());
     sampler = new LoopSampler(context, admission);
     rpc.setLoadSupplier(admission::getLoad);
     rpc.setRequestHandler(request -> dispatchRequest(owner.fence().unwrapRequest(request)));
@@ -107,11 +107,16 @@ final class QueryServices {
             : CollectionSpec.DEFAULT_ID;
     CollectionRecord record = context.map().getCollections().findRecord(collectionId);
     return record != null
+        && !record.isDeleted()
         && owner.validator().isValid(message, role, record.spec())
         && switch (message) {
           case SearchRequest search ->
               scanner.canScan(
-                  context.map().getTree(collectionId).findLeaf(search.vector()).owner());
+                  context
+                      .map()
+                      .getTree(collectionId)
+                      .resolveLikelyLeaf(search.vector(), search.likelyLeafId())
+                      .owner());
           case ScanRequest scan -> scanner.canScan(scan.labels());
           case ReadProbe _ -> true;
           default -> false;
