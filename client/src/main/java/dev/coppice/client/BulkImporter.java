@@ -97,12 +97,7 @@ public final class BulkImporter {
         BulkImporter::sleepNanos);
   }
 
-  BulkImporter(
-      CoppiceClient client,
-      LongConsumer onAcknowledged,
-      UploadWindow.Uploader uploader,
-      LongConsumer sleepNanos) {
-    this.client = client;
+  BulkImporter(CoppiceClient fixedClient, LongConsumer onAcknowledged, UploadWindow.Uploader uploader, LongConsumer sleepNanos) { client = fixedClient;
     dimension = client.getSettings().dimension();
     uploads = new UploadWindow(uploader, onAcknowledged, System::nanoTime, sleepNanos);
     batcher =

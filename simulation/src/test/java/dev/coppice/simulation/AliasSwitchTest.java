@@ -182,12 +182,10 @@ final class AliasSwitchTest {
 
   private CompletableFuture<?> startSwitch(int target) {
     switches.add(target);
-    return cluster.await(
-        () ->
-            completedFuture(
+    return cluster.startRequest(() -> 
                 admin
                     .changeCatalog(new SetAlias(ALIAS, TARGETS.get(target)))
-                    .thenRun(() -> acknowledgedSwitchCount++)));
+                    .thenRun(() -> acknowledgedSwitchCount++));
   }
 
   private void dropMapUpdates(long durationNanos) {
@@ -259,7 +257,7 @@ final class AliasSwitchTest {
         long firstId = nextWrittenId;
         nextWrittenId += WRITE_SIZE;
         float[] vectors = new float[WRITE_SIZE];
-        Arrays.fill(vectors, firstId);
+        Arrays.fill(vectors, (float) firstId);
         yield client
             .upsert(LongStream.range(firstId, firstId + WRITE_SIZE).toArray(), vectors, null)
             .thenRun(() -> writes.add(new AcknowledgedWrite(firstId, getAllowedTargets.get())));

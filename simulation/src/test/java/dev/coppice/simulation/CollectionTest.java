@@ -124,7 +124,7 @@ final class CollectionTest {
     cluster.network.addRule(
         (_, _, type) -> type.equals("WriteRequest") ? SECONDS.toNanos(3) : 0, SECONDS.toNanos(1));
     var write =
-        cluster.await(() -> completedFuture(old.upsert(new long[] {2}, new float[1], null)));
+        cluster.startRequest(() -> old.upsert(new long[] {2}, new float[1], null));
 
     change(new DeleteCollection("c"));
     ClientCore successor = create("c", CollectionOptions.create(1));
@@ -189,13 +189,10 @@ final class CollectionTest {
       cluster.network.addRule(
           (_, _, type) -> type.equals("WriteRequest") ? delayNanos : 0, delayNanos);
       var write =
-          cluster.await(
-              () ->
-                  completedFuture(upsertPayload(pointId, "{\"%s\": true}".formatted(field.key()))));
+          cluster.startRequest(() -> upsertPayload(pointId, "{\"%s\": true}".formatted(field.key())));
       cluster.events.runFor(MILLISECONDS.toNanos(10));
       var declaration =
-          cluster.await(
-              () -> completedFuture(client.changeCatalog(new DeclareField("default", field))));
+          cluster.startRequest(() -> client.changeCatalog(new DeclareField("default", field)));
       cluster.waitUntil(() -> declaration.isDone() && write.isDone());
 
       assertThat(declaration.isCompletedExceptionally())

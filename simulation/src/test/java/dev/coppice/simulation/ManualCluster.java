@@ -231,10 +231,15 @@ final class ManualCluster {
 
   /** Starts a request on the clients' thread, and returns its result. */
   <T> T await(Supplier<CompletableFuture<T>> startRequest) {
+    CompletableFuture<T> result = startRequest(startRequest); waitUntil(result::isDone); return result.join();
+  }
+
+  /** Starts a request on the clients' thread, and does not wait for its result. */
+  <T> CompletableFuture<T> startRequest(Supplier<CompletableFuture<T>> start) {
     var results = new ArrayList<CompletableFuture<T>>();
-    clientProcess.execute(() -> results.add(startRequest.get()));
-    waitUntil(() -> !results.isEmpty() && results.getFirst().isDone());
-    return results.getFirst().join();
+    clientProcess.execute(() -> results.add(start.get()));
+    waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
   }
 
   void waitUntilRecovered(List<Server> servers) {
