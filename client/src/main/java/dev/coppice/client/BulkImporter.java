@@ -97,7 +97,12 @@ public final class BulkImporter {
         BulkImporter::sleepNanos);
   }
 
-  BulkImporter(CoppiceClient fixedClient, LongConsumer onAcknowledged, UploadWindow.Uploader uploader, LongConsumer sleepNanos) { client = fixedClient;
+  BulkImporter(
+      CoppiceClient fixedClient,
+      LongConsumer onAcknowledged,
+      UploadWindow.Uploader uploader,
+      LongConsumer sleepNanos) {
+    client = fixedClient;
     dimension = client.getSettings().dimension();
     uploads = new UploadWindow(uploader, onAcknowledged, System::nanoTime, sleepNanos);
     batcher =

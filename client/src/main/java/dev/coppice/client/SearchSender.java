@@ -1,6 +1,5 @@
 package dev.coppice.client;
 
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.collection.CollectionRoute;

@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -182,10 +181,11 @@ final class AliasSwitchTest {
 
   private CompletableFuture<?> startSwitch(int target) {
     switches.add(target);
-    return cluster.startRequest(() -> 
-                admin
-                    .changeCatalog(new SetAlias(ALIAS, TARGETS.get(target)))
-                    .thenRun(() -> acknowledgedSwitchCount++));
+    return cluster.startRequest(
+        () ->
+            admin
+                .changeCatalog(new SetAlias(ALIAS, TARGETS.get(target)))
+                .thenRun(() -> acknowledgedSwitchCount++));
   }
 
   private void dropMapUpdates(long durationNanos) {

@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -123,8 +122,7 @@ final class CollectionTest {
     upsert(old, 1, 1);
     cluster.network.addRule(
         (_, _, type) -> type.equals("WriteRequest") ? SECONDS.toNanos(3) : 0, SECONDS.toNanos(1));
-    var write =
-        cluster.startRequest(() -> old.upsert(new long[] {2}, new float[1], null));
+    var write = cluster.startRequest(() -> old.upsert(new long[] {2}, new float[1], null));
 
     change(new DeleteCollection("c"));
     ClientCore successor = create("c", CollectionOptions.create(1));
@@ -189,7 +187,8 @@ final class CollectionTest {
       cluster.network.addRule(
           (_, _, type) -> type.equals("WriteRequest") ? delayNanos : 0, delayNanos);
       var write =
-          cluster.startRequest(() -> upsertPayload(pointId, "{\"%s\": true}".formatted(field.key())));
+          cluster.startRequest(
+              () -> upsertPayload(pointId, "{\"%s\": true}".formatted(field.key())));
       cluster.events.runFor(MILLISECONDS.toNanos(10));
       var declaration =
           cluster.startRequest(() -> client.changeCatalog(new DeclareField("default", field)));

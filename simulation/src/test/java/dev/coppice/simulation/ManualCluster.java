@@ -231,7 +231,9 @@ final class ManualCluster {
 
   /** Starts a request on the clients' thread, and returns its result. */
   <T> T await(Supplier<CompletableFuture<T>> startRequest) {
-    CompletableFuture<T> result = startRequest(startRequest); waitUntil(result::isDone); return result.join();
+    CompletableFuture<T> result = startRequest(startRequest);
+    waitUntil(result::isDone);
+    return result.join();
   }
 
   /** Starts a request on the clients' thread, and does not wait for its result. */
