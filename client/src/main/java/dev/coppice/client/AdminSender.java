@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.client.collection.CollectionRouter;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
@@ -72,6 +73,7 @@ final class AdminSender {
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final GroupCaller caller;
+  private final CollectionRouter router;
   private final long timeoutNanos;
   private long lastRefreshNanos;
 
@@ -80,7 +82,9 @@ final class AdminSender {
       ClusterMap map,
       MapSynchronizer synchronizer,
       GroupCaller caller,
+      CollectionRouter router,
       long timeoutNanos) {
+    this.router = router;
     this.rpc = rpc;
     this.map = map;
     this.synchronizer = synchronizer;
@@ -197,15 +201,15 @@ final class AdminSender {
                 page -> new ExportPage(page, requireNonNull(address)));
     if (previous == null) {
       caller.downloadFromLeader(
-          Ids.getShardGroupId(shardIndex),
-          new ExportRequest(shardIndex, 0),
+          Ids.getShardGroupId(toClusterIndex(shardIndex)),
+          new ExportRequest(toClusterIndex(shardIndex), 0),
           createDeadline(),
           PAGE_TRANSFER_NANOS,
           outcome -> onReply.accept(outcome.reply(), outcome.address()));
     } else {
       rpc.callWithIdleTimeout(
           previous.address(),
-          new ExportRequest(shardIndex, previous.reply().cursorId()),
+          new ExportRequest(toClusterIndex(shardIndex), previous.reply().cursorId()),
           timeoutNanos + PAGE_TRANSFER_NANOS,
           timeoutNanos,
           4,
@@ -217,7 +221,8 @@ final class AdminSender {
   /** Renews the cursor of {@code page} periodically while {@code isInUse} returns true. */
   CompletableFuture<@Nullable Void> startCursorRenewal(
       int shardIndex, ExportPage page, BooleanSupplier isInUse) {
-    var renewal = new ExportRequest(shardIndex, page.reply().cursorId(), CursorAction.RENEW);
+    var renewal =
+        new ExportRequest(toClusterIndex(shardIndex), page.reply().cursorId(), CursorAction.RENEW);
     scheduleRenewal(page.address(), renewal, isInUse);
     return CompletableFuture.completedFuture(null);
   }
@@ -239,7 +244,8 @@ final class AdminSender {
     var future = new CompletableFuture<@Nullable Void>();
     rpc.call(
         page.address(),
-        new ExportRequest(shardIndex, page.reply().cursorId(), CursorAction.RELEASE),
+        new ExportRequest(
+            toClusterIndex(shardIndex), page.reply().cursorId(), CursorAction.RELEASE),
         CURSOR_RELEASE_TIMEOUT_NANOS,
         _ -> future.complete(null));
     return future;
@@ -250,11 +256,20 @@ final class AdminSender {
   }
 
   List<TreeNode> getTreeNodes() {
-    return map.getTree(CollectionSpec.DEFAULT_ID).getNodes();
+    return map.getTree(getCollection().id()).getNodes();
+  }
+
+  /** Imports and exports use a client whose collection is fixed. */
+  private CollectionSpec getCollection() {
+    return requireNonNull(router.getLastRecord()).spec();
+  }
+
+  private int toClusterIndex(int shardIndex) {
+    return getCollection().getFirstShardIndex() + shardIndex;
   }
 
   private TreeNode getRoot() {
-    return requireNonNull(map.getTree(CollectionSpec.DEFAULT_ID).getNode(TreeNode.ROOT_ID));
+    return requireNonNull(map.getTree(getCollection().id()).getNode(TreeNode.ROOT_ID));
   }
 
   /** Avoids a node that is down. If it answers, it is cut off, and finds all others unavailable. */

@@ -1,12 +1,19 @@
 package dev.coppice.client;
 
+import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.write.BoundedCaller;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.client.write.WriteFuture;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
+import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.CollectionOptions;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.net.EventLoop;
@@ -20,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,7 +59,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   private final PendingRequests pendingRequests;
 
-  private volatile boolean isClosed;
+  private final AtomicBoolean isClosed;
 
   private CoppiceClient(
       ClientOptions options,
@@ -59,6 +67,7 @@ public final class CoppiceClient implements AutoCloseable {
       boolean ownsEventLoop,
       PendingRequests pendingRequests) {
     this.pendingRequests = pendingRequests;
+    isClosed = new AtomicBoolean();
     this.eventLoop = eventLoop;
     this.ownsEventLoop = ownsEventLoop;
     checkCanBlock();
@@ -79,6 +88,15 @@ public final class CoppiceClient implements AutoCloseable {
       throw e;
     }
     eventLoop.execute(this::refreshMapUntilClosed);
+  }
+
+  private CoppiceClient(CoppiceClient parent, ClientCore core) {
+    this.core = core;
+    eventLoop = parent.eventLoop;
+    ownsEventLoop = parent.ownsEventLoop;
+    transport = parent.transport;
+    pendingRequests = parent.pendingRequests;
+    isClosed = parent.isClosed;
   }
 
   /** Connects to a cluster without credentials. */
@@ -106,8 +124,131 @@ public final class CoppiceClient implements AutoCloseable {
     return new CoppiceClient(options, eventLoop, false, new PendingRequests());
   }
 
+  /**
+   * Returns the cluster's settings, with the dimension and ID shards of this client's collection.
+   */
   public ClusterSettings getSettings() {
-    return core.getSettings();
+    CollectionSpec spec = getSpec();
+    ClusterSettings settings = core.getSettings();
+    return spec.id() == CollectionSpec.DEFAULT_ID
+        ? settings
+        : new ClusterSettings(
+            spec.dimension(),
+            spec.shardCount(),
+            settings.maxCellSize(),
+            settings.isBalancerEnabled());
+  }
+
+  /** Returns the collection of the last request. It blocks if there was none. */
+  public CollectionSpec getSpec() {
+    CollectionRecord record = core.getRouter().getLastRecord();
+    return (record == null ? callBlocking(this::findRecordAsync) : record).spec();
+  }
+
+  /**
+   * Returns a client whose requests address the collection or alias {@code name}; a new client
+   * addresses {@code default}. It sends nothing, and shares this client's connections, so closing
+   * either closes both. Each request uses the collection that the name stands for at its start.
+   */
+  public CoppiceClient getCollection(String name) {
+    return new CoppiceClient(this, core.getCollection(name));
+  }
+
+  /**
+   * Returns a client that stays with the collection that this one's name stands for now, as a long
+   * import or export must. Its requests fail with {@code NOT_FOUND} once that is deleted.
+   */
+  public CoppiceClient fixCollection() {
+    return core.getRouter().isFixed()
+        ? this
+        : new CoppiceClient(this, callBlocking(() -> submit(core::fixCollection)));
+  }
+
+  /**
+   * Creates a collection, and returns once it serves. It succeeds if the collection exists with
+   * these options, and fails with {@code CONFLICT} if it has others.
+   */
+  public CoppiceClient createCollection(String name, CollectionOptions options) {
+    changeCatalog(new CatalogOperation.CreateCollection(name, options));
+    return getCollection(name);
+  }
+
+  /**
+   * Deletes a collection and its points. It must be neither {@code default} nor an alias's target.
+   */
+  public void deleteCollection(String name) {
+    changeCatalog(new CatalogOperation.DeleteCollection(name));
+  }
+
+  /**
+   * Declares a field of this client's collection, and returns once filters on it cover all points.
+   * It fails with {@code CONFLICT} if a payload or an earlier declaration has another type.
+   */
+  public void declareField(String key, FieldType type) {
+    changeCatalog(
+        new CatalogOperation.DeclareField(core.getRouter().getName(), new Field(key, type)));
+  }
+
+  /** Creates or switches an alias. Every request that starts afterwards uses the new target. */
+  public void setAlias(String alias, String collectionName) {
+    changeCatalog(new CatalogOperation.SetAlias(alias, collectionName));
+  }
+
+  public void deleteAlias(String alias) {
+    changeCatalog(new CatalogOperation.DeleteAlias(alias));
+  }
+
+  private void changeCatalog(CatalogOperation operation) {
+    this.<@Nullable Void>callBlocking(() -> changeCatalogAsync(operation));
+  }
+
+  /** Any of the changes above. After {@code OUTCOME_UNKNOWN}, repeat it to wait for its end. */
+  public CompletableFuture<@Nullable Void> changeCatalogAsync(CatalogOperation operation) {
+    return this.<@Nullable Void>submit(() -> core.changeCatalog(operation));
+  }
+
+  /** Returns all collections, sorted by name. */
+  public List<CollectionInfo> listCollections() {
+    return callBlocking(this::listCollectionsAsync);
+  }
+
+  public CompletableFuture<List<CollectionInfo>> listCollectionsAsync() {
+    return submit(core::listCollections);
+  }
+
+  /** Returns the settings of this client's collection. */
+  public CollectionInfo describeCollection() {
+    return callBlocking(this::describeCollectionAsync);
+  }
+
+  public CompletableFuture<CollectionInfo> describeCollectionAsync() {
+    return submit(core::describeCollection);
+  }
+
+  /**
+   * Runs {@code call} with the cached record of this client's collection, for a caller that checks
+   * its own arguments. If it throws an invalid argument that a later record may accept, it runs
+   * once more, with a confirmed record.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> callWithRecord(
+      Function<CollectionRecord, CompletableFuture<T>> call) {
+    return findRecordAsync()
+        .<T>thenCompose(
+            record -> {
+              try {
+                return call.apply(record);
+              } catch (CoppiceException e) {
+                if (!core.getRouter().mayDependOnRecord(e)) {
+                  throw e;
+                }
+                return submit(core::confirmRecord).<T>thenCompose(call);
+              }
+            });
+  }
+
+  private CompletableFuture<CollectionRecord> findRecordAsync() {
+    CollectionRecord record = core.getRouter().getLastRecord();
+    return record == null ? submit(core::findRecord) : CompletableFuture.completedFuture(record);
   }
 
   /** Returns the random number that the cluster drew when it was created. */
@@ -224,7 +365,13 @@ public final class CoppiceClient implements AutoCloseable {
     try {
       PointBatch normalized = points.normalizePayloads();
       if (shouldDivide(normalized, identity, caller)) {
-        Limits.checkVectors(points.ids(), points.vectors(), getSettings().dimension());
+        // Each part checks the dimension of a collection that is not fixed.
+        Limits.checkVectors(
+            points.ids(),
+            points.vectors(),
+            core.getRouter().isFixed()
+                ? getSpec().dimension()
+                : Math.max(1, points.getRowLength()));
       }
       return prepareWrite(
           normalized, identity, caller, batch -> core.upsert(batch, identity, caller));
@@ -295,7 +442,7 @@ public final class CoppiceClient implements AutoCloseable {
    */
   public void export(Consumer<PointBatch> consumer) {
     checkCanBlock();
-    new Exporter(this).exportAllShards(consumer);
+    new Exporter(fixCollection()).exportAllShards(consumer);
   }
 
   /**
@@ -306,7 +453,7 @@ public final class CoppiceClient implements AutoCloseable {
    */
   public void exportShard(int shardIndex, Consumer<PointBatch> consumer) {
     checkCanBlock();
-    new Exporter(this)
+    new Exporter(fixCollection())
         .exportSnapshot(Objects.checkIndex(shardIndex, getSettings().shardCount()), consumer);
   }
 
@@ -367,7 +514,7 @@ public final class CoppiceClient implements AutoCloseable {
   /** Closes the connections. Unfinished requests fail with an unknown outcome. */
   @Override
   public void close() {
-    isClosed = true;
+    isClosed.set(true);
     transport.close();
     if (ownsEventLoop) {
       eventLoop.close();
@@ -376,7 +523,7 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   private void refreshMapUntilClosed() {
-    if (!isClosed) {
+    if (!isClosed.get()) {
       eventLoop.schedule(AdminSender.REFRESH_INTERVAL_PER_NODE_NANOS, this::refreshMapUntilClosed);
       core.getAdmin().refreshMapIfDue();
     }
@@ -425,7 +572,7 @@ public final class CoppiceClient implements AutoCloseable {
       long @Nullable [] writtenIds,
       Supplier<CompletableFuture<T>> start) {
     pendingRequests.add(result, writtenIds);
-    if (isClosed) {
+    if (isClosed.get()) {
       pendingRequests.remove(result);
       throw new ClientClosedException();
     }

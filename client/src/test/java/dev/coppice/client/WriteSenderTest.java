@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.write.WriteFuture;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -112,7 +114,13 @@ final class WriteSenderTest implements Transport, Connection {
     var result =
         loop.call(
             () ->
-                sender.write(new PointBatch(ids, new float[1]), null, null, caller, deadlineNanos));
+                sender.write(
+                    new CollectionRoute(CollectionRecord.createDefault(SETTINGS), 0),
+                    new PointBatch(ids, new float[1]),
+                    null,
+                    null,
+                    caller,
+                    deadlineNanos));
     while (!result.isDone()) {
       Envelope request = requests.poll(10, TimeUnit.MILLISECONDS);
       if (request != null) {
@@ -242,9 +250,7 @@ final class WriteSenderTest implements Transport, Connection {
             new Placement(Ids.getShardGroupId(1), 1, new long[] {1}, NO_IDS)));
     var rpc = new Rpc(loop, this, null);
     return new WriteSender(
-        loop,
-        SETTINGS.getDefaultCollection(),
-        new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))));
+        loop, new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))));
   }
 
   /** Upserts the ids with their row indexes as vectors. */
@@ -255,7 +261,14 @@ final class WriteSenderTest implements Transport, Connection {
     }
     long deadlineNanos = loop.nanoTime() + Duration.ofMinutes(1).toNanos();
     return loop.call(
-        () -> sender.write(new PointBatch(ids, vectors), null, identity, caller, deadlineNanos));
+        () ->
+            sender.write(
+                new CollectionRoute(CollectionRecord.createDefault(SETTINGS), 0),
+                new PointBatch(ids, vectors),
+                null,
+                identity,
+                caller,
+                deadlineNanos));
   }
 
   private WriteRequest answerRequest(Envelope request, Message reply) {

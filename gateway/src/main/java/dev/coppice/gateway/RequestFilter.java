@@ -55,9 +55,10 @@ final class RequestFilter {
           ApiError.create(ErrorCode.NOT_FOUND, "no endpoint has path=" + path));
     }
     if (!route.acceptsMethod(head.method())) {
-      String message = "%s takes %s, not %s".formatted(path, route.getMethodName(), head.method());
+      String message =
+          "%s takes %s, not %s".formatted(path, route.getAllowedMethods(), head.method());
       return Response.createError(new ApiError(405, "METHOD_NOT_ALLOWED", message))
-          .withHeader(HttpHeaderNames.ALLOW, route.getMethodName());
+          .withHeader(HttpHeaderNames.ALLOW, route.getAllowedMethods());
     }
     // A GET request may carry a parameter that only defeats a cache.
     if (route.hasBody() && target.hasUnknownQuery()) {

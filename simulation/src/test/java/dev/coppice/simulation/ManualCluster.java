@@ -38,6 +38,7 @@ final class ManualCluster {
   ClusterSettings settings = createSettings(1);
 
   NodeTuning tuning = NodeTuning.createDefault();
+  PlannerOptions plannerOptions = PlannerOptions.createDefault();
 
   /** How long the nodes that start from now on take to verify their files. */
   long verificationNanos;
@@ -143,16 +144,7 @@ final class ManualCluster {
     var server = new Server(address, disk);
     var config =
         new NodeConfig(
-            address,
-            "",
-            "",
-            seeds,
-            settings,
-            tuning,
-            PlannerOptions.createDefault(),
-            1,
-            machineId,
-            socketId);
+            address, "", "", seeds, settings, tuning, plannerOptions, 1, machineId, socketId);
     Transport sockets = network.createTransport(address, server.process, Role.NODE);
     QueryLoops queryLoops = environment.startQueryLoops(address, server.process, sockets);
     Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();
@@ -239,10 +231,17 @@ final class ManualCluster {
 
   /** Starts a request on the clients' thread, and returns its result. */
   <T> T await(Supplier<CompletableFuture<T>> startRequest) {
+    CompletableFuture<T> result = startRequest(startRequest);
+    waitUntil(result::isDone);
+    return result.join();
+  }
+
+  /** Starts a request on the clients' thread, and does not wait for its result. */
+  <T> CompletableFuture<T> startRequest(Supplier<CompletableFuture<T>> start) {
     var results = new ArrayList<CompletableFuture<T>>();
-    clientProcess.execute(() -> results.add(startRequest.get()));
-    waitUntil(() -> !results.isEmpty() && results.getFirst().isDone());
-    return results.getFirst().join();
+    clientProcess.execute(() -> results.add(start.get()));
+    waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
   }
 
   void waitUntilRecovered(List<Server> servers) {

@@ -64,7 +64,7 @@ public final class Ids {
     return getCellNumber(label) == FIRST_LABEL;
   }
 
-  static int getFirstShardIndex(int collectionId) {
+  public static int getFirstShardIndex(int collectionId) {
     return collectionId == CollectionSpec.DEFAULT_ID
         ? 0
         : MAX_DEFAULT_SHARD_COUNT + (collectionId - 1) * MAX_SHARD_COUNT;

@@ -161,7 +161,8 @@ public final class Limits {
     try {
       return filter.bind(fields);
     } catch (IllegalArgumentException e) {
-      throw createInvalidArgument(String.valueOf(e.getMessage()));
+      // The cause tells a client whether later fields could accept the filter.
+      throw (CoppiceException) createInvalidArgument(String.valueOf(e.getMessage())).initCause(e);
     }
   }
 

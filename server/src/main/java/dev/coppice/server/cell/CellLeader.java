@@ -3,6 +3,7 @@ package dev.coppice.server.cell;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.CatalogMessage.RecordUpdate;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.message.HandoffMessage.HandoffActivate;
@@ -21,12 +22,12 @@ public final class CellLeader implements LeaderRole {
     long getUnsplittablePointCount();
   }
 
-  private final Cell cell;
+  private final Replica replica; private final Cell cell;
   private final Operations operations;
   private final WriteProposer proposer;
 
   public CellLeader(NodeContext context, Replica replica, Operations operations) {
-    this.cell = (Cell) replica.getMachine();
+    this.cell = (Cell) replica.getMachine(); this.replica = replica;
     this.operations = operations;
     proposer = new WriteProposer(context, replica, cell);
   }
@@ -43,6 +44,10 @@ public final class CellLeader implements LeaderRole {
         proposer.addWatermarks(activate.transfer().watermarks());
         operations.handleRequest(request);
       }
+      case RecordUpdate update when cell.hasRecord(update.record().version()) ->
+          request.reply(cell.createRecordReply());
+      case RecordUpdate update ->
+          replica.propose(new CellCommand.StoreRecord(update.record()).encode(), request::reply);
       case QuerySampleUpdate update -> {
         cell.getLoad().completeSample(update.queries());
         request.reply(new OkReply());

@@ -6,6 +6,7 @@ public sealed interface LeaderRequest extends NodeMessage
         CellWriteMessage.CellWrite,
         CellWriteMessage.CellWriteBatch,
         TokenMessage.TokenRefresh,
+        CatalogMessage.RecordUpdate,
         HandoffMessage.HandoffStage,
         HandoffMessage.HandoffChunk,
         HandoffMessage.HandoffActivate,

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.runtime.InputPacer.Source;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
