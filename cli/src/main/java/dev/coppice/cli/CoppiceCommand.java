@@ -1,5 +1,10 @@
 package dev.coppice.cli;
 
+import dev.coppice.cli.points.DeleteCommand;
+import dev.coppice.cli.points.UpdatePayloadCommand;
+import dev.coppice.cli.points.ScrollCommand;
+import dev.coppice.cli.points.CountCommand;
+import dev.coppice.cli.points.GetCommand;
 import dev.coppice.cli.bench.BenchCommand;
 import dev.coppice.cli.bench.BenchMergeCommand;
 import dev.coppice.cli.bench.WorkloadCommand;
@@ -42,7 +47,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       ImportCommand.class,
       ExportCommand.class,
-      QueryCommand.class,
+      QueryCommand.class, GetCommand.class, CountCommand.class, ScrollCommand.class, UpdatePayloadCommand.class, DeleteCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       RecoverCommand.class,

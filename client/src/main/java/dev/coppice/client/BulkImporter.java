@@ -48,7 +48,7 @@ public final class BulkImporter {
     void run() throws IOException;
   }
 
-  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {}
+  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller { @Override public boolean hasCheckedPayloads() { return true; } }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BulkImporter.class);
 

@@ -1,5 +1,12 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.message.Projection;
+import dev.coppice.client.lookup.ShardLookups;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.lookup.LookupCaller;
+import java.util.function.LongConsumer;
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.Filter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -256,14 +263,9 @@ public final class ClientCore {
       Function<float[], Query> createQuery,
       long startNanos,
       long deadlineNanos) {
-    return fetchVector(route, id, deadlineNanos)
-        .thenCompose(
-            vector -> {
-              float[] pointVector =
-                  vector.orElseThrow(
-                      () ->
-                          new CoppiceException(
-                              ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)));
+    return fetchPoint(route, id, deadlineNanos).thenCompose(point -> {
+if (point.ids().length == 0) { throw new CoppiceException(ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)); }
+float[] pointVector = point.vectors();
               Query query = createQuery.apply(pointVector.clone());
               // Routing again confirms the fields, and notices a switch since the get.
               return router.route(
@@ -280,7 +282,7 @@ public final class ClientCore {
                                 bound.convertResult(
                                     Arrays.equals(query.vector(), pointVector)
                                         ? QueryPoint.includeInResult(
-                                            id, Payloads.NONE, bound, result)
+                                            id, point.getPayload(0), bound, result)
                                         : result));
                   });
             });
@@ -343,10 +345,7 @@ public final class ClientCore {
       LongSet missingIds) {
     Limits.checkPointCount(updates.ids().length);
     Limits.checkPayloadSizes(updates.ids(), updates.vectors(), updates.payloads());
-    if (updates.vectors().length > 0 || updates.payloads().size() != updates.ids().length) {
-      throw Limits.createInvalidArgument(
-          "a payload update needs one payload per id, and no vectors");
-    }
+    Limits.checkUpdate(updates.ids(), updates.vectors(), updates.payloads());
     return routeWrite(
         updates.ids(),
         writeCaller,
@@ -394,14 +393,43 @@ public final class ClientCore {
     return writeSender.runDividedWrite(ids, writeCaller, sendParts);
   }
 
-  public CompletableFuture<Optional<float[]>> get(long id) {
-    long deadlineNanos = createDeadline();
-    return router.route(deadlineNanos, route -> fetchVector(route, id, deadlineNanos));
+  /** See {@link CoppiceClient#delete(Filter)}. {@code onDeleted} receives the count of each step. */
+  public CompletableFuture<Long> delete(Filter filter, WriteCaller writeCaller, LongConsumer onDeleted) {
+    Limits.checkDeleteFilter(filter);
+    LookupCaller lookupCaller = new LookupCaller() { @Override public boolean isAbandoned() { return writeCaller.isAbandoned(); } };
+    return router.route(
+        createDeadline(),
+        route ->
+            new FilteredDelete(
+                    createLookups(route, lookupCaller),
+                    Limits.bindFilter(filter, route.getFields()),
+                    (points, conditional) -> writeSender.write(route, points, conditional, null, writeCaller, createDeadline()),
+                    onDeleted)
+                .start());
   }
 
-  private CompletableFuture<Optional<float[]>> fetchVector(
-      CollectionRoute route, long id, long deadlineNanos) {
-    var future = new CompletableFuture<Optional<float[]>>();
+  /** Fails if a payload does not fit the fields that the collection has now. */
+  CompletableFuture<@Nullable Void> checkFieldTypes(PointBatch points) {
+    return router.<@Nullable Void>route(
+        createDeadline(),
+        route -> {
+          Limits.checkFieldTypes(points.ids(), points.payloads(), route.getFields());
+          return completedFuture(null);
+        });
+  }
+
+  public CompletableFuture<Optional<float[]>> get(long id) {
+    return getPoint(id).thenApply(points -> points.ids().length == 0 ? Optional.empty() : Optional.of(points.vectors()));
+  }
+
+  /** Yields one point or none. Unlike {@link #getPoints}, it also works on nodes of 0.6.0. */
+  public CompletableFuture<PointBatch> getPoint(long id) {
+    long deadlineNanos = createDeadline();
+    return router.route(deadlineNanos, route -> fetchPoint(route, id, deadlineNanos));
+  }
+
+  private CompletableFuture<PointBatch> fetchPoint(CollectionRoute route, long id, long deadlineNanos) {
+    var future = new CompletableFuture<PointBatch>();
     long groupId = Ids.getShardGroupId(route.getSpec().findShardIndex(id));
     caller.callReplica(
         groupId,
@@ -414,8 +442,35 @@ public final class ClientCore {
                 future,
                 outcome.reply(),
                 GetReply.class,
-                reply -> Optional.ofNullable(reply.vector())));
+                reply -> reply.vector() == null ? new PointBatch(new long[0], new float[0]) : new PointBatch(new long[] {id}, reply.vector(), List.of(reply.payload()))));
     return future;
+  }
+
+  public CompletableFuture<PointBatch> getPoints(long[] ids, Projection projection, LookupCaller lookupCaller) {
+    return router.route(createDeadline(), route -> createLookups(route, lookupCaller).getPoints(ids, projection)).thenApply(PointBatch::create);
+  }
+
+  public CompletableFuture<Long> countPoints(@Nullable Filter filter, LookupCaller lookupCaller) {
+    return router.route(createDeadline(), route -> createLookups(route, lookupCaller).countPoints(bindFilter(filter, route)));
+  }
+
+  public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller lookupCaller) {
+    return router.route(
+        createDeadline(),
+        route -> {
+          int collectionId = route.getSpec().id();
+          return createLookups(route, lookupCaller)
+              .scrollPoints(bindFilter(scroll.filter(), route), scroll.findFirstId(collectionId), scroll.limit(), scroll.projection())
+              .thenApply(page -> new PointPage(PointBatch.create(page.points()), page.hasMore() ? Scroll.formatCursor(collectionId, page.nextId()) : null));
+        });
+  }
+
+  private static @Nullable Condition bindFilter(@Nullable Filter filter, CollectionRoute route) {
+    return filter == null ? null : Limits.bindFilter(filter, route.getFields());
+  }
+
+  private ShardLookups createLookups(CollectionRoute route, LookupCaller lookupCaller) {
+    return new ShardLookups(scheduler, caller, route, timeout, lookupCaller);
   }
 
   private long createDeadline() {

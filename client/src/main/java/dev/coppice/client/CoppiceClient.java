@@ -1,5 +1,14 @@
 package dev.coppice.client;
 
+import dev.coppice.payload.Fields;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import dev.coppice.protocol.message.Projection;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.lookup.LookupCaller;
+import java.util.function.LongConsumer;
+import dev.coppice.payload.Filter;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.write.BoundedCaller;
 import dev.coppice.client.write.WriteCaller;
@@ -141,8 +150,17 @@ public final class CoppiceClient implements AutoCloseable {
 
   /** Returns the collection of the last request. It blocks if there was none. */
   public CollectionSpec getSpec() {
+    return getLastRecord().spec();
+  }
+
+  /** Returns the declared fields as of the last request. It blocks if there was none. */
+  public Fields getFields() {
+    return getLastRecord().fields().declared();
+  }
+
+  private CollectionRecord getLastRecord() {
     CollectionRecord record = core.getRouter().getLastRecord();
-    return (record == null ? callBlocking(this::findRecordAsync) : record).spec();
+    return record == null ? callBlocking(this::findRecordAsync) : record;
   }
 
   /**
@@ -363,7 +381,7 @@ public final class CoppiceClient implements AutoCloseable {
   private Supplier<CompletableFuture<@Nullable Void>> prepareUpsert(
       PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
     try {
-      PointBatch normalized = points.normalizePayloads();
+      PointBatch normalized = caller.hasCheckedPayloads() ? points : points.normalizePayloads();
       if (shouldDivide(normalized, identity, caller)) {
         // Each part checks the dimension of a collection that is not fixed.
         Limits.checkVectors(
@@ -385,16 +403,81 @@ public final class CoppiceClient implements AutoCloseable {
       @Nullable WriteIdentity identity,
       WriteCaller caller,
       Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
-    if (!shouldDivide(points, identity, caller)) {
-      return () -> sendRequest.apply(points);
+    boolean isDivided = shouldDivide(points, identity, caller);
+    Supplier<CompletableFuture<@Nullable Void>> start = isDivided ? new DividedWrite(points, sendRequest)::start : () -> sendRequest.apply(points);
+    if (!caller.hasCheckedPayloads() && !fitsCachedFields(points)) {
+      return () -> core.runDividedWrite(points.ids(), caller, () -> core.checkFieldTypes(points).<@Nullable Void>thenCompose(_ -> start.get()));
     }
-    var write = new DividedWrite(points, sendRequest);
-    return () -> core.runDividedWrite(points.ids(), caller, write::start);
+    return isDivided ? () -> core.runDividedWrite(points.ids(), caller, start) : start;
+  }
+
+  /** The ID shards check the types too, but each only those of its own rows. */
+  private boolean fitsCachedFields(PointBatch points) {
+    CollectionRecord record = core.getRouter().getLastRecord();
+    if (record == null) {
+      return points.payloads().isEmpty();
+    }
+    try {
+      Limits.checkFieldTypes(points.ids(), points.payloads(), record.fields().declared());
+      return true;
+    } catch (CoppiceException _) {
+      return false;
+    }
   }
 
   private static boolean shouldDivide(
       PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
     return identity == null && caller.allowsDivision() && DividedWrite.exceedsRequestLimits(points);
+  }
+
+  /**
+   * Merges the top-level keys of one JSON object per id, nulls included, into the stored payloads. Each id changes atomically, and keeps its vector. Returns the ids that no point has.
+   */
+  public long[] updatePayloads(long[] ids, List<String> payloads) {
+    var missingIds = new LongOpenHashSet();
+    PointBatch updates = PointBatch.create(ids, new float[0], payloads);
+    this.<@Nullable Void>callBlocking(() -> updatePayloadsAsync(updates, null, WriteCaller.WAITING, missingIds));
+    return Arrays.stream(ids).filter(missingIds::remove).toArray();
+  }
+
+  /** It may fail, and never takes effect afterwards, once this client has started a later write of an id. */
+  public CompletableFuture<long[]> updatePayloadsAsync(long[] ids, List<String> payloads, @Nullable WriteIdentity identity) {
+    var missingIds = new LongOpenHashSet();
+    var result = new WriteFuture(core.getLatestTokens());
+    return submit(result, ids, prepareUpdate(PointBatch.create(ids, new float[0], payloads), identity, result, missingIds))
+        .thenApply(_ -> Arrays.stream(ids).filter(missingIds::remove).toArray());
+  }
+
+  /** Updates on behalf of another program. {@code missingIds} is filled also if other ids fail. */
+  public CompletableFuture<@Nullable Void> updatePayloadsAsync(PointBatch updates, @Nullable WriteIdentity identity, WriteCaller caller, LongSet missingIds) {
+    var result = new CompletableFuture<@Nullable Void>();
+    return submit(result, updates.ids(), prepareUpdate(updates, identity, new BoundedCaller(caller, result), missingIds));
+  }
+
+  private Supplier<CompletableFuture<@Nullable Void>> prepareUpdate(PointBatch updates, @Nullable WriteIdentity identity, WriteCaller caller, LongSet missingIds) {
+    try {
+      Limits.checkUpdate(updates.ids(), updates.vectors(), updates.payloads());
+      PointBatch normalized = caller.hasCheckedPayloads() ? updates : updates.normalizePayloads();
+      return prepareWrite(normalized.mergeRepeatedIds(), identity, caller, batch -> core.updatePayloads(batch, identity, caller, missingIds));
+    } catch (CoppiceException e) {
+      return () -> CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * Deletes the points that match {@code filter}, which needs a condition, and returns their number. Each is checked again as it is deleted, and no write that starts after the call has ended is deleted.
+   * After a {@link WriteException} other points may still match, and the call is safe to repeat.
+   */
+  public long delete(Filter filter) {
+    return callBlocking(() -> deleteAsync(filter, WriteCaller.WAITING, _ -> {}));
+  }
+
+  /**
+   * Deletes for as long as {@code caller} waits and the result is not cancelled. {@code onDeleted} receives the count of each step, on the I/O thread.
+   */
+  public CompletableFuture<Long> deleteAsync(Filter filter, WriteCaller caller, LongConsumer onDeleted) {
+    var result = new CompletableFuture<Long>();
+    return submit(result, new long[0], () -> core.delete(filter, new BoundedCaller(caller, result), onDeleted));
   }
 
   /** Deletes points. Deleting an absent id succeeds. Many ids are divided as in an upsert. */
@@ -434,6 +517,42 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<Optional<float[]>> getAsync(long id) {
     return submit(() -> core.get(id));
+  }
+
+  /** Yields the point with its vector and payload, or no point. */
+  public CompletableFuture<PointBatch> getPointAsync(long id) {
+    return submit(() -> core.getPoint(id));
+  }
+
+  /** Returns the points that exist, with their vectors and payloads, in the order of {@code ids}. */
+  public PointBatch getPoints(long... ids) {
+    return getPoints(ids, Projection.ALL);
+  }
+
+  public PointBatch getPoints(long[] ids, Projection projection) {
+    return callBlocking(() -> getPointsAsync(ids, projection, LookupCaller.WAITING));
+  }
+
+  public CompletableFuture<PointBatch> getPointsAsync(long[] ids, Projection projection, LookupCaller caller) {
+    return submit(() -> core.getPoints(ids, projection, caller));
+  }
+
+  /** Returns the exact number of points that match {@code filter}, or of all points if it is null. */
+  public long countPoints(@Nullable Filter filter) {
+    return callBlocking(() -> countPointsAsync(filter, LookupCaller.WAITING));
+  }
+
+  public CompletableFuture<Long> countPointsAsync(@Nullable Filter filter, LookupCaller caller) {
+    return submit(() -> core.countPoints(filter, caller));
+  }
+
+  /** Returns one page. The pages together have each point once that matches throughout. */
+  public PointPage scrollPoints(Scroll scroll) {
+    return callBlocking(() -> scrollPointsAsync(scroll, LookupCaller.WAITING));
+  }
+
+  public CompletableFuture<PointPage> scrollPointsAsync(Scroll scroll, LookupCaller caller) {
+    return submit(() -> core.scrollPoints(scroll, caller));
   }
 
   /**
@@ -484,7 +603,7 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   /**
-   * Makes a node remove deleted vectors from its files, and returns its progress. Repeat the call
+   * Makes a node remove deleted vectors and payloads from its files, and returns its progress. Repeat the call
    * with the same {@code purgeId} until it is done.
    */
   public PurgeReply purgeNode(String address, long purgeId) {

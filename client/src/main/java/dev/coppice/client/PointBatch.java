@@ -1,5 +1,8 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.message.LookupMessage.PointRows;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.payload.Payloads;
@@ -39,6 +42,10 @@ public record PointBatch(long[] ids, float[] vectors, List<byte[]> payloads) {
     return new PointBatch(ids, vectors, encoded);
   }
 
+  static PointBatch create(PointRows rows) {
+    return new PointBatch(rows.ids(), rows.vectors(), rows.payloads());
+  }
+
   static PointBatch createDelete(long[] ids) {
     return new PointBatch(ids, new float[0]);
   }
@@ -56,6 +63,24 @@ public record PointBatch(long[] ids, float[] vectors, List<byte[]> payloads) {
   /** Returns the components per row, which is 0 for a batch without vectors. */
   public int getRowLength() {
     return ids.length == 0 ? 0 : vectors.length / ids.length;
+  }
+
+  /** Returns the distinct {@code requestedIds} that this batch lacks, in their order. */
+  public long[] findMissingIds(long[] requestedIds) {
+    return Arrays.stream(requestedIds).filter(new LongOpenHashSet(ids)::add).toArray();
+  }
+
+  /** Returns these normalized updates with one row per id, into which its rows are merged in order. */
+  PointBatch mergeRepeatedIds() {
+    var payloadsById = new Long2ObjectLinkedOpenHashMap<byte[]>(ids.length);
+    for (int row = 0; row < ids.length; row++) {
+      try {
+        payloadsById.merge(ids[row], getPayload(row), Payloads::merge);
+      } catch (IllegalArgumentException e) {
+        throw Limits.createPayloadError(ids[row], e);
+      }
+    }
+    return new PointBatch(payloadsById.keySet().toLongArray(), vectors, List.copyOf(payloadsById.values()));
   }
 
   /** Returns the size of the vectors and payloads. */

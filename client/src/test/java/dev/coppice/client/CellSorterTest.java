@@ -62,7 +62,7 @@ final class CellSorterTest {
         long[] ids = random.longs(2, -20_000, 20_000).toArray();
         float[] vectors = {random.nextInt(CELL_COUNT), index, random.nextInt(CELL_COUNT), -index};
         sorter.add(new PointBatch(ids, vectors));
-        collectRows(expected).accept(ids, vectors);
+        collectRows(expected).accept(new PointBatch(ids, vectors));
       }
       sorter.emitRows(createTreeNodes(), collectRows(actual));
     }

@@ -1,5 +1,7 @@
 package dev.coppice.gateway;
 
+import dev.coppice.gateway.message.WriteJson;
+import dev.coppice.gateway.message.PointJson;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.gateway.cluster.Cluster;
@@ -54,6 +56,7 @@ final class Endpoints {
   private final NodeAccess node;
   private final ClusterConnector connector;
   private final WriteEndpoint writes;
+  private final LookupEndpoint lookups;
   private final Metrics metrics;
   private final Executor workers;
 
@@ -66,6 +69,7 @@ final class Endpoints {
     this.node = node;
     this.connector = connector;
     this.writes = writes;
+lookups = new LookupEndpoint(connector, workers);
     this.metrics = metrics;
     this.workers = workers;
   }
@@ -94,12 +98,15 @@ final class Endpoints {
       case UPSERT, UPSERT_BY_PUT ->
           writes.handleWrite(
               request,
-              decodeBody(request, JsonRequests::decodeUpsert, BinaryFormat::decodeUpsert),
+              decodeBody(request, WriteJson::decodeUpsert, BinaryFormat::decodeUpsert),
               executor);
       case DELETE ->
-          writes.handleWrite(request, decodeJson(request, JsonRequests::decodeDelete), executor);
-      case GET_POINT ->
-          getPoint(request, JsonReader.parseId("id", request.getParameter()), executor);
+          writes.handleWrite(request, decodeJson(request, WriteJson::decodeDelete), executor);
+      case UPDATE_PAYLOADS -> writes.handleWrite(request, decodeJson(request, WriteJson::decodePayloadUpdate), executor);
+case GET_POINTS -> lookups.getPoints(request, decodeJson(request, PointJson::decodeGet));
+case COUNT -> lookups.countPoints(request, decodeJson(request, PointJson::decodeCount));
+case SCROLL -> lookups.scrollPoints(request, decodeJson(request, PointJson::decodeScroll));
+case GET_POINT -> lookups.getPoint(request, JsonReader.parseId("id", request.getParameter()), executor);
       case LIST_COLLECTIONS ->
           connector
               .connectCluster()
@@ -241,19 +248,6 @@ final class Endpoints {
         throw JsonReader.addContext("searches[" + index + "]", e);
       }
     }
-  }
-
-  private CompletableFuture<Response> getPoint(Request request, long id, Executor executor) {
-    return connector
-        .callCollection(request.getCollectionName(), cluster -> cluster.getVector(id))
-        .thenApplyAsync(
-            vector ->
-                vector.isPresent()
-                    ? Response.createJson(JsonResponses.encodePoint(id, vector.get()))
-                    : Response.createError(
-                        ApiError.create(
-                            ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id))),
-            executor);
   }
 
   private CompletableFuture<Response> loadAsset(String name) {

@@ -1,5 +1,7 @@
 package dev.coppice.gateway;
 
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.gateway.message.WriteJson;
 import dev.coppice.client.WriteException;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.ClusterConnector;
@@ -16,13 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Upserts and deletes. A request that holds nothing from the cluster looks the same whether it is
+ * Upserts, payload updates and deletes. A request that holds nothing from the cluster looks the same whether it is
  * new or late, so a write runs only under a token. One that has none is redirected to a URL that
  * has.
  */
 final class WriteEndpoint {
-  /** Until its acknowledgment, a vector is copied into requests, log entries and cell writes. */
-  private static final int BYTES_PER_WRITTEN_COMPONENT = 8 * Float.BYTES;
+  /** Until its acknowledgment, a point is copied into requests, log entries and cell writes. */
+  private static final int COPIES_PER_WRITTEN_BYTE = 8;
 
   /** The intent of a write in its ID shard. */
   private static final int BYTES_PER_WRITTEN_ID = 256;
@@ -47,7 +49,7 @@ final class WriteEndpoint {
   CompletableFuture<Response> handleWrite(Request request, Write write, Executor executor) {
     long componentCount = write instanceof Write.Upsert upsert ? upsert.vectors().length : 0;
     request.reserveMemory(
-        componentCount * BYTES_PER_WRITTEN_COMPONENT
+        (componentCount * Float.BYTES + Limits.countBytes(write.payloads())) * COPIES_PER_WRITTEN_BYTE
             + (long) write.ids().length * BYTES_PER_WRITTEN_ID);
     return connector
         .callCollection(request.getCollectionName(), cluster -> startWrite(request, write, cluster))
@@ -58,6 +60,11 @@ final class WriteEndpoint {
     if (write instanceof Write.Upsert upsert) {
       upsert.checkPoints(cluster.getDimension());
     }
+    Limits.checkPayloadSizes(write.ids(), write instanceof Write.Upsert upsert ? upsert.vectors() : new float[0], write.payloads());
+    Limits.checkFieldTypes(write.ids(), write.payloads(), cluster.getFields());
+    if (write instanceof Write.FilteredDelete delete) {
+      var _ = Limits.bindFilter(delete.filter(), cluster.getFields());
+    }
     String token = request.getWriteToken();
     return token == null
         ? tokens
@@ -65,7 +72,7 @@ final class WriteEndpoint {
             .thenApply(issued -> createRedirect(request, issued, 1))
         : tokens
             .write(cluster, write, token, request::isCancelled)
-            .thenApply(_ -> Response.createOk());
+            .thenApply(_ -> Response.createJson(WriteJson.encodeResult(write)));
   }
 
   private Response createFailureResponse(Request request, Write write, Throwable cause) {
@@ -76,7 +83,7 @@ final class WriteEndpoint {
             && failure.unknownIds().length == 0;
     String token = isStale ? tokens.getToken() : null;
     if (token == null) {
-      return failure.createResponse(request.getRoute());
+      return failure.createResponse(request.getRoute(), write);
     }
     WriteRedirect redirect = request.getRedirect();
     // The next attempt would apply an admitted row a second time.
@@ -86,7 +93,7 @@ final class WriteEndpoint {
     }
     return failure
         .withError(new ApiError(409, "STALE_WRITE_TOKEN", failure.error().message()))
-        .createResponse(request.getRoute());
+        .createResponse(request.getRoute(), write);
   }
 
   private static Response createRedirect(Request request, String token, int attempt) {

@@ -1,5 +1,11 @@
 package dev.coppice.gateway;
 
+import dev.coppice.protocol.message.Projection;
+import dev.coppice.payload.Filter;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.PointPage;
+import dev.coppice.client.PointBatch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.ClientOptions;
@@ -199,8 +205,13 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CompletableFuture<Optional<float[]>> getVector(long id) {
-    return completedFuture(Optional.ofNullable(points.get(id)));
+  public CompletableFuture<PointBatch> getPoint(long id) { float[] vector = points.get(id); return completedFuture(vector == null ? new PointBatch(new long[0], new float[0]) : new PointBatch(new long[] {id}, vector)); }
+
+@Override public CompletableFuture<PointBatch> getPoints(long[] ids, Projection projection, LookupCaller caller) { throw new UnsupportedOperationException(); }
+
+@Override public CompletableFuture<Long> countPoints(Filter filter, LookupCaller caller) { throw new UnsupportedOperationException(); }
+
+@Override public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller caller) { throw new UnsupportedOperationException();
   }
 
   @Override

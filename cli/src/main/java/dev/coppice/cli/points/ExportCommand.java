@@ -1,5 +1,12 @@
 package dev.coppice.cli.points;
 
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.PointPage;
+import dev.coppice.client.PointBatch;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.payload.Filter;
 import static dev.coppice.formats.Counts.formatCount;
 
 import dev.coppice.cli.common.Arguments;
@@ -39,7 +46,8 @@ import picocli.CommandLine.Spec;
     footer = {
       "  coppice export backup-0108 --resume",
       "  coppice export backup.npy     # also writes backup.ids.npy",
-      "  coppice export backup.jsonl --seeds db1:7400"
+      "  coppice export backup.jsonl --seeds db1:7400",
+"  coppice export drive.parquet --filter-file drive.json"
     })
 public final class ExportCommand implements Callable<Integer> {
   /** A node keeps at most this many export cursors open. */
@@ -68,10 +76,13 @@ public final class ExportCommand implements Callable<Integer> {
       description = "The parts that are written at a time (default: ${DEFAULT-VALUE}).")
   private int threadCount = 8;
 
+  @Mixin private final FilterOptions filterOptions = new FilterOptions();
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
 
   @Option(names = "--json", description = "Print the summary as JSON.")
   private boolean isJson;
+
+  private @Nullable Filter filter;
 
   @Override
   public Integer call() throws IOException {
@@ -84,6 +95,10 @@ public final class ExportCommand implements Callable<Integer> {
     if (!isFile && overwritesFile) {
       throw new IllegalArgumentException(
           "--overwrite needs a file, but %s names a directory".formatted(output));
+    }
+    filter = filterOptions.readFilter();
+    if (!isFile && filter != null) {
+      throw new IllegalArgumentException("a filter needs a file, but %s names a directory".formatted(output));
     }
     Report report;
     try (CoppiceClient client = connection.connect()) {
@@ -137,7 +152,7 @@ public final class ExportCommand implements Callable<Integer> {
     try (PointWriter writer =
             PointWriter.create(output, client.getSettings().dimension(), overwritesFile);
         ProgressBar progress = startProgress(client)) {
-      client.export(
+      readPoints(client,
           batch -> {
             try {
               writer.writeBatch(batch);
@@ -157,6 +172,19 @@ public final class ExportCommand implements Callable<Integer> {
           startedAt,
           0);
     }
+  }
+
+  private void readPoints(CoppiceClient client, Consumer<PointBatch> consumer) {
+    if (filter == null) {
+      client.export(consumer);
+      return;
+    }
+    Scroll scroll = Scroll.create(filter, Limits.MAX_SCROLL_LIMIT);
+    do {
+      PointPage page = client.scrollPoints(scroll);
+      consumer.accept(page.points());
+      scroll = scroll.withCursor(page.nextCursor());
+    } while (scroll.cursor() != null);
   }
 
   private static ProgressBar startProgress(CoppiceClient client) {

@@ -1,5 +1,7 @@
 package dev.coppice.cli.points;
 
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.payload.Fields;
 import dev.coppice.payload.FieldReader;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -129,27 +131,17 @@ final class ImportRun {
     var sampler =
         new RowSampler(
             rowCount, importer.getSampleSize(rowCount), client.getSettings().dimension());
-    var fieldReader = new FieldReader(client.getFields().list());
+    Fields fields = client.getFields();
     source.forEachBatch(
         0,
         batch -> {
-          checkTypes(batch, fieldReader);
+          Limits.checkFieldTypes(batch.ids(), batch.payloads(), fields);
           sampler.addRows(batch.vectors());
           if (checkpointFile != null) {
             updateChecksum(batch);
           }
         });
     return sampler.getSample();
-  }
-
-  private static void checkTypes(PointBatch batch, FieldReader fieldReader) {
-    for (int row = 0; row < batch.payloads().size(); row++) {
-      try {
-        fieldReader.check(batch.getPayload(row));
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException("id=%s: %s".formatted(Long.toUnsignedString(batch.ids()[row]), e.getMessage()), e);
-      }
-    }
   }
 
   private void updateChecksum(PointBatch batch) {

@@ -43,4 +43,6 @@ public record BoundedCaller(WriteCaller caller, CompletableFuture<?> result)
   public boolean forbidsOverwrite() {
     return caller.forbidsOverwrite();
   }
+
+@Override public boolean hasCheckedPayloads() { return caller.hasCheckedPayloads(); }
 }

@@ -37,10 +37,17 @@ public interface WriteCaller {
 
   /**
    * Returns whether a large write may be sent as consecutive requests, each with its own timeout.
-   * This method alone runs on the thread that starts the write.
+   * This method runs on the thread that starts the write.
    */
   default boolean allowsDivision() {
     return true;
+  }
+
+  /**
+   * Returns whether the payloads are normalized, and have been checked against the declared fields. This method runs on the thread that starts the write.
+   */
+  default boolean hasCheckedPayloads() {
+    return false;
   }
 
   /** Returns a number that a caller without an identity repeats with a stale write, or 0. */

@@ -1,5 +1,11 @@
 package dev.coppice.gateway.cluster;
 
+import dev.coppice.protocol.message.Projection;
+import dev.coppice.payload.Filter;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.PointPage;
+import dev.coppice.client.PointBatch;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.write.WriteCaller;
@@ -42,7 +48,14 @@ public interface Cluster extends AutoCloseable {
 
   CompletableFuture<@Nullable Void> write(Write write, WriteCaller caller);
 
-  CompletableFuture<Optional<float[]>> getVector(long id);
+  /** Yields one point or none. */
+  CompletableFuture<PointBatch> getPoint(long id);
+
+  CompletableFuture<PointBatch> getPoints(long[] ids, Projection projection, LookupCaller caller);
+
+  CompletableFuture<Long> countPoints(@Nullable Filter filter, LookupCaller caller);
+
+  CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller caller);
 
   CompletableFuture<ClusterStatus> getStatus(boolean isSummary);
 

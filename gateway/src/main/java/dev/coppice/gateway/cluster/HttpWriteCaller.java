@@ -42,4 +42,7 @@ record HttpWriteCaller(
   public boolean isAbandoned() {
     return isDisconnected.getAsBoolean();
   }
+
+/** A worker has done that, whereas a write may start on the node's owner thread. */
+@Override public boolean hasCheckedPayloads() { return true; }
 }

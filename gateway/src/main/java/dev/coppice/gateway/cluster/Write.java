@@ -1,5 +1,12 @@
 package dev.coppice.gateway.cluster;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.stream.LongStream;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.coppice.payload.Filter;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import java.util.List;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.message.Limits;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +20,20 @@ public sealed interface Write {
 
   @Nullable WriteIdentity identity();
 
+  /** Returns the normalized payloads: one per id, or none. */
+  default List<byte[]> payloads() {
+    return List.of();
+  }
+
+  /** Returns ids of all the ID shards whose tokens the write needs. */
+  default long[] findTokenIds(CollectionSpec collection) {
+    return ids();
+  }
+
   /**
    * The points to store: {@code rowLengths[i]} components of {@code vectors} for {@code ids[i]}.
    */
-  record Upsert(long[] ids, float[] vectors, int[] rowLengths, @Nullable WriteIdentity identity)
+  record Upsert(long[] ids, float[] vectors, int[] rowLengths, List<byte[]> payloads, @Nullable WriteIdentity identity)
       implements Write {
     /** Throws {@code INVALID_ARGUMENT} for the first point that is invalid for the cluster. */
     public void checkPoints(int dimension) {
@@ -28,6 +45,28 @@ public sealed interface Write {
         }
       }
       Limits.checkPoints(ids, vectors, dimension);
+    }
+  }
+
+  /** The keys to merge into payloads. Running it adds the absent ids to {@code missingIds}. */
+  record PayloadUpdate(long[] ids, List<byte[]> payloads, @Nullable WriteIdentity identity, LongSet missingIds) implements Write {}
+
+  /** Running it adds to {@code deletedCount}. Its token alone makes a repetition safe. */
+  record FilteredDelete(Filter filter, AtomicLong deletedCount) implements Write {
+    @Override
+    public long[] ids() {
+      return new long[0];
+    }
+
+    @Override
+    public @Nullable WriteIdentity identity() {
+      return null;
+    }
+
+    @Override
+    public long[] findTokenIds(CollectionSpec collection) {
+      var shardIndexes = new IntOpenHashSet();
+      return LongStream.iterate(0, id -> id + 1).filter(id -> shardIndexes.add(collection.findShardIndex(id))).limit(collection.shardCount()).toArray();
     }
   }
 

@@ -43,7 +43,7 @@ public final class WriteTokens {
   /** Returns a token for a redirect, which covers all acknowledged writes of the write's ids. */
   public CompletableFuture<String> issueToken(CollectionSpec collection, Write write) {
     return requireIssuer()
-        .refreshShardTokens(collection, write.ids())
+        .refreshShardTokens(collection, write.findTokenIds(collection))
         .thenApply(
             _ -> {
               String token = getToken();
@@ -73,7 +73,7 @@ public final class WriteTokens {
     long turnKey = parseGroup(matcher, TURN_KEY_GROUP);
     TokenIssuer issuer = requireIssuer();
     return issuer
-        .resolveToken(token, cluster.getSpec(), write.ids())
+        .resolveToken(token, cluster.getSpec(), write.findTokenIds(cluster.getSpec()))
         .<@Nullable Void>thenCompose(
             tokens ->
                 tokens.isEmpty()
@@ -91,7 +91,7 @@ public final class WriteTokens {
   private static CompletableFuture<@Nullable Void> refuseUnknownToken(
       TokenIssuer issuer, CollectionSpec collection, Write write) {
     return issuer
-        .refreshShardTokens(collection, write.ids())
+        .refreshShardTokens(collection, write.findTokenIds(collection))
         .<@Nullable Void>thenCompose(
             _ ->
                 CompletableFuture.failedFuture(

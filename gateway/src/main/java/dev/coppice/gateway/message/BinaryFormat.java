@@ -1,5 +1,8 @@
 package dev.coppice.gateway.message;
 
+import io.netty.buffer.Unpooled;
+import dev.coppice.protocol.message.Projection;
+import dev.coppice.client.PointBatch;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -28,7 +31,10 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * upsert   "CPUP", u32 version, u32 n, u32 dimension, i64 sequence, u32 client_id_bytes,
- *          client_id (UTF-8; empty for no identity), u64 ids[n], f32 vectors[n][dimension]
+ *          client_id (UTF-8; empty for no identity), u64 ids[n], f32 vectors[n][dimension],
+ *          in version 2 a JSON array of n payloads
+ * points   "CPPT", u32 version, u32 n, u32 dimension (0 without vectors or points), u64 ids[n],
+ *          f32 vectors[n][dimension], a JSON object with the payloads and the other fields
  * queries  "CPQU", u32 version, u32 n, u32 dimension, u32 k, u32 allow_partial (0 or 1),
  *          u32 timeout_ms (0 for the default), from version 2 f64 max_distance,
  *          f32 vectors[n][dimension], in version 3 a JSON array with the options of each search,
@@ -43,6 +49,7 @@ public final class BinaryFormat {
   public static final String MEDIA_TYPE = "application/vnd.coppice.binary";
 
   private static final int VERSION = 1;
+  private static final int UPSERT_VERSION = 2;
   private static final int DISTANCE_VERSION = 2;
   private static final int OPTIONS_VERSION = 3;
   private static final Pattern RESULTS_MEDIA_TYPE =
@@ -62,11 +69,12 @@ public final class BinaryFormat {
   private BinaryFormat() {}
 
   public static Write.Upsert decodeUpsert(ByteBuf body) {
-    Shape shape = readShape(body, "CPUP", VERSION, Limits.MAX_POINTS_PER_REQUEST);
+    Shape shape = readShape(body, "CPUP", UPSERT_VERSION, Limits.MAX_POINTS_PER_REQUEST);
     long sequence = body.readLongLE();
     int clientIdBytes = readInteger(body, "client_id_bytes", 0, 4 * Limits.MAX_CLIENT_ID_LENGTH);
-    checkRemainingBytes(
-        body, clientIdBytes + (long) shape.rowCount() * Long.BYTES + shape.getVectorBytes());
+    long fixedBytes = clientIdBytes + (long) shape.rowCount() * Long.BYTES + shape.getVectorBytes();
+boolean hasPayloads = shape.version() >= UPSERT_VERSION;
+if (!hasPayloads || body.readableBytes() < fixedBytes) { checkRemainingBytes(body, fixedBytes); }
     if (!ByteBufUtil.isText(body, body.readerIndex(), clientIdBytes, UTF_8)) {
       throw Limits.createInvalidArgument("client_id is not valid UTF-8");
     }
@@ -83,7 +91,7 @@ public final class BinaryFormat {
     return new Write.Upsert(
         ids,
         vectors,
-        rowLengths,
+        rowLengths, hasPayloads ? JsonReader.readDocument(body, _ -> {}, reader -> WriteJson.decodePayloads(reader, ids)) : List.of(),
         clientId.isEmpty() ? null : new WriteIdentity(clientId, sequence));
   }
 
@@ -163,6 +171,15 @@ public final class BinaryFormat {
     }
     output.put(trailer);
     return bytes;
+  }
+
+  public static ByteBuf encodePoints(PointBatch points, Projection projection, PointJson.Details details) {
+    int idBytes = points.ids().length * Long.BYTES;
+    ByteBuffer output = ByteBuffer.allocate(RESULTS_HEADER_BYTES + idBytes + points.vectors().length * Float.BYTES).order(LITTLE_ENDIAN);
+    output.put("CPPT".getBytes(US_ASCII)).putInt(VERSION).putInt(points.ids().length).putInt(points.getRowLength());
+    output.asLongBuffer().put(points.ids());
+    output.position(RESULTS_HEADER_BYTES + idBytes).asFloatBuffer().put(points.vectors());
+    return Unpooled.wrappedBuffer(Unpooled.wrappedBuffer(output.clear()), PointJson.encodeBinaryTrailer(points, projection, details));
   }
 
   private static Shape readShape(ByteBuf body, String magic, int maxVersion, int maxRowCount) {

@@ -1,5 +1,6 @@
 package dev.coppice.gateway.message;
 
+import dev.coppice.payload.Payloads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.InputStream;
@@ -21,7 +22,7 @@ import tools.jackson.core.util.ByteArrayBuilder;
 
 /** The configuration of the streaming JSON parser and generator. */
 final class Json {
-  private static final int MAX_TOKEN_LENGTH = 1024;
+  private static final int MAX_TOKEN_LENGTH = Payloads.MAX_BYTES;
 
   private static final JsonFactory FACTORY =
       JsonFactory.builder()

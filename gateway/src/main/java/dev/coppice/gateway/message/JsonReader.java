@@ -1,5 +1,7 @@
 package dev.coppice.gateway.message;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.coppice.payload.Payloads;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 
 import dev.coppice.formats.json.JsonErrors;
@@ -199,6 +201,21 @@ public final class JsonReader {
   String readString(String name) {
     checkToken(JsonToken.VALUE_STRING, name, "a string");
     return parser.getString();
+  }
+
+  /** Returns a normalized payload. */
+  byte[] readPayload() {
+    try {
+      return Payloads.read(parser);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument(String.valueOf(e.getMessage()));
+    }
+  }
+
+  long[] readIds(String name) {
+    var ids = new LongArrayList();
+    readArray(name, Limits.MAX_POINTS_PER_REQUEST, index -> ids.add(readId(name + "[" + index + "]")));
+    return ids.toLongArray();
   }
 
   long readId(String name) {

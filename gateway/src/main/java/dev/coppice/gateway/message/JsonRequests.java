@@ -17,9 +17,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the JSON request bodies. An invalid body throws a {@link CoppiceException}. */
+/** Decodes the JSON bodies of searches. An invalid body throws a {@link CoppiceException}. */
 public final class JsonRequests {
-  private static final List<String> POINT_FIELDS = List.of("id", "vector");
   private static final List<String> SEARCH_FIELDS =
       Stream.concat(
               Stream.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance"),
@@ -27,23 +26,6 @@ public final class JsonRequests {
           .toList();
 
   private JsonRequests() {}
-
-  public static Write.Upsert decodeUpsert(JsonReader reader) {
-    var points = new PointFields(reader);
-    WriteIdentity identity = new WriteFields(reader).read("points", points::readPoint);
-    return new Write.Upsert(
-        points.ids.toLongArray(),
-        points.vectors.toFloatArray(),
-        points.rowLengths.toIntArray(),
-        identity);
-  }
-
-  public static Write.Delete decodeDelete(JsonReader reader) {
-    var ids = new LongArrayList();
-    WriteIdentity identity =
-        new WriteFields(reader).read("ids", index -> ids.add(reader.readId("ids[" + index + "]")));
-    return new Write.Delete(ids.toLongArray(), identity);
-  }
 
   public static Search decodeSearch(JsonReader reader) {
     return new SearchFields(reader).read("the body");
@@ -53,78 +35,8 @@ public final class JsonRequests {
     return new BatchFields(reader).read();
   }
 
-  private static CoppiceException createMissingField(String field) {
+  static CoppiceException createMissingField(String field) {
     return createInvalidArgument("field '%s' is missing".formatted(field));
-  }
-
-  /** The object around the array of a write. */
-  private static final class WriteFields {
-    private final JsonReader reader;
-    private @Nullable String clientId;
-    private @Nullable Long sequence;
-    private boolean hasArray;
-
-    WriteFields(JsonReader reader) {
-      this.reader = reader;
-    }
-
-    @Nullable WriteIdentity read(String arrayField, IntConsumer readElement) {
-      reader.readObject(
-          "the body",
-          List.of(arrayField, "client_id", "sequence"),
-          field -> {
-            switch (field) {
-              case "client_id" -> clientId = reader.readStringOrInteger(field);
-              case "sequence" -> sequence = reader.readInteger(field, 0, Long.MAX_VALUE);
-              default -> {
-                hasArray = true;
-                reader.readArray(field, Limits.MAX_POINTS_PER_REQUEST, readElement);
-              }
-            }
-          });
-      if (!hasArray) {
-        throw createMissingField(arrayField);
-      }
-      if (clientId != null && sequence != null) {
-        return new WriteIdentity(clientId, sequence);
-      }
-      if (clientId != null || sequence != null) {
-        throw createInvalidArgument("client_id and sequence must be given together");
-      }
-      return null;
-    }
-  }
-
-  /** The points of an upsert, as columns. */
-  private static final class PointFields {
-    final LongArrayList ids = new LongArrayList();
-    final FloatArrayList vectors = new FloatArrayList();
-    final IntArrayList rowLengths = new IntArrayList();
-    private final JsonReader reader;
-
-    PointFields(JsonReader reader) {
-      this.reader = reader;
-    }
-
-    void readPoint(int row) {
-      try {
-        reader.readObject("the point", POINT_FIELDS, this::readField);
-        if (ids.size() == row || rowLengths.size() == row) {
-          throw createMissingField(ids.size() == row ? "id" : "vector");
-        }
-      } catch (CoppiceException e) {
-        String id = ids.size() > row ? " (id=" + Long.toUnsignedString(ids.getLong(row)) + ")" : "";
-        throw JsonReader.addContext("points[" + row + "]" + id, e);
-      }
-    }
-
-    private void readField(String field) {
-      if (field.equals("id")) {
-        ids.add(reader.readId(field));
-      } else {
-        rowLengths.add(reader.readVector(vectors));
-      }
-    }
   }
 
   private static final class SearchFields {

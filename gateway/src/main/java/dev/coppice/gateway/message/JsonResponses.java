@@ -1,5 +1,6 @@
 package dev.coppice.gateway.message;
 
+import java.util.function.Consumer;
 import dev.coppice.client.SearchResult;
 import dev.coppice.protocol.message.CellProfile;
 import io.netty.buffer.ByteBuf;
@@ -28,31 +29,6 @@ public final class JsonResponses {
   static byte[] encodeStatus(String status) {
     return Json.encode(
         json -> json.writeStartObject().writeStringProperty("status", status).writeEndObject());
-  }
-
-  public static byte[] encodePoint(long id, float[] vector) {
-    return Json.encode(
-        json -> {
-          json.writeStartObject();
-          json.writeStringProperty("id", Long.toUnsignedString(id));
-          json.writeArrayPropertyStart("vector");
-          for (float component : vector) {
-            json.writeNumber(formatComponent(component));
-          }
-          json.writeEndArray();
-          json.writeEndObject();
-        });
-  }
-
-  /**
-   * Returns the shortest decimal of the float32, unless a reader that parses it as a float64 and
-   * then rounds would get another one, as with 7.038531E-26.
-   */
-  private static String formatComponent(float component) {
-    String shortest = Float.toString(component);
-    return (float) Double.parseDouble(shortest) == component
-        ? shortest
-        : Double.toString(component);
   }
 
   public static byte[] encodeResult(SearchResult result) {
@@ -108,12 +84,13 @@ public final class JsonResponses {
     return Json.encode(json -> writeError(json, error));
   }
 
-  static byte[] encodeWriteError(ApiError error, long[] refusedIds, long[] unknownIds) {
+  static byte[] encodeWriteError(ApiError error, long[] refusedIds, long[] unknownIds, Consumer<JsonGenerator> writeEffects) {
     return Json.encode(
         json -> {
           startError(json.writeStartObject(), error);
           writeIds(json, "refused_ids", refusedIds);
           writeIds(json, "unknown_ids", unknownIds);
+writeEffects.accept(json);
           json.writeEndObject().writeEndObject();
         });
   }
@@ -199,7 +176,7 @@ public final class JsonResponses {
         .writeStringProperty("message", error.message());
   }
 
-  private static void writeIds(JsonGenerator json, String name, long[] ids) {
+  static void writeIds(JsonGenerator json, String name, long[] ids) {
     json.writeArrayPropertyStart(name);
     for (long id : ids) {
       json.writeString(Long.toUnsignedString(id));

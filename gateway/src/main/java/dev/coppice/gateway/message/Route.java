@@ -22,6 +22,10 @@ public enum Route {
   /** Proxies repeat a {@code PUT} after a lost connection, and hide that from the caller. */
   UPSERT_BY_PUT(PUT, "/v1/points", Role.READ_WRITE),
   DELETE(POST, "/v1/points/delete", Role.READ_WRITE),
+  UPDATE_PAYLOADS(POST, "/v1/points/payload", Role.READ_WRITE),
+  GET_POINTS(POST, "/v1/points/get", Role.READ_ONLY),
+  COUNT(POST, "/v1/points/count", Role.READ_ONLY),
+  SCROLL(POST, "/v1/points/scroll", Role.READ_ONLY),
   GET_POINT(GET, "/v1/points/{id}", Role.READ_ONLY),
   LIST_COLLECTIONS(GET, "/v1/collections", Role.READ_ONLY),
   GET_COLLECTION(GET, Route.COLLECTION_PATH, Role.READ_ONLY),

@@ -34,22 +34,27 @@ public record WriteFailure(ApiError error, boolean listsIds, long[] refusedIds, 
         : new WriteFailure(error, false, NO_IDS, NO_IDS);
   }
 
+  /** Returns whether {@code write} has certainly changed nothing. */
   public boolean refusesAllIds(Write write) {
-    return Arrays.stream(refusedIds).distinct().count() == findDistinctIds(write).length;
+    if (write instanceof Write.FilteredDelete delete) {
+      return delete.deletedCount().get() == 0 && unknownIds.length == 0;
+    }
+    LongStream missingIds = write instanceof Write.PayloadUpdate update ? update.missingIds().longStream() : LongStream.empty();
+    return unknownIds.length == 0 && LongStream.concat(Arrays.stream(refusedIds), missingIds).distinct().count() == findDistinctIds(write).length;
   }
 
   public WriteFailure withError(ApiError newError) {
     return new WriteFailure(newError, listsIds, refusedIds, unknownIds);
   }
 
-  public Response createResponse(Route route) {
+  public Response createResponse(Route route, Write write) {
     if (!listsIds) {
       return Response.createError(error);
     }
     return route == Route.UPSERT_BY_PUT && refusedIds.length > 0
-        ? convertToUnknownOutcome().createResponse(route)
+        ? convertToUnknownOutcome().createResponse(route, write)
         : Response.createError(
-            error, JsonResponses.encodeWriteError(error, refusedIds, unknownIds));
+            error, JsonResponses.encodeWriteError(error, refusedIds, unknownIds, json -> WriteJson.writeEffects(json, write)));
   }
 
   /**

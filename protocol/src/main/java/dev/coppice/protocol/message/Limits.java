@@ -1,5 +1,6 @@
 package dev.coppice.protocol.message;
 
+import dev.coppice.payload.FieldReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.payload.Condition;
@@ -116,6 +117,13 @@ public final class Limits {
     }
   }
 
+  /** Without payloads, such a request would be a delete. */
+  public static void checkUpdate(long[] ids, float[] vectors, List<byte[]> payloads) {
+    if (vectors.length > 0 || payloads.size() != ids.length) {
+      throw createInvalidArgument("a payload update needs one payload per id, and no vectors");
+    }
+  }
+
   public static void checkPayloadCount(long[] ids, List<byte[]> payloads) {
     if (!payloads.isEmpty() && payloads.size() != ids.length) {
       throw createInvalidArgument(
@@ -137,8 +145,35 @@ public final class Limits {
     try {
       return Payloads.normalize(json);
     } catch (IllegalArgumentException e) {
-      throw createInvalidArgument("id=%s: %s".formatted(Long.toUnsignedString(id), e.getMessage()));
+      throw createPayloadError(id, e);
     }
+  }
+
+  /** Throws a {@link CoppiceException} if a value in a payload lacks the type of its field. */
+  public static void checkFieldTypes(long[] ids, List<byte[]> payloads, Fields fields) {
+    if (payloads.isEmpty() || fields.list().isEmpty()) {
+      return;
+    }
+    var reader = new FieldReader(fields.list());
+    for (int row = 0; row < payloads.size(); row++) {
+      try {
+        reader.check(payloads.get(row));
+      } catch (IllegalArgumentException e) {
+        throw createPayloadError(ids[row], e);
+      }
+    }
+  }
+
+  public static CoppiceException createPayloadError(long id, IllegalArgumentException cause) {
+    return createInvalidArgument("id=%s: %s".formatted(Long.toUnsignedString(id), cause.getMessage()));
+  }
+
+  /** Returns {@code filter}, unless a delete with it could be meant to do something else. */
+  public static Filter checkDeleteFilter(Filter filter) {
+    if (!filter.hasCondition()) {
+      throw createInvalidArgument("the filter of a delete needs at least one condition");
+    }
+    return filter;
   }
 
   public static void checkPointCount(int pointCount) {

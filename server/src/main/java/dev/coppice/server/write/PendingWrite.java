@@ -1,5 +1,6 @@
 package dev.coppice.server.write;
 
+import dev.coppice.protocol.message.Limits;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -321,7 +322,7 @@ public final class PendingWrite implements IdReservations.Attempt {
       resolver.mergePayload(row, old);
       return true;
     } catch (IllegalArgumentException e) {
-      recordConflict(resolver.describeError(row, e));
+      recordConflict(String.valueOf(Limits.createPayloadError(old.id(), e).getMessage()));
       return false;
     }
   }

@@ -1,5 +1,7 @@
 package dev.coppice.server.write;
 
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.index.Row;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.ConditionEvaluator;
@@ -47,20 +49,13 @@ final class RowResolver {
     if (message.payloads().isEmpty() || fields.equals(checkedFields)) {
       return null;
     }
-    var reader = new FieldReader(fields.list());
-    for (int row = 0; row < message.ids().length; row++) {
-      try {
-        reader.check(message.getPayload(row));
-      } catch (IllegalArgumentException e) {
-        return describeError(row, e);
-      }
+    try {
+      Limits.checkFieldTypes(message.ids(), message.payloads(), fields);
+    } catch (CoppiceException e) {
+      return e.getMessage();
     }
     checkedFields = fields;
     return null;
-  }
-
-  String describeError(int row, IllegalArgumentException cause) {
-    return "id=%s: %s".formatted(Long.toUnsignedString(message.ids()[row]), cause.getMessage());
   }
 
   /** Records and returns whether a row of a conditional request leaves {@code old} alone. */
