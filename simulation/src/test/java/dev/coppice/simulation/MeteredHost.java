@@ -225,7 +225,7 @@ final class MeteredHost implements Transport, Workers {
     if (lane == Lane.LOG && network.costs.syncNanos() > 0) {
       chargeCpu(network.costs.syncNanos());
     }
-    if (lane != Lane.SCAN) {
+    if (lane != Lane.SCAN && lane != Lane.LONG_SCAN) {
       threads.submit(lane, work, onDone);
       return;
     }

@@ -37,7 +37,7 @@ final class SimulatedWorkers implements Workers {
   public <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone) {
     DurationRange range =
         switch (lane) {
-          case SCAN -> SCAN_DURATION;
+          case SCAN, LONG_SCAN -> SCAN_DURATION;
           case LOG, PREFETCH -> LOG_DURATION;
           case COPY, PLANNING -> COPY_DURATION;
           case BACKGROUND -> BACKGROUND_DURATION;

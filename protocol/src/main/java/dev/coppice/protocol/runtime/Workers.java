@@ -9,6 +9,8 @@ public interface Workers {
   enum Lane {
     /** Query scans. On a one-core node they run on the owner thread, one between two turns. */
     SCAN,
+    /** Scans that would hold up all others. They have threads of low priority on any node. */
+    LONG_SCAN,
     /** WAL writes and fsync, in order, on one thread. */
     LOG,
     /** Segment builds and scrubbing, at a lower priority than queries. */
@@ -43,7 +45,8 @@ public interface Workers {
   }
 
   /**
-   * Returns a clock for measuring work from within a task. The simulator charges {@code
+   * Returns a clock for measuring work from within a task; on a lane of low priority, that
+   * is the thread's CPU time. The simulator charges {@code
    * vectorCount} scanned vectors to it; a real node ignores the argument.
    */
   long readWorkClockNanos(long vectorCount);

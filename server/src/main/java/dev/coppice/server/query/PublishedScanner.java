@@ -72,7 +72,7 @@ public final class PublishedScanner implements LocalScanner {
 
     long nowNanos = context.nanoTime();
     PublishedCell[] cells = findCheapCells(message.labels());
-    if (cells == null) {
+    if (cells == null || ScanScheduler.isLongScan(message)) {
       ownerScanner.accept(message, onReply);
       return () -> {};
     }

@@ -24,16 +24,17 @@ final class ScanQueue<C> {
   private final LinkedHashMap<C, Deque<QueuedScan>> scansByCell = new LinkedHashMap<>();
   private int scanCount;
   private int lastTaskQueueLength;
-  private final MovingAverage scanNanos = new MovingAverage(100_000, SMOOTHING_SCAN_COUNT);
+  private final MovingAverage scanNanos;
 
   /** The time per scan by the clock, which includes the messages and the other threads. */
-  private final MovingAverage serviceNanos =
-      new MovingAverage(scanNanos.getMean(), SMOOTHING_SCAN_COUNT);
+  private final MovingAverage serviceNanos;
 
   /** The weighted service that the class has received. */
   long virtualTimeNanos;
 
-  ScanQueue(int maxBatchSize) {
+  ScanQueue(int maxBatchSize, long initialScanNanos) {
+    scanNanos = new MovingAverage((double) initialScanNanos, SMOOTHING_SCAN_COUNT);
+    serviceNanos = new MovingAverage((double) initialScanNanos, SMOOTHING_SCAN_COUNT);
     this.maxBatchSize = maxBatchSize;
   }
 

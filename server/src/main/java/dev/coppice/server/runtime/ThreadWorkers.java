@@ -1,5 +1,6 @@
 package dev.coppice.server.runtime;
 
+import java.lang.management.ThreadMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.runtime.Workers;
@@ -19,10 +20,13 @@ import org.slf4j.LoggerFactory;
 /** The worker lanes of a real node. The queues are unbounded: callers limit what they submit. */
 public final class ThreadWorkers implements Workers, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadWorkers.class);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final ScopedValue<Boolean> IS_LOW_PRIORITY = ScopedValue.newInstance();
 
   private final EventLoop loop;
   private final int coreCount;
   private final ExecutorService scanPool;
+  private final ExecutorService longScanPool;
   private final ExecutorService logThread;
   private final ExecutorService backgroundPool;
   private final ExecutorService copyPool;
@@ -51,6 +55,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     prefetchPool =
         Executors.newFixedThreadPool(
             getParallelism(Lane.PREFETCH), createThreadFactory("prefetch-"));
+    longScanPool = createLowPriorityPool(getParallelism(Lane.LONG_SCAN), "long-scan-");
     backgroundPool = createLowPriorityPool(getParallelism(Lane.BACKGROUND), "background-");
     planningPool = createLowPriorityPool(getParallelism(Lane.PLANNING), "planning-");
   }
@@ -63,7 +68,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
             threads.newThread(
                 () -> {
                   ProcessPriority.lowerCurrentThread();
-                  task.run();
+ScopedValue.where(IS_LOW_PRIORITY, true).run(task);
                 }));
   }
 
@@ -83,6 +88,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     ExecutorService pool =
         switch (lane) {
           case SCAN -> scanPool;
+case LONG_SCAN -> longScanPool;
           case LOG -> logThread;
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
@@ -121,7 +127,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public int getParallelism(Lane lane) {
     return switch (lane) {
-      case SCAN -> coreCount;
+      case SCAN, LONG_SCAN -> coreCount;
       case LOG -> 1;
       case COPY, PLANNING -> 4;
       case PREFETCH -> 16;
@@ -143,7 +149,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public long getLoopBusyNanos() {
     // The turns omit the polls of the sockets, and the CPU time omits the waits.
-    long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    long cpuNanos = THREADS.getCurrentThreadCpuTime();
     loopBusyNanos += Math.max(cpuNanos - loopCpuNanos, loop.getTotalTurnNanos() - loopTurnNanos);
     loopCpuNanos = cpuNanos;
     loopTurnNanos = loop.getTotalTurnNanos();
@@ -152,14 +158,14 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
 
   @Override
   public long readWorkClockNanos(long vectorCount) {
-    return System.nanoTime();
+    return IS_LOW_PRIORITY.isBound() ? THREADS.getCurrentThreadCpuTime() : System.nanoTime();
   }
 
   /** Waits for the running tasks and the {@code LOG} lane, and drops the other queued tasks. */
   @Override
   public void close() {
     isClosed = true;
-    List.of(scanPool, logThread, backgroundPool, copyPool, planningPool, prefetchPool)
+    List.of(scanPool, longScanPool, logThread, backgroundPool, copyPool, planningPool, prefetchPool)
         .forEach(ExecutorService::close);
   }
 }

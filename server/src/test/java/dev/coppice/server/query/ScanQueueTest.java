@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ScanQueueTest {
-  private final ScanQueue<Character> queue = new ScanQueue<>(3);
+  private final ScanQueue<Character> queue = new ScanQueue<>(3, 100_000);
 
   @Test
   void groupsScansByCellInTheOrderOfTheOldest() {
