@@ -45,9 +45,9 @@ public interface Workers {
   }
 
   /**
-   * Returns a clock for measuring work from within a task; on a lane of low priority, that
-   * is the thread's CPU time. The simulator charges {@code
-   * vectorCount} scanned vectors to it; a real node ignores the argument.
+   * Returns a clock for measuring work from within a task; on a lane of low priority, that is the
+   * thread's CPU time. The simulator charges {@code vectorCount} scanned vectors to it; a real node
+   * ignores the argument.
    */
   long readWorkClockNanos(long vectorCount);
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Searcher;
 import dev.coppice.protocol.runtime.Workers;
-import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,12 +49,16 @@ final class ScanLane {
   }
 
   /** {@code initialScanNanos} stands for the cost of a scan until some have been measured. */
-  ScanLane(NodeContext context, Workers.Lane lane, long initialScanNanos, LongConsumer onCorruptFile) {
+  ScanLane(
+      NodeContext context, Workers.Lane lane, long initialScanNanos, LongConsumer onCorruptFile) {
     this.context = context;
     this.lane = lane;
     this.onCorruptFile = onCorruptFile;
     parallelism = context.workers().getParallelism(lane);
-    queues = Stream.generate(() -> new ScanQueue<ScanTarget>(Searcher.MAX_QUERY_COUNT, initialScanNanos)).limit(CostClass.COUNT).toList();
+    queues =
+        Stream.generate(() -> new ScanQueue<ScanTarget>(Searcher.MAX_QUERY_COUNT, initialScanNanos))
+            .limit(CostClass.COUNT)
+            .toList();
     Stream.generate(Worker::new).limit(parallelism).forEach(idleWorkers::add);
   }
 
@@ -75,7 +78,9 @@ final class ScanLane {
    */
   long getLimitedDelayNanos(int costClass, long otherDelayNanos, long nowNanos) {
     double backlogNanos = queues.get(costClass).getRecentBacklogNanos();
-    return Math.min(otherDelayNanos + getQueueDelayNanos(costClass, nowNanos), (long) (backlogNanos * Admission.TARGET_DELAY_NANOS / TASK_NANOS));
+    return Math.min(
+        otherDelayNanos + getQueueDelayNanos(costClass, nowNanos),
+        (long) (backlogNanos * Admission.TARGET_DELAY_NANOS / TASK_NANOS));
   }
 
   void add(ScanTarget target, QueuedScan scan) {

@@ -1,18 +1,11 @@
 package dev.coppice.server.query;
 
-import dev.coppice.server.message.ScanMessage.ScanRequest;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.coppice.index.Searcher;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.confirmation.ScanConfirmer;
+import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.NodeContext;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 
 /**
  * Queues the scans of one event loop, and reports their delays. Most run in short tasks, between
@@ -27,6 +20,7 @@ public final class ScanScheduler implements Admission.Delays {
   private final ScanLane longScans;
   private final Searcher loopSearcher = new Searcher();
   private final ScanConfirmer confirmer;
+
   /** {@code onCorruptFile} receives the id of a segment file that a scan has found damaged. */
   public ScanScheduler(NodeContext context, ScanConfirmer confirmer, LongConsumer onCorruptFile) {
     this.confirmer = confirmer;
@@ -63,7 +57,8 @@ public final class ScanScheduler implements Admission.Delays {
     // A query waits for the messages of three turns: in its socket, and before its scan and reply.
     long turnNanos = context.rpc().getLastTurnNanos();
     long turnDelayNanos = turnNanos + 2 * Math.max(0, turnNanos - ScanLane.TASK_NANOS);
-    return context.rpc().getInputDelayNanos() + getLimitedDelayNanos(costClass, turnDelayNanos, nowNanos);
+    return context.rpc().getInputDelayNanos()
+        + getLimitedDelayNanos(costClass, turnDelayNanos, nowNanos);
   }
 
   @Override
@@ -74,7 +69,10 @@ public final class ScanScheduler implements Admission.Delays {
   private long getLimitedDelayNanos(int costClass, long otherDelayNanos, long nowNanos) {
     long delayNanos = shortScans.getLimitedDelayNanos(costClass, otherDelayNanos, nowNanos);
     // A long scan never has the cheapest class.
-    return costClass == 0 ? delayNanos : Math.max(delayNanos, longScans.getLimitedDelayNanos(costClass, otherDelayNanos, nowNanos));
+    return costClass == 0
+        ? delayNanos
+        : Math.max(
+            delayNanos, longScans.getLimitedDelayNanos(costClass, otherDelayNanos, nowNanos));
   }
 
   ScanConfirmer getConfirmer() {
@@ -86,5 +84,4 @@ public final class ScanScheduler implements Admission.Delays {
       (isLongScan(scan.nodeScan().request) ? longScans : shortScans).add(target, scan);
     }
   }
-
 }

@@ -1,11 +1,11 @@
 package dev.coppice.server.runtime;
 
-import java.lang.management.ThreadMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.protocol.runtime.Workers.Lane;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -68,7 +68,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
             threads.newThread(
                 () -> {
                   ProcessPriority.lowerCurrentThread();
-ScopedValue.where(IS_LOW_PRIORITY, true).run(task);
+                  ScopedValue.where(IS_LOW_PRIORITY, true).run(task);
                 }));
   }
 
@@ -88,7 +88,7 @@ ScopedValue.where(IS_LOW_PRIORITY, true).run(task);
     ExecutorService pool =
         switch (lane) {
           case SCAN -> scanPool;
-case LONG_SCAN -> longScanPool;
+          case LONG_SCAN -> longScanPool;
           case LOG -> logThread;
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
