@@ -22,12 +22,14 @@ public final class CellLeader implements LeaderRole {
     long getUnsplittablePointCount();
   }
 
-  private final Replica replica; private final Cell cell;
+  private final Replica replica;
+  private final Cell cell;
   private final Operations operations;
   private final WriteProposer proposer;
 
   public CellLeader(NodeContext context, Replica replica, Operations operations) {
-    this.cell = (Cell) replica.getMachine(); this.replica = replica;
+    this.cell = (Cell) replica.getMachine();
+    this.replica = replica;
     this.operations = operations;
     proposer = new WriteProposer(context, replica, cell);
   }
