@@ -50,8 +50,7 @@ final class WriteEndpoint {
         componentCount * BYTES_PER_WRITTEN_COMPONENT
             + (long) write.ids().length * BYTES_PER_WRITTEN_ID);
     return connector
-        .getCluster()
-        .thenCompose(cluster -> startWrite(request, write, cluster))
+        .callCollection(request.getCollectionName(), cluster -> startWrite(request, write, cluster))
         .exceptionallyAsync(failure -> createFailureResponse(request, write, failure), executor);
   }
 
@@ -61,7 +60,9 @@ final class WriteEndpoint {
     }
     String token = request.getWriteToken();
     return token == null
-        ? tokens.issueToken(write).thenApply(issued -> createRedirect(request, issued, 1))
+        ? tokens
+            .issueToken(cluster.getSpec(), write)
+            .thenApply(issued -> createRedirect(request, issued, 1))
         : tokens
             .write(cluster, write, token, request::isCancelled)
             .thenApply(_ -> Response.createOk());
@@ -89,7 +90,7 @@ final class WriteEndpoint {
   }
 
   private static Response createRedirect(Request request, String token, int attempt) {
-    String location = WriteRedirect.create(token, attempt, request.getRoute()).formatLocation();
+    String location = new WriteRedirect(token, attempt, request.getPath()).formatLocation();
     return Response.createError(REDIRECT_ERROR).withHeader(HttpHeaderNames.LOCATION, location);
   }
 }

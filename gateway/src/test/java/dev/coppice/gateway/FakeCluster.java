@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.NodeAccess;
@@ -11,9 +12,12 @@ import dev.coppice.gateway.cluster.Search;
 import dev.coppice.gateway.cluster.TokenIssuer;
 import dev.coppice.gateway.cluster.Write;
 import dev.coppice.geometry.Distance;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.HttpToken;
@@ -44,7 +48,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   static final WriteToken SHARD_TOKEN = new WriteToken(5, 6, 0, 0, 7);
   static final SearchResult.Stats STATS = new SearchResult.Stats(2, 1, 100);
 
-  private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2);
+  private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2, 0);
   private static final NodeHealth NODE_HEALTH =
       new NodeHealth(5000, 0, 100, 100, 0, 0, 0, List.of());
 
@@ -55,6 +59,8 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   volatile boolean isIsolated;
   volatile boolean isReady = true;
   volatile Write lastWrite;
+  volatile String lastCollectionName;
+  volatile CatalogOperation lastOperation;
   volatile WriteCaller lastCaller;
   volatile long[] refreshedIds = {};
   volatile Function<Search, CompletableFuture<SearchResult>> searchHandler = this::scanPoints;
@@ -106,14 +112,14 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CompletableFuture<Void> refreshShardTokens(long[] ids) {
+  public CompletableFuture<Void> refreshShardTokens(CollectionSpec collection, long[] ids) {
     refreshedIds = ids;
     return completedFuture(null);
   }
 
   @Override
   public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
-      HttpToken token, long[] ids) {
+      HttpToken token, CollectionSpec collection, long[] ids) {
     return completedFuture(
         token.equals(issueToken()) ? Optional.of(Map.of(0, SHARD_TOKEN)) : Optional.empty());
   }
@@ -146,8 +152,38 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public int getDimension() {
-    return DIMENSION;
+  public Fields getFields() {
+    return Fields.NONE;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> callCollection(
+      String name, Function<Cluster, CompletableFuture<T>> call) {
+    lastCollectionName = name;
+    return call.apply(this);
+  }
+
+  @Override
+  public CompletableFuture<Void> changeCatalog(CatalogOperation operation) {
+    operation.checkArguments();
+    lastOperation = operation;
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<List<CollectionInfo>> listCollections() {
+    return describeCollection(CollectionSpec.DEFAULT_NAME).thenApply(List::of);
+  }
+
+  @Override
+  public CompletableFuture<CollectionInfo> describeCollection(String name) {
+    return completedFuture(
+        new CollectionInfo(name, DIMENSION, getSpec().metric(), getFields(), 1, List.of()));
+  }
+
+  @Override
+  public CollectionSpec getSpec() {
+    return CollectionSpec.createDefault(DIMENSION, 1);
   }
 
   @Override

@@ -37,8 +37,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Finds the absent nodes and the unavailable groups. It changes nothing. */
@@ -182,12 +182,6 @@ final class Survey {
             && absentNodes.stream().anyMatch(node -> node.state() != NodeState.REPLACED));
   }
 
-  private boolean hasAllWrites(LongPredicate isOfKind) {
-    return unavailableGroupIds.stream()
-        .filter(isOfKind::test)
-        .allMatch(groupId -> completeGroupIds.contains(groupId) || isResumable(groupId));
-  }
-
   /**
    * Returns whether the present voters are a quorum without trust in their disks, and wait only
    * because a repair on an absent node may have evicted them.
@@ -200,12 +194,6 @@ final class Survey {
         && !recovery.isRebuilding(groupId)
         && !isHalted(groupId)
         && countVoters(getPlacement(groupId)).hasMajority();
-  }
-
-  private boolean mayLackWrites(LongPredicate isOfKind) {
-    return !Arrays.stream(getGroupIds(Action.REBUILD))
-        .filter(isOfKind)
-        .allMatch(completeGroupIds::contains);
   }
 
   /**
@@ -234,11 +222,20 @@ final class Survey {
                 ids -> 2 * Arrays.stream(ids).filter(nodeIds::contains).count() >= ids.length);
   }
 
-  /** Returns whether a cell and an ID shard are both lost. */
+  /** Returns whether a cell and an ID shard of one collection are both lost. */
   boolean areBothKindsLost() {
-    long[] lostIds = getGroupIds(Action.REBUILD);
-    return Arrays.stream(lostIds).anyMatch(Ids::isCell)
-        && Arrays.stream(lostIds).anyMatch(Ids::isShard);
+    return !findCollectionsWithBothKinds(Arrays.stream(getGroupIds(Action.REBUILD))).isEmpty();
+  }
+
+  /** Returns the collections that have both a cell and an ID shard among {@code groupIds}. */
+  private static Set<Integer> findCollectionsWithBothKinds(LongStream groupIds) {
+    var withCell = new HashSet<Integer>();
+    var withShard = new HashSet<Integer>();
+    groupIds
+        .filter(id -> id != Ids.DIRECTORY)
+        .forEach(id -> (Ids.isCell(id) ? withCell : withShard).add(Ids.getCollectionId(id)));
+    withCell.retainAll(withShard);
+    return withCell;
   }
 
   /** Returns the addresses of the present nodes whose release has no history ids. */
@@ -411,13 +408,26 @@ final class Survey {
   private void classifyGroups() {
     completeGroupIds =
         unavailableGroupIds.stream().filter(this::areAllCommitsPresent).collect(Collectors.toSet());
-    boolean isLossless = hasAllWrites(Ids::isCell) || hasAllWrites(Ids::isShard);
+    Set<Integer> lossyCollectionIds =
+        findCollectionsWithBothKinds(
+            unavailableGroupIds.stream()
+                .mapToLong(Long::longValue)
+                .filter(id -> !completeGroupIds.contains(id) && !isResumable(id)));
     groups =
         unavailableGroupIds.stream()
-            .map(id -> classifyGroup(id, /* mayRelease= */ !isLossless && Ids.isCell(id)))
+            .map(
+                id ->
+                    classifyGroup(
+                        id,
+                        /* mayRelease= */ Ids.isCell(id)
+                            && lossyCollectionIds.contains(Ids.getCollectionId(id))))
             .toList();
     // Every acknowledged write is in both kinds of group, so either suffices.
-    mayBothKindsLackWrites = mayLackWrites(Ids::isCell) && mayLackWrites(Ids::isShard);
+    mayBothKindsLackWrites =
+        !findCollectionsWithBothKinds(
+                Arrays.stream(getGroupIds(Action.REBUILD))
+                    .filter(id -> !completeGroupIds.contains(id)))
+            .isEmpty();
   }
 
   /** A shard that a repair has halted was compared by that run, if it had to be. */
@@ -426,12 +436,28 @@ final class Survey {
         unavailableGroupIds.stream()
             .filter(id -> Ids.isShard(id) && !recovery.isRebuilding(id) && isHalted(id))
             .toList();
+    Set<Integer> incomparableCollectionIds =
+        findCollectionsWithBothKinds(unavailableGroupIds.stream().mapToLong(Long::longValue));
+    Set<Integer> mergedCollectionIds =
+        findCollectionsWithBothKinds(Arrays.stream(getGroupIds(Action.REBUILD)));
+    var comparableIds = new ArrayList<Long>();
+    for (long id : haltedIds) {
+      if (incomparableCollectionIds.contains(Ids.getCollectionId(id))) {
+        recordDifference(id, "cannot be compared with the cells");
+      } else {
+        comparableIds.add(id);
+      }
+    }
+    return findHistoryConflicts(
+            haltedIds.stream()
+                .filter(id -> mergedCollectionIds.contains(Ids.getCollectionId(id)))
+                .toList())
+        .thenCompose(_ -> compareWithCells(comparableIds));
+  }
+
+  private CompletableFuture<Void> compareWithCells(List<Long> haltedIds) {
     if (haltedIds.isEmpty()) {
       return Futures.createCompleted();
-    }
-    if (unavailableGroupIds.stream().anyMatch(Ids::isCell)) {
-      haltedIds.forEach(id -> recordDifference(id, "cannot be compared with the cells"));
-      return areBothKindsLost() ? findHistoryConflicts(haltedIds) : Futures.createCompleted();
     }
     return listSurvivors(haltedIds)
         .thenCompose(survivors -> ShardComparison.findDifferingIds(caller, survivors))
@@ -442,6 +468,9 @@ final class Survey {
   }
 
   private CompletableFuture<Void> findHistoryConflicts(List<Long> haltedIds) {
+    if (haltedIds.isEmpty()) {
+      return Futures.createCompleted();
+    }
     return listSurvivors(haltedIds)
         .thenCompose(survivors -> HistoryConflicts.findAddresses(caller, survivors))
         .thenAccept(addressesByGroupId -> addressesByGroupId.forEach(this::recordConflict))

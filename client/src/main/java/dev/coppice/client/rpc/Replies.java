@@ -2,7 +2,9 @@ package dev.coppice.client.rpc;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -24,6 +26,14 @@ public final class Replies {
   }
 
   public static ErrorReply toError(Message reply) {
+    if (reply instanceof CollectionChanged(CollectionRecord record)) {
+      return record.state() == CollectionRecord.State.ACTIVE
+          ? new ErrorReply(
+              ErrorCode.UNAVAILABLE,
+              "an alias has left collection %s during the request".formatted(record.name()))
+          : new ErrorReply(
+              ErrorCode.NOT_FOUND, "collection %s was deleted".formatted(record.name()));
+    }
     return reply instanceof ErrorReply error
         ? error
         : new ErrorReply(

@@ -13,8 +13,8 @@ final class CallerWait {
   private final LatestTokens latestTokens;
   private final List<Future<?>> stages = new ArrayList<>();
 
-  /** By shard index. It is empty once the write has ended. */
-  private List<WriteToken> timelyTokens;
+  /** It is empty once the write has ended. */
+  private LatestTokens.Snapshot timelyTokens;
 
   private boolean hasEnded;
 
@@ -36,7 +36,7 @@ final class CallerWait {
   /** The caller may keep the future of a write that has ended, but its tokens are of no use. */
   synchronized void releaseTokens() {
     hasEnded = true;
-    timelyTokens = List.of();
+    timelyTokens = LatestTokens.Snapshot.EMPTY;
   }
 
   /** See {@link WriteCaller#getFinalToken}. */
@@ -45,12 +45,12 @@ final class CallerWait {
     if (!hasEnded) {
       return null;
     }
-    return timelyTokens.isEmpty() ? WriteToken.NONE : timelyTokens.get(shardIndex);
+    return timelyTokens.get(shardIndex);
   }
 
   private void updateState() {
     // The tokens are read first, so that they precede the check that the caller still waits.
-    List<WriteToken> tokens = latestTokens.getSnapshot();
+    LatestTokens.Snapshot tokens = latestTokens.getSnapshot();
     hasEnded = hasEnded || stages.stream().anyMatch(Future::isDone);
     if (!hasEnded) {
       timelyTokens = tokens;

@@ -3,6 +3,7 @@ package dev.coppice.client.write;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
@@ -49,6 +50,7 @@ public final class ShardWrite {
       Scheduler scheduler,
       GroupCaller groupCaller,
       LatestTokens tokens,
+      WriteRoute route,
       WriteCaller caller,
       boolean hasCallerIdentity,
       long deadlineNanos,
@@ -92,12 +94,13 @@ public final class ShardWrite {
     WriteToken finalToken = context.caller().getFinalToken(shardIndex);
     var precondition =
         WritePrecondition.create(
-            finalToken == null ? context.tokens().getSnapshot().get(shardIndex) : finalToken,
-            previousToken,
-            /* isFinal= */ finalToken != null,
-            context.hasCallerIdentity(),
-            context.caller().forbidsOverwrite(),
-            context.caller().getTurnKey());
+                finalToken == null ? context.tokens().getSnapshot().get(shardIndex) : finalToken,
+                previousToken,
+                /* isFinal= */ finalToken != null,
+                context.hasCallerIdentity(),
+                context.caller().forbidsOverwrite(),
+                context.caller().getTurnKey())
+            .withRouteVersion(context.route().getVersion());
     context
         .groupCaller()
         .callLeader(
@@ -111,6 +114,10 @@ public final class ShardWrite {
 
   private void handleOutcome(WritePrecondition precondition, GroupCaller.Outcome outcome) {
     hasUnansweredAttempt |= outcome.hasUnansweredAttempt();
+    if (outcome.reply() instanceof CollectionChanged change && precondition.routeVersion() != 0) {
+      context.route().holdFencedPart(this::start, () -> refuseAsFenced(change));
+      return;
+    }
     if (!(outcome.reply() instanceof WriteReply reply)) {
       finishWrite(pendingIds, NO_IDS, Replies.toError(outcome.reply()), /* isStale= */ false);
       return;
@@ -121,6 +128,9 @@ public final class ShardWrite {
     }
     long[] refusedIds = retainPendingIds(reply.refusedIds());
     long[] unknownIds = retainPendingIds(reply.unknownIds());
+    if (refusedIds.length + unknownIds.length < pendingIds.length) {
+      context.route().recordAcknowledgment();
+    }
     WriteToken token = reply.token();
     if (token != null) {
       context.tokens().recordToken(shardIndex, token);
@@ -141,6 +151,13 @@ public final class ShardWrite {
             reply.isConflict() ? ErrorCode.INVALID_ARGUMENT : ErrorCode.UNAVAILABLE,
             reply.reason()),
         reply.isStale());
+  }
+
+  /** The shard has admitted no attempt, and admits none from now on, answered or not. */
+  private void refuseAsFenced(CollectionChanged change) {
+    hasUnansweredAttempt = false;
+    uncertainIds = NO_IDS;
+    finishWrite(pendingIds, NO_IDS, Replies.toError(change), /* isStale= */ false);
   }
 
   private static long[] concatenateIds(long[] firstIds, long[] secondIds) {

@@ -4,7 +4,9 @@ package dev.coppice.server.message;
 public sealed interface LeaderRequest extends NodeMessage
     permits CellWriteMessage.QuorumProbe,
         CellWriteMessage.CellWrite,
+        CellWriteMessage.CellWriteBatch,
         TokenMessage.TokenRefresh,
+        CatalogMessage.RecordUpdate,
         HandoffMessage.HandoffStage,
         HandoffMessage.HandoffChunk,
         HandoffMessage.HandoffActivate,
