@@ -16,17 +16,14 @@ final class PartPass {
   /** Re-ranking one row costs about as much as scoring the codes of this many. */
   private static final int ROWS_PER_DIRECT_ROW = 32;
 
-  // Byte codes do not rank the rows, so they suit only a ball that holds few of them. Its squared
-  // radius must be below these fractions of the squared centroid distance and part radius together.
-  private static final double MAX_DISTANCE_RATIO = 0.75;
-  private static final double MAX_RADIUS_RATIO = 0.25;
-
   private final BlockVerifier blockVerifier = new BlockVerifier();
   private final Reranker reranker;
+  private final ByteCodeScanner byteCodeScanner;
   private final PartScanner firstScanner;
   private final PartScanner secondScanner;
 
-  PartPass(int dimension, Reranker reranker) {
+  PartPass(int dimension, Reranker reranker, ByteCodeScanner byteCodeScanner) {
+ this.byteCodeScanner = byteCodeScanner;
     this.reranker = reranker;
     firstScanner = new PartScanner(dimension, reranker, blockVerifier);
     secondScanner = new PartScanner(dimension, reranker, blockVerifier);
@@ -39,9 +36,8 @@ final class PartPass {
   long scanPart(QueryScan[] scans, int count, RowView view, int viewIndex, int partIndex) {
     var segment = (Segment) view.source();
     Part part = segment.getPart(partIndex);
-    int rowCount = part.model().rowCount();
-    @Nullable ByteCodes[] byteCodes = segment.getWideParts().getCodeCache(partIndex);
-    double radiusTerm = MAX_RADIUS_RATIO * part.model().radius() * part.model().radius();
+    int rowCount = part.rowCount();
+    ByteCodes byteCodes = part.byteCodes();
     long scannedCount = 0;
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
@@ -51,17 +47,14 @@ final class PartPass {
       if (part.isSortedTie()) {
         reranker.offerTiedRows(scan, view, viewIndex, part);
         scannedCount += Math.min(rowCount, scan.getRank());
-      } else if (matchCount < rowCount
-          && matchCount <= MAX_UNFILTERED_ROW_COUNT + rowCount / ROWS_PER_DIRECT_ROW) {
-        reranker.rerankRange(scan, view, viewIndex, part.firstRow(), part.firstRow() + rowCount);
+      } else if (matchCount < rowCount && matchCount <= MAX_UNFILTERED_ROW_COUNT + rowCount / ROWS_PER_DIRECT_ROW) {
+        reranker.rerankRange(scan, segment, viewIndex, part.firstRow(), part.firstRow() + rowCount);
         scannedCount += matchCount;
-      } else if (byteCodes != null
-          && scan.getSquaredRadius()
-              < radiusTerm + MAX_DISTANCE_RATIO * scan.getParts().getTakenCentroidDistance()) {
-        reranker.rerankWidePart(scan, view, viewIndex, part, byteCodes);
+      } else if (byteCodes != null) {
+ byteCodeScanner.scanRows(scan, segment, viewIndex, part.firstRow(), byteCodes);
         scannedCount += rowCount;
       } else if (rowCount <= MAX_UNFILTERED_ROW_COUNT) {
-        reranker.rerankRange(scan, view, viewIndex, part.firstRow(), part.firstRow() + rowCount);
+        reranker.rerankRange(scan, segment, viewIndex, part.firstRow(), part.firstRow() + rowCount);
         scannedCount += rowCount;
       } else {
         scans[index] = scans[remainingCount];

@@ -26,63 +26,61 @@ final class PartQueue {
   private float[] lowerBounds = FloatArrays.EMPTY_ARRAY;
 
   private float[] centroidDistances = FloatArrays.EMPTY_ARRAY;
-  private int[] remainingParts = IntArrays.EMPTY_ARRAY;
-  private int remainingCount;
+
+  /** By view: the number of its first part. The next element is the number of all parts. */
+  private int[] firstParts = IntArrays.EMPTY_ARRAY;
+
+  private int partCount;
   private int takenCount;
   private float minCentroidDistance;
-  private float takenCentroidDistance;
+  
 
   /** Fills the queue with the parts of the views whose indexes pass {@code isNeeded}. */
-  void addParts(
-      List<RowView> views, float[] query, IntPredicate isNeeded, ByteCodes.Scratch scratch) {
-    remainingCount = 0;
+  void addParts(List<RowView> views, float[] query, IntPredicate isNeeded, ByteCodes.Scratch scratch) {
+    partCount = 0;
     takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
+    firstParts = IntArrays.grow(firstParts, views.size() + 1);
     for (int index = 0; index < views.size(); index++) {
       if (views.get(index).source() instanceof Segment segment) {
         addParts(segment, query, isNeeded.test(index), scratch);
       }
+      firstParts[index + 1] = partCount;
     }
   }
 
-  private void addParts(
-      Segment segment, float[] query, boolean areNeeded, ByteCodes.Scratch scratch) {
-    int capacity = remainingCount + PartKernels.padCount(segment.getPartCount());
+  private void addParts(Segment segment, float[] query, boolean areNeeded, ByteCodes.Scratch scratch) {
+    int end = partCount + segment.getPartCount();
+    // Kernels read and write whole vectors, from the first part of the segment or of the snapshot.
+    int capacity = end + PartKernels.padCount(1);
     lowerBounds = FloatArrays.grow(lowerBounds, capacity);
     centroidDistances = FloatArrays.grow(centroidDistances, capacity);
-    remainingParts = IntArrays.grow(remainingParts, capacity);
-    int end = remainingCount + segment.getPartCount();
     if (areNeeded) {
-      float minDistance =
-          segment
-              .getPartBounds()
-              .computeBounds(query, scratch, centroidDistances, lowerBounds, remainingCount);
+      float minDistance = segment.getPartBounds().computeBounds(query, scratch, centroidDistances, lowerBounds, partCount);
       minCentroidDistance = Math.min(minCentroidDistance, minDistance);
     } else {
-      Arrays.fill(lowerBounds, remainingCount, end, Float.NaN);
+      Arrays.fill(lowerBounds, partCount, end, Float.NaN);
     }
-    for (int part = remainingCount; part < end; part++) {
-      remainingParts[part] = part;
+    partCount = end;
+  }
+
+  /** Returns the index of the view that has {@code part}. */
+  int findViewIndex(int part) {
+    int viewIndex = 0;
+    while (firstParts[viewIndex + 1] <= part) {
+      viewIndex++;
     }
-    remainingCount = end;
+    return viewIndex;
+  }
+
+  /** Returns the number of the first part of a view. */
+  int getFirstPart(int viewIndex) {
+    return firstParts[viewIndex];
   }
 
   /** Returns the remaining part with the nearest centroid among those that meet the ball. */
   int findNearestPart(double squaredRadius) {
-    float maxBound = PartBounds.getMaxBound(squaredRadius);
-    int nearest = NO_PART;
-    int count = 0;
-    for (int index = 0; index < remainingCount; index++) {
-      int part = remainingParts[index];
-      if (lowerBounds[part] <= maxBound) {
-        remainingParts[count++] = part;
-        if (nearest == NO_PART || centroidDistances[part] < centroidDistances[nearest]) {
-          nearest = part;
-        }
-      }
-    }
-    remainingCount = count;
-    return nearest;
+    return PartKernels.findNearest(centroidDistances, lowerBounds, 0, partCount, PartBounds.getMaxBound(squaredRadius));
   }
 
   /** Returns the squared distance of the nearest centroid; infinite if there is no part. */
@@ -99,14 +97,9 @@ final class PartQueue {
   boolean takePart(int part, double squaredRadius) {
     boolean isNeeded = lowerBounds[part] <= PartBounds.getMaxBound(squaredRadius);
     lowerBounds[part] = Float.NaN;
-    takenCentroidDistance = centroidDistances[part];
+    
     takenCount += isNeeded ? 1 : 0;
     return isNeeded;
-  }
-
-  /** Returns the squared centroid distance of the part that was taken last. */
-  float getTakenCentroidDistance() {
-    return takenCentroidDistance;
   }
 
   /** Returns how often {@link #takePart} has returned true. */

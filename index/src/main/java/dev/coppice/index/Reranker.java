@@ -26,13 +26,13 @@ final class Reranker {
   private final int[] liveRows = new int[BATCH_SIZE];
   private final double[] squaredDistances = new double[Distance.GROUP_SIZE];
   private final float[] vectors;
-  private final ByteCodes.Scratch scratch;
+  
   private final RowVerifier verifier = new RowVerifier();
   private List<RowView> views = List.of();
 
   Reranker(int dimension) {
     vectors = new float[Distance.GROUP_SIZE * dimension];
-    scratch = new ByteCodes.Scratch(dimension);
+    
   }
 
   /** Sets the views to which view indexes refer. */
@@ -40,90 +40,33 @@ final class Reranker {
     views = newViews;
   }
 
-  /** Puts the live rows {@code rows[0..count)} of a segment on the shortlist, if they qualify. */
-  void rerankRows(QueryScan scan, Segment segment, int viewIndex, int[] rows, int count) {
+  /** Puts {@code rows[0..count)}, which are in the query's mask, on the shortlist if they qualify. */
+  void rerankRows(QueryScan scan, RowSource source, int viewIndex, int[] rows, int count) {
     for (int from = 0; from < count; from += BATCH_SIZE) {
       int to = Math.min(count, from + BATCH_SIZE);
-      if (!FloatKernels.estimateSquaredDistances(
-          scan.getQuery(), segment.getCheckedVectors(), rows, from, to, estimates)) {
-        throw new CorruptSegmentException(segment.getFileId(), "a vector fails its checksum");
+      if (source instanceof Segment segment) {
+        if (!FloatKernels.estimateSquaredDistances(
+            scan.getQuery(), segment.getCheckedVectors(), rows, from, to, estimates)) {
+          throw new CorruptSegmentException(segment.getFileId(), "a vector fails its checksum");
+        }
+      } else {
+        for (int index = from; index < to; index++) {
+          estimates[index - from] = ((WriteBuffer) source).estimateSquaredDistance(scan.getQuery(), rows[index]);
+        }
       }
       addToShortlist(scan, viewIndex, rows, from, to);
     }
   }
 
-  /**
-   * Does the same for the selected rows {@code [from, to)} of a view, without the codes of parts.
-   * In a write buffer, {@code from} must be a multiple of {@link ByteCodes#ROW_COUNT}.
-   */
-  void rerankRange(QueryScan scan, RowView view, int viewIndex, int from, int to) {
+  /** Does the same for the selected rows {@code [from, to)} that are in the mask. */
+  void rerankRange(QueryScan scan, RowSource source, int viewIndex, int from, int to) {
     RowMask mask = scan.getMask();
-    if (view.source() instanceof WriteBuffer buffer) {
-      for (int row = from; row < to; row += ByteCodes.ROW_COUNT) {
-        long liveMask = mask.getWord(row / Long.SIZE) & view.getRowBits(row / Long.SIZE);
-        if (liveMask != 0 && to - row >= ByteCodes.ROW_COUNT) {
-          liveMask &=
-              buffer
-                  .getCodes(row)
-                  .findCandidates(scan.getQuery(), scan.getSquaredRadius(), scratch);
-        }
-        rerankBufferedRows(scan, buffer, viewIndex, row, liveMask);
-      }
-      return;
-    }
     for (int row = mask.findRow(from, to); row < to; ) {
       int count = 0;
       for (; row < to && count < BATCH_SIZE; row = mask.findRow(row + 1, to)) {
         liveRows[count++] = row;
       }
-      rerankRows(scan, (Segment) view.source(), viewIndex, liveRows, count);
-    }
-  }
-
-  /** Does the same for a part, through its byte codes. Adds the missing ones to {@code codes}. */
-  void rerankWidePart(
-      QueryScan scan, RowView view, int viewIndex, Part part, @Nullable ByteCodes[] codes) {
-    var segment = (Segment) view.source();
-    int end = part.firstRow() + part.model().rowCount();
-    for (int group = 0; group < codes.length; group++) {
-      int firstRow = part.firstRow() + group * ByteCodes.ROW_COUNT;
-      int rowCount = Math.min(ByteCodes.ROW_COUNT, end - firstRow);
-      ByteCodes groupCodes = codes[group];
-      if (groupCodes == null) {
-        groupCodes = encodeRows(segment, firstRow, rowCount);
-        codes[group] = groupCodes;
-      }
-      long mask = groupCodes.findCandidates(scan.getQuery(), scan.getSquaredRadius(), scratch);
-      int count = 0;
-      for (mask &= -1L >>> -rowCount; mask != 0; mask &= mask - 1) {
-        int row = firstRow + Long.numberOfTrailingZeros(mask);
-        liveRows[count] = row;
-        count += scan.getMask().getBit(row);
-      }
-      rerankRows(scan, segment, viewIndex, liveRows, count);
-    }
-  }
-
-  /** The codes outlast the scan, so each row is verified. */
-  private ByteCodes encodeRows(Segment segment, int firstRow, int rowCount) {
-    int dimension = segment.getDimension();
-    float[] rows = new float[rowCount * dimension];
-    for (int index = 0; index < rowCount; index++) {
-      verifier.copyVector(segment, firstRow + index, rows, index * dimension);
-    }
-    return new ByteCodes(rows, dimension);
-  }
-
-  private void rerankBufferedRows(
-      QueryScan scan, WriteBuffer buffer, int viewIndex, int firstRow, long rowMask) {
-    int count = 0;
-    for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-      int row = firstRow + Long.numberOfTrailingZeros(mask);
-      estimates[count] = buffer.estimateSquaredDistance(scan.getQuery(), row);
-      liveRows[count++] = row;
-    }
-    if (count > 0) {
-      addToShortlist(scan, viewIndex, liveRows, 0, count);
+      rerankRows(scan, source, viewIndex, liveRows, count);
     }
   }
 

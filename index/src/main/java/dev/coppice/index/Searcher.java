@@ -20,9 +20,6 @@ public final class Searcher {
   private static final int SEED_PART_COUNT = 2;
   private static final int NO_LEADER = -1;
 
-  /** Rows without codes are scanned in ranges of this many components, which stay in the cache. */
-  private static final int RANGE_COMPONENT_COUNT = 1 << 16;
-
   private final QueryScan[] scansByQuery = new QueryScan[MAX_QUERY_COUNT];
 
   /** The scans that are not complete yet. */
@@ -30,9 +27,11 @@ public final class Searcher {
 
   private final boolean[] startsWithBuffers = new boolean[MAX_QUERY_COUNT];
   private final QueryScan[] partScans = new QueryScan[MAX_QUERY_COUNT];
+  private final ByteCodes.Scratch scratch = new ByteCodes.Scratch();
   private Reranker reranker = new Reranker(0);
-  private PartPass partPass = new PartPass(0, reranker);
-  private ByteCodes.Scratch scratch = new ByteCodes.Scratch(0);
+  private ByteCodeScanner byteCodeScanner = new ByteCodeScanner(reranker, scratch);
+  private PartPass partPass = new PartPass(0, reranker, byteCodeScanner);
+  private BallExcluder ballExcluder = new BallExcluder(0, scratch);
   private int dimension;
 
   /** Creates a searcher for snapshots of any dimension. */
@@ -105,15 +104,7 @@ public final class Searcher {
     if (dimension != snapshot.getDimension()) {
       allocateBuffers(snapshot.getDimension());
     }
-    List<RowView> views = snapshot.getViews();
-    for (int index = 0; index < views.size(); index++) {
-      if (views.get(index).source().getPartCount() == 0) {
-        return true;
-      }
-    }
-    PartQueue parts = scansByQuery[0].getParts();
-    parts.addParts(views, query, _ -> true, scratch);
-    return parts.findNearestPart(squaredRadius) != PartQueue.NO_PART;
+    return !ballExcluder.isBallEmpty(snapshot.getViews(), query, squaredRadius);
   }
 
   private long runScans(List<RowView> views, int queryCount) {
@@ -128,8 +119,8 @@ public final class Searcher {
       }
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);
       scannedCount += scanParts(views, count, /* isSeeding= */ true);
-      scannedCount += scanParts(views, count, /* isSeeding= */ false);
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ false);
+      scannedCount += scanParts(views, count, /* isSeeding= */ false);
       for (int index = 0; index < count; index++) {
         scans[index].getDeferredRows().rerankRows(scans[index], views, reranker);
         reranker.offerShortlist(scans[index]);
@@ -167,9 +158,11 @@ public final class Searcher {
 
   private void allocateBuffers(int newDimension) {
     dimension = newDimension;
-    scratch = new ByteCodes.Scratch(dimension);
+    
     reranker = new Reranker(dimension);
-    partPass = new PartPass(dimension, reranker);
+    byteCodeScanner = new ByteCodeScanner(reranker, scratch);
+ partPass = new PartPass(dimension, reranker, byteCodeScanner);
+ ballExcluder = new BallExcluder(dimension, scratch);
   }
 
   /**
@@ -194,11 +187,8 @@ public final class Searcher {
   }
 
   private long scanPart(List<RowView> views, int part, int count, int seedingLeader) {
-    int viewIndex = 0;
-    int partIndex = part;
-    while (partIndex >= views.get(viewIndex).source().getPartCount()) {
-      partIndex -= views.get(viewIndex++).source().getPartCount();
-    }
+    int viewIndex = scans[0].getParts().findViewIndex(part);
+    int partIndex = part - scans[0].getParts().getFirstPart(viewIndex);
     RowView view = views.get(viewIndex);
     int joinedCount = 0;
     for (int index = 0; index < count; index++) {
@@ -242,9 +232,8 @@ public final class Searcher {
 
   /** Scans for the queries whose {@link #startsWithBuffers} equals {@code isStart}. */
   private long scanRowsWithoutCodes(List<RowView> views, int count, boolean isStart) {
-    // A power of two, so that each range starts a block of a write buffer's codes.
-    int rangeRowCount =
-        Math.max(ByteCodes.ROW_COUNT, Integer.highestOneBit(RANGE_COMPONENT_COUNT / dimension));
+    // The queries share each range while it is cached.
+    int rangeRowCount = WriteBuffer.getMaxGroupRowCount(dimension);
     long scannedCount = 0;
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       RowView view = views.get(viewIndex);
@@ -263,7 +252,11 @@ public final class Searcher {
         int to = Math.min(view.rowCount(), from + step);
         for (int index = 0; index < joinedCount; index++) {
           scannedCount += partScans[index].getMask().selectRows(viewIndex, from, to);
-          reranker.rerankRange(partScans[index], view, viewIndex, from, to);
+          if (view.source() instanceof WriteBuffer buffer) {
+ byteCodeScanner.scanBuffer(partScans[index], buffer, viewIndex, from, to);
+} else {
+ reranker.rerankRange(partScans[index], view.source(), viewIndex, from, to);
+}
         }
       }
     }

@@ -178,7 +178,7 @@ class PartBoundsTest {
     segment
         .getPartBounds()
         .computeBounds(
-            query, new ByteCodes.Scratch(query.length), new float[bounds.length], bounds, 0);
+            query, new ByteCodes.Scratch(), new float[bounds.length], bounds, 0);
     return bounds;
   }
 

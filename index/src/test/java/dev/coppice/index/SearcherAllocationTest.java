@@ -18,8 +18,10 @@ class SearcherAllocationTest {
   private static final int DIMENSION = 64;
   private static final int K = 20;
 
-  /** The first search grows the buffers. A third would mean that the warm-up missed a branch. */
-  private static final int MAX_ROUND_COUNT = 2;
+  /** A blocking compilation interns its method's strings on this thread, in any search. */
+  private static final int MAX_COMPILER_BYTES = 1024;
+
+  private static final int MAX_ROUND_COUNT = 8;
 
   @Test
   void compiledSearchAllocatesOnlyItsResult() {
@@ -33,7 +35,7 @@ class SearcherAllocationTest {
     StoreFixtures.insertRows(store, blobs, 0, 3000);
     StoreFixtures.insertRows(store, sheets, 3000, 3000);
     StoreFixtures.runMaintenance(store, true);
-    StoreFixtures.insertRows(store, sheets, 6000, 50);
+    StoreFixtures.insertRows(store, sheets, 6000, 300);
     Snapshot snapshot = store.acquireSnapshot();
     List<ScanQuery> queries =
         IntStream.range(0, Searcher.MAX_QUERY_COUNT)
@@ -50,6 +52,8 @@ class SearcherAllocationTest {
       ScanResult copy = copyResult(result);
       long resultBytes = threads.getCurrentThreadAllocatedBytes() - bytesAfter;
       excessBytes = bytesAfter - bytesBefore - resultBytes;
+      // The first search grows the buffers. In a later one, the warm-up has missed a branch.
+      assertThat(round == 0 ? 0 : excessBytes).isLessThan(MAX_COMPILER_BYTES);
       assertThat(copy.neighbors()).allMatch(neighbors -> neighbors.ids().length == K);
     }
     assertThat(excessBytes).isZero();

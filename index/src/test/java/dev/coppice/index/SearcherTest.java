@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import java.util.ArrayList;
 import static dev.coppice.index.StoreFixtures.checkSearch;
 import static dev.coppice.index.StoreFixtures.insertRows;
 import static dev.coppice.index.StoreFixtures.runMaintenance;
@@ -155,6 +156,57 @@ class SearcherTest {
     float[] query = arrivals.get();
     assertThat(checkSearch(searcher, store.acquireSnapshot(), rows, new ScanQuery(query, 20)))
         .isEqualTo(100);
+  }
+
+  @Test
+  void excludesBallsBetweenClustersOutliersAndBufferedRows() {
+    var store = new PointStore(64, true, catalog);
+    Supplier<float[]> sampler = VectorFamily.BLOBS.createSampler(64, 40, SEED);
+    insertRows(store, sampler, 0, 6000);
+    runMaintenance(store, true);
+    Supplier<float[]> otherSampler = VectorFamily.BLOBS.createSampler(64, 40, ~SEED);
+    List<Row> buffered = insertRows(store, sampler, 6000, 700);
+    Row removed = insertRows(store, otherSampler, 6700, 1).getFirst();
+    store.remove(removed.id(), removed.version());
+    Snapshot snapshot = store.acquireSnapshot();
+
+    assertThat(searcher.mayHaveRowWithin(snapshot, removed.vector(), 5)).isFalse();
+    for (int index = 0; index < 50; index++) {
+      assertThat(searcher.mayHaveRowWithin(snapshot, otherSampler.get(), 5)).isFalse();
+    }
+    assertThat(buffered).allMatch(row -> searcher.mayHaveRowWithin(snapshot, row.vector(), 0));
+  }
+
+  /** Each length has other groups of byte codes, and the older snapshots still need theirs. */
+  @Test
+  void matchesLinearScanOnEverySnapshotOfAGrowingBuffer() {
+    var store = new PointStore(8, true, catalog);
+    Supplier<float[]> sampler = VectorFamily.BLOBS.createSampler(8, 3, SEED);
+    List<Row> rows = new ArrayList<>();
+    List<Snapshot> snapshots = new ArrayList<>();
+    while (rows.size() < 600) {
+      rows.addAll(insertRows(store, sampler, rows.size(), 11));
+      snapshots.add(store.acquireSnapshot());
+      for (Snapshot snapshot : List.of(snapshots.getLast(), snapshots.get(snapshots.size() / 2))) {
+        List<Row> visible = rows.subList(0, (int) snapshot.getRowCount());
+        checkSearch(searcher, snapshot, visible, new ScanQuery(sampler.get(), 20));
+      }
+    }
+  }
+
+  @Test
+  void separatesClustersThatASparseSampleMisses() {
+    var store = new PointStore(64, true, catalog, new StoreOptions(1 << 14, 1 << 14));
+    Supplier<float[]> sampler = VectorFamily.BLOBS.createSampler(64, 300, SEED);
+    insertRows(store, sampler, 0, 15_000);
+    runMaintenance(store, true);
+
+    long scannedCount = 0;
+    for (int index = 0; index < 50; index++) {
+      scannedCount += countScannedRows(store.acquireSnapshot(), new ScanQuery(sampler.get(), 20));
+    }
+
+    assertThat(scannedCount / 50).isLessThan(600);
   }
 
   @Test

@@ -44,7 +44,13 @@ final class StoreFixtures {
       Searcher searcher, Snapshot snapshot, Collection<Row> rows, ScanQuery... queries) {
     ScanResult result = searcher.search(snapshot, List.of(queries));
     for (int index = 0; index < queries.length; index++) {
-      assertMatchesLinearScan(result.neighbors().get(index), rows, queries[index]);
+      Neighbors neighbors = result.neighbors().get(index);
+      assertMatchesLinearScan(neighbors, rows, queries[index]);
+      if (neighbors.ids().length > 0) {
+        assertThat(searcher.mayHaveRowWithin(snapshot, queries[index].vector(), neighbors.squaredDistances()[0]))
+            .as("the ball through the nearest row is not excluded")
+            .isTrue();
+      }
     }
     return result.scannedRowCount();
   }

@@ -4,30 +4,38 @@ import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 
+import it.unimi.dsi.fastutil.floats.FloatArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * One byte per component for {@link #ROW_COUNT} rows. The codes need no training, so they filter
- * buffered rows, outliers and centroids, at a quarter of the memory traffic.
+ * One byte per component for any number of rows. The codes need no training and no weights, so they
+ * filter buffered rows, outliers and centroids. Immutable.
+ *
+ * <p>The components are ordered by descending variance, and divided into stages of eight. A block
+ * of rows is dropped after any stage, so a distant row costs about eight bytes.
  *
  * <p>A word holds four components of one row. The code of its component {@code j} is the integer
  * {@code word << 8 * j}, of which the lower bytes are a known fraction.
  */
 public final class ByteCodes {
-  public static final int ROW_COUNT = Long.SIZE;
+  /** The number of rows in a block. */
+  public static final int BLOCK_SIZE = 16;
+
+  static final int STAGE_COMPONENT_COUNT = 2 * Integer.BYTES;
+  static final int BLOCK_WORD_COUNT = 2 * BLOCK_SIZE;
+  private static final int HEADER_WORD_COUNT = 2 * STAGE_COMPONENT_COUNT;
 
   private static final VectorSpecies<Float> FLOATS =
-      FloatVector.SPECIES_PREFERRED.length() > ROW_COUNT / 4
+      FloatVector.SPECIES_PREFERRED.length() > BLOCK_SIZE
           ? FloatVector.SPECIES_512
           : FloatVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
   private static final int LANES = FLOATS.length();
-
-  /** Distant rows are excluded after a part of their words, which saves reading the rest. */
-  private static final int WORDS_PER_TEST = 4;
 
   /** The value of one unit in the top byte of a code. */
   private static final int STEP = 1 << 24;
@@ -41,46 +49,69 @@ public final class ByteCodes {
   /** Within this magnitude and its inverse, neither the scale nor a difference overflows. */
   private static final float MAX_MAGNITUDE = 0x1p60f;
 
-  /** The buffers of one thread for queries of one dimension. */
+  /** The buffers of one thread. */
   public static final class Scratch {
-    /** The padding stays zero. */
-    final float[] scaledQuery;
+    /** The scaled components of the query for one stage, and then the limit. */
+    final float[] operands = new float[STAGE_COMPONENT_COUNT + 1];
 
-    final float[] estimates = new float[ROW_COUNT];
+    int[] blocks = IntArrays.EMPTY_ARRAY;
+    float[] estimates = FloatArrays.EMPTY_ARRAY;
+    private long[] candidates = LongArrays.EMPTY_ARRAY;
 
-    /** Creates the buffers. */
-    public Scratch(int dimension) {
-      scaledQuery = new float[getPaddedDimension(dimension)];
+    /**
+     * Returns the result of {@link #findCandidates}: each row in the low half, and its score in the
+     * high half. Nearer rows tend to have lower scores. The caller may modify the array.
+     */
+    public long[] getCandidates() {
+      return candidates;
+    }
+
+    void ensureCapacity(int blockCount) {
+      if (blocks.length < blockCount) {
+        blocks = new int[2 * blockCount];
+        estimates = new float[blocks.length * BLOCK_SIZE];
+        candidates = new long[estimates.length];
+      }
     }
   }
 
-  private final float[] center;
+  private final int rowCount;
+  private final int dimension;
 
-  /** The word of the components from {@code 4 * index} on is at {@code index * ROW_COUNT + row}. */
+  /**
+   * Each stage has the index and the center of each of its components, and then its blocks. A block
+   * has the first word of each row, and then the second.
+   */
   private final int[] words;
 
   /** Code units per unit of a component, or 0 if the rows are too large to encode. */
   private final float scale;
 
-  /** Encodes up to {@link #ROW_COUNT} row-major vectors. Copies of the last one fill the group. */
+  private final double maxCodeError;
+
+  /** Encodes one or more row-major vectors. Copies of the last one fill its block. */
   public ByteCodes(float[] vectors, int dimension) {
-    float[] rows = Arrays.copyOf(vectors, ROW_COUNT * dimension);
-    for (int offset = vectors.length; offset < rows.length; offset += dimension) {
-      System.arraycopy(vectors, vectors.length - dimension, rows, offset, dimension);
-    }
-    center = new float[dimension];
-    float[] minima = new float[dimension];
-    float[] maxima = new float[dimension];
-    System.arraycopy(rows, 0, minima, 0, dimension);
-    System.arraycopy(rows, 0, maxima, 0, dimension);
+    this.dimension = dimension;
+    rowCount = vectors.length / dimension;
+    maxCodeError = Math.sqrt(dimension) * MAX_COMPONENT_ERROR;
+    float[] first = Arrays.copyOf(vectors, dimension);
+    float[] minima = first.clone();
+    float[] maxima = first.clone();
+    float[] sums = new float[dimension];
+    float[] squareSums = new float[dimension];
     float[] vector = new float[dimension];
-    for (int row = 1; row < ROW_COUNT; row++) {
-      System.arraycopy(rows, row * dimension, vector, 0, dimension);
+    for (int offset = 0; offset < vectors.length; offset += dimension) {
+      System.arraycopy(vectors, offset, vector, 0, dimension);
       for (int index = 0; index < dimension; index++) {
         minima[index] = Math.min(minima[index], vector[index]);
         maxima[index] = Math.max(maxima[index], vector[index]);
+        float difference = vector[index] - first[index];
+        sums[index] += difference;
+        squareSums[index] += difference * difference;
       }
     }
+    float[] center = new float[dimension];
+    long[] order = new long[dimension];
     double maxDeviation = 1 / MAX_MAGNITUDE;
     float magnitude = 0;
     for (int index = 0; index < dimension; index++) {
@@ -89,67 +120,105 @@ public final class ByteCodes {
       maxDeviation =
           Math.max(maxDeviation, Math.max(maxima[index] - middle, middle - minima[index]));
       magnitude = Math.max(magnitude, Math.max(maxima[index], -minima[index]));
+      // The order affects only speed, so overflow does no harm.
+      float spread = squareSums[index] - sums[index] * sums[index] / rowCount;
+      order[index] = (long) ~Float.floatToIntBits(spread) << 32 | index;
     }
+    Arrays.sort(order);
     scale = magnitude > MAX_MAGNITUDE ? 0 : (float) (MAX_CODE / maxDeviation);
-    words = new int[getPaddedDimension(dimension) / Integer.BYTES * ROW_COUNT];
-    for (int index = dimension - 1; index >= 0; index--) {
-      encodeComponent(rows, index);
+    words = new int[Math.ceilDiv(dimension, STAGE_COMPONENT_COUNT) * getStageWordCount()];
+    for (int field = dimension - 1; field >= 0; field--) {
+      encodeComponent(vectors, field, (int) order[field], center[(int) order[field]]);
     }
   }
 
-  static int getPaddedDimension(int dimension) {
-    return Math.ceilDiv(dimension, Integer.BYTES) * Integer.BYTES;
-  }
-
-  /** Requires that the later components of the same words are encoded. */
-  private void encodeComponent(float[] rows, int index) {
-    int shift = Byte.SIZE * (index % Integer.BYTES);
-    int firstWord = index / Integer.BYTES * ROW_COUNT;
-    double middle = center[index];
-    for (int row = 0; row < ROW_COUNT; row++) {
-      int word = words[firstWord + row];
-      int code = (int) ((rows[row * center.length + index] - middle) * scale);
-      int topByte = (code - (word << shift) + STEP / 2) & -STEP;
-      words[firstWord + row] = word | topByte >>> shift;
+  /** Requires that the later fields of the same words are encoded. */
+  private void encodeComponent(float[] vectors, int field, int index, float center) {
+    int header = field / STAGE_COMPONENT_COUNT * getStageWordCount();
+    int position = field % STAGE_COMPONENT_COUNT;
+    words[header + 2 * position] = index;
+    words[header + 2 * position + 1] = Float.floatToRawIntBits(center);
+    int firstWord = header + HEADER_WORD_COUNT + position / Integer.BYTES * BLOCK_SIZE;
+    int shift = Byte.SIZE * (position % Integer.BYTES);
+    for (int row = 0; row < getBlockCount() * BLOCK_SIZE; row++) {
+      int offset = firstWord + (row & -BLOCK_SIZE) + row;
+      float component = vectors[Math.min(row, rowCount - 1) * dimension + index];
+      int code = (int) (((double) component - center) * scale);
+      words[offset] |= ((code - (words[offset] << shift) + STEP / 2) & -STEP) >>> shift;
     }
   }
 
-  /** Returns a bit for each row, which is set if the row may lie within the radius. */
-  public long findCandidates(float[] query, double squaredRadius, Scratch scratch) {
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  private int getBlockCount() {
+    return (rowCount + BLOCK_SIZE - 1) / BLOCK_SIZE;
+  }
+
+  private int getStageWordCount() {
+    return HEADER_WORD_COUNT + getBlockCount() * BLOCK_WORD_COUNT;
+  }
+
+  /**
+   * Writes the rows that may lie within the radius to {@link Scratch#getCandidates}, ascending, and
+   * returns their number.
+   */
+  public int findCandidates(float[] query, double squaredRadius, Scratch scratch) {
+    int maxScore = getMaxScore(squaredRadius);
+    int blockCount = findNearBlocks(query, Float.intBitsToFloat(maxScore), scratch);
+    int count = 0;
+    for (int position = 0; position < blockCount; position++) {
+      int firstRow = scratch.blocks[position] * BLOCK_SIZE;
+      for (int row = firstRow; row < Math.min(rowCount, firstRow + BLOCK_SIZE); row++) {
+        int score = Float.floatToRawIntBits(scratch.estimates[row]);
+        scratch.candidates[count] = (long) score << 32 | row;
+        count += (score - maxScore - 1) >>> 31;
+      }
+    }
+    return count;
+  }
+
+  /** Returns the highest score of a row within the radius: the bits of a float32 estimate. */
+  public int getMaxScore(double squaredRadius) {
     if (scale == 0) {
-      return -1;
+      return 0;
     }
-    scaleQuery(query, scratch.scaledQuery);
-    double radius = Math.sqrt(squaredRadius) * scale * (1 + 0x1p-20) + getMaxCodeError();
-    return estimateRows(
-        scratch, words, FloatKernels.getMaxEstimate(radius * radius, scratch.scaledQuery.length));
+    double radius = Math.sqrt(squaredRadius) * scale * (1 + 0x1p-20) + maxCodeError;
+    return Float.floatToRawIntBits(FloatKernels.getMaxEstimate(radius * radius, dimension));
   }
 
   /** Returns the most that the codes can add to the distance of a row. It may be infinite. */
   public double getMaxError() {
-    return getMaxCodeError() / scale;
+    return maxCodeError / scale;
   }
 
   /**
-   * Writes a lower bound on the squared distance of each of the first {@code count} rows to {@code
-   * target}, from {@code offset} on. {@link #getMaxError} must be finite.
+   * Writes a lower bound on the squared distance of each row to {@code target}, from {@code offset}
+   * on, and fills the last block. {@link #getMaxError} must be finite.
    */
-  public void computeLowerBounds(
-      float[] query, Scratch scratch, float[] target, int offset, int count) {
-    scaleQuery(query, scratch.scaledQuery);
-    estimateRows(scratch, words, Float.POSITIVE_INFINITY);
-    double relativeError = FloatKernels.getRelativeError(scratch.scaledQuery.length);
+  public void computeLowerBounds(float[] query, Scratch scratch, float[] target, int offset) {
+    int blockCount = findNearBlocks(query, Float.POSITIVE_INFINITY, scratch);
     estimateLowerBounds(
         scratch.estimates,
-        (float) (1 - relativeError - 0x1p-20),
-        (float) (getMaxCodeError() * (1 + 0x1p-20)),
-        (float) ((1 - 0x1p-19) / scale));
-    System.arraycopy(scratch.estimates, 0, target, offset, count);
+        blockCount * BLOCK_SIZE,
+        (float) (1 - FloatKernels.getRelativeError(dimension) - 0x1p-20),
+        (float) (maxCodeError * (1 + 0x1p-20)),
+        (float) ((1 - 0x1p-19) / scale),
+        target,
+        offset);
   }
 
-  /** Converts squared distances in code units to lower bounds in real units, in place. */
-  static void estimateLowerBounds(float[] estimates, float factor, float codeError, float unit) {
-    for (int row = 0; row < ROW_COUNT; row += LANES) {
+  /** Converts squared distances in code units to lower bounds in real units. */
+  static void estimateLowerBounds(
+      float[] estimates,
+      int count,
+      float factor,
+      float codeError,
+      float unit,
+      float[] target,
+      int offset) {
+    for (int row = 0; row < count; row += LANES) {
       FloatVector distances =
           FloatVector.fromArray(FLOATS, estimates, row)
               .min(Float.MAX_VALUE)
@@ -158,68 +227,86 @@ public final class ByteCodes {
               .sub(codeError)
               .max(0)
               .mul(unit);
-      distances.mul(distances).intoArray(estimates, row);
-    }
-  }
-
-  private double getMaxCodeError() {
-    return Math.sqrt(center.length) * MAX_COMPONENT_ERROR;
-  }
-
-  private void scaleQuery(float[] query, float[] scaledQuery) {
-    for (int index = 0; index < center.length; index++) {
-      scaledQuery[index] = (query[index] - center[index]) * scale;
+      distances.mul(distances).intoArray(target, offset + row);
     }
   }
 
   /**
-   * Returns the rows whose float32 squared distance in code units is within the limit, and leaves
-   * their distances in {@code scratch}.
+   * Finds the blocks with a row whose float32 squared distance in code units is within the limit,
+   * and returns their number. It leaves them and those distances in {@code scratch}.
    */
-  static long estimateRows(Scratch scratch, int[] words, float maxEstimate) {
-    float[] scaledQuery = scratch.scaledQuery;
-    long mask = 0;
-    for (int row = 0; row < ROW_COUNT; row += 4 * LANES) {
-      FloatVector sums0 = FloatVector.zero(FLOATS);
-      FloatVector sums1 = sums0;
-      FloatVector sums2 = sums0;
-      FloatVector sums3 = sums0;
-      for (int group = 0; group < scaledQuery.length / Integer.BYTES; group++) {
-        int offset = group * ROW_COUNT + row;
-        IntVector words0 = IntVector.fromArray(INTS, words, offset);
-        IntVector words1 = IntVector.fromArray(INTS, words, offset + LANES);
-        IntVector words2 = IntVector.fromArray(INTS, words, offset + 2 * LANES);
-        IntVector words3 = IntVector.fromArray(INTS, words, offset + 3 * LANES);
-        for (int index = 0; index < Integer.BYTES; index++) {
-          FloatVector component =
-              FloatVector.broadcast(FLOATS, scaledQuery[group * Integer.BYTES + index]);
-          FloatVector difference = component.sub(words0.convert(I2F, 0));
-          sums0 = difference.mul(difference).add(sums0);
-          difference = component.sub(words1.convert(I2F, 0));
-          sums1 = difference.mul(difference).add(sums1);
-          difference = component.sub(words2.convert(I2F, 0));
-          sums2 = difference.mul(difference).add(sums2);
-          difference = component.sub(words3.convert(I2F, 0));
-          sums3 = difference.mul(difference).add(sums3);
-          words0 = words0.lanewise(LSHL, Byte.SIZE);
-          words1 = words1.lanewise(LSHL, Byte.SIZE);
-          words2 = words2.lanewise(LSHL, Byte.SIZE);
-          words3 = words3.lanewise(LSHL, Byte.SIZE);
-        }
-        if (group % WORDS_PER_TEST == WORDS_PER_TEST - 1
-            && !sums0.min(sums1).min(sums2.min(sums3)).compare(LE, maxEstimate).anyTrue()) {
-          break;
-        }
-      }
-      sums0.intoArray(scratch.estimates, row);
-      sums1.intoArray(scratch.estimates, row + LANES);
-      sums2.intoArray(scratch.estimates, row + 2 * LANES);
-      sums3.intoArray(scratch.estimates, row + 3 * LANES);
-      mask |= sums0.compare(LE, maxEstimate).toLong() << row;
-      mask |= sums1.compare(LE, maxEstimate).toLong() << (row + LANES);
-      mask |= sums2.compare(LE, maxEstimate).toLong() << (row + 2 * LANES);
-      mask |= sums3.compare(LE, maxEstimate).toLong() << (row + 3 * LANES);
+  private int findNearBlocks(float[] query, float maxEstimate, Scratch scratch) {
+    int count = getBlockCount();
+    scratch.ensureCapacity(count);
+    for (int block = 0; block < count; block++) {
+      scratch.blocks[block] = block;
     }
-    return mask;
+    Arrays.fill(scratch.estimates, 0, count * BLOCK_SIZE, 0);
+    float[] operands = scratch.operands;
+    operands[STAGE_COMPONENT_COUNT] = maxEstimate;
+    int header = 0;
+    for (int field = 0;
+        field < dimension && count > 0 && scale != 0;
+        field += STAGE_COMPONENT_COUNT) {
+      for (int position = 0; position < STAGE_COMPONENT_COUNT; position++) {
+        float center = Float.intBitsToFloat(words[header + 2 * position + 1]);
+        operands[position] =
+            field + position < dimension
+                ? (query[words[header + 2 * position]] - center) * scale
+                : 0;
+      }
+      count = estimateStage(words, header + HEADER_WORD_COUNT, count, scratch);
+      header += getStageWordCount();
+    }
+    return count;
+  }
+
+  /** Adds one stage to the estimates of the first blocks, and retains those within the limit. */
+  static int estimateStage(int[] words, int stageOffset, int blockCount, Scratch scratch) {
+    float[] operands = scratch.operands;
+    var component0 = FloatVector.broadcast(FLOATS, operands[0]);
+    var component1 = FloatVector.broadcast(FLOATS, operands[1]);
+    var component2 = FloatVector.broadcast(FLOATS, operands[2]);
+    var component3 = FloatVector.broadcast(FLOATS, operands[3]);
+    var component4 = FloatVector.broadcast(FLOATS, operands[4]);
+    var component5 = FloatVector.broadcast(FLOATS, operands[5]);
+    var component6 = FloatVector.broadcast(FLOATS, operands[6]);
+    var component7 = FloatVector.broadcast(FLOATS, operands[7]);
+    var limits = FloatVector.broadcast(FLOATS, operands[STAGE_COMPONENT_COUNT]);
+    int[] blocks = scratch.blocks;
+    float[] estimates = scratch.estimates;
+    int count = 0;
+    // Not a counted loop: C2 would split that in three, which costs more than it saves here.
+    for (int position = 0; (position ^ blockCount) != 0; position++) {
+      int block = blocks[position];
+      long mask = 0;
+      for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
+        int offset = stageOffset + block * BLOCK_WORD_COUNT + lane;
+        IntVector word = IntVector.fromArray(INTS, words, offset);
+        FloatVector gap = component0.sub(word.convert(I2F, 0));
+        FloatVector first =
+            gap.mul(gap).add(FloatVector.fromArray(FLOATS, estimates, block * BLOCK_SIZE + lane));
+        gap = component1.sub(word.lanewise(LSHL, 8).convert(I2F, 0));
+        first = gap.mul(gap).add(first);
+        gap = component2.sub(word.lanewise(LSHL, 16).convert(I2F, 0));
+        first = gap.mul(gap).add(first);
+        gap = component3.sub(word.lanewise(LSHL, 24).convert(I2F, 0));
+        first = gap.mul(gap).add(first);
+        word = IntVector.fromArray(INTS, words, offset + BLOCK_SIZE);
+        gap = component4.sub(word.convert(I2F, 0));
+        FloatVector second = gap.mul(gap);
+        gap = component5.sub(word.lanewise(LSHL, 8).convert(I2F, 0));
+        second = gap.mul(gap).add(second);
+        gap = component6.sub(word.lanewise(LSHL, 16).convert(I2F, 0));
+        second = gap.mul(gap).add(second);
+        gap = component7.sub(word.lanewise(LSHL, 24).convert(I2F, 0));
+        FloatVector sums = gap.mul(gap).add(second).add(first);
+        sums.intoArray(estimates, block * BLOCK_SIZE + lane);
+        mask |= sums.compare(LE, limits).toLong();
+      }
+      blocks[count] = block;
+      count += (int) (-mask >>> 63);
+    }
+    return count;
   }
 }

@@ -51,8 +51,8 @@ public final class KernelWarmUp {
   private final CheckedChunks[] wordBlocks = new CheckedChunks[MAX_WORD_COUNT + 1];
 
   private final float[] query;
-  private final ByteCodes.Scratch byteScratch;
-  private final int[] byteCodeWords;
+  private final ByteCodes.Scratch byteScratch = new ByteCodes.Scratch();
+  private final int[] byteCodeWords = new int[ByteCodes.BLOCK_WORD_COUNT];
   private final float[] matrix;
   private final float[] results = new float[MAX_COLUMN_COUNT];
   private final int[] terms = new int[MAX_WORD_COUNT * TERM_STRIDE];
@@ -75,9 +75,7 @@ public final class KernelWarmUp {
     vectors = createChunk(mapping, dimension * Float.BYTES);
     Arrays.setAll(wordBlocks, wordCount -> createChunk(mapping, wordCount * WORD_BYTES));
     query = new float[dimension];
-    byteScratch = new ByteCodes.Scratch(dimension);
-    byteCodeWords =
-        new int[ByteCodes.getPaddedDimension(dimension) / Integer.BYTES * ByteCodes.ROW_COUNT];
+    byteScratch.ensureCapacity(BLOCK_COUNT);
     matrix = new float[BLOCK_COUNT * Math.max(dimension, MAX_COLUMN_COUNT)];
     for (int index = 0; index < randomScores.length; index++) {
       randomScores[index] = (short) random.nextInt();
@@ -129,8 +127,9 @@ public final class KernelWarmUp {
             () ->
                 PartKernels.estimateBounds(
                     results, 0, query.length, partRadii, supports, 0, 0, results),
-            () -> ByteCodes.estimateLowerBounds(byteScratch.estimates, 1, 0, 1),
-            () -> ByteCodes.estimateRows(byteScratch, byteCodeWords, random.nextInt(-1, 1)),
+            () -> PartKernels.findNearest(matrix, matrix, 0, random.nextInt(300), 0),
+() -> ByteCodes.estimateLowerBounds(byteScratch.estimates, drawCount() * ByteCodes.BLOCK_SIZE, 1, 0, 1, results, 0),
+            () -> ByteCodes.estimateStage(byteCodeWords, 0, drawCount(), byteScratch),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->
                 FloatKernels.combineRows(

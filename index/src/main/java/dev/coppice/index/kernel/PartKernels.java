@@ -1,5 +1,8 @@
 package dev.coppice.index.kernel;
 
+import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.GE;
+import java.util.stream.IntStream;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 
 import jdk.incubator.vector.FloatVector;
@@ -15,6 +18,7 @@ public final class PartKernels {
   private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
   private static final int LANES = FLOATS.length();
+  private static final int[] LANE_INDEXES = IntStream.range(0, LANES).toArray();
 
   /** Covers the float32 rounding of {@link #estimateBounds}. */
   private static final double MARGIN = 0x1p-20;
@@ -24,9 +28,36 @@ public final class PartKernels {
 
   private PartKernels() {}
 
-  /** Rounds up to whole vectors. */
+  /** Rounds up to whole vectors and whole blocks of {@link ByteCodes}. */
   public static int padCount(int count) {
-    return Math.ceilDiv(count, LANES) * LANES;
+    int unit = Math.max(LANES, ByteCodes.BLOCK_SIZE);
+    return (count + unit - 1) & -unit;
+  }
+
+  /**
+   * Returns the index in {@code [from, to)} of the lowest of the non-negative {@code distances}
+   * whose bound is at most {@code maxBound}, or -1. It ignores the low bits of a distance. A bound of {@link Float#NaN} never is. The arrays
+   * must extend to a whole number of vectors after {@code from}.
+   */
+  public static int findNearest(float[] distances, float[] bounds, int from, int to, float maxBound) {
+    // The bits of a float compare with those of a non-negative one as their values do.
+    int maxBits = Float.floatToRawIntBits(maxBound);
+    int indexMask = -1 >>> Integer.numberOfLeadingZeros(to | 1);
+    IntVector minKeys = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    for (int index = from; index < to; index += LANES) {
+      IntVector indexes = IntVector.fromArray(INTS, LANE_INDEXES, 0).add(index);
+      IntVector boundBits = FloatVector.fromArray(FLOATS, bounds, index).reinterpretAsInts();
+      minKeys =
+          FloatVector.fromArray(FLOATS, distances, index)
+              .reinterpretAsInts()
+              .and(~indexMask)
+              .or(indexes)
+              .blend(Integer.MAX_VALUE, boundBits.compare(GT, maxBits))
+              .blend(Integer.MAX_VALUE, indexes.compare(GE, to))
+              .min(minKeys);
+    }
+    int minKey = IntVector.broadcast(INTS, Integer.MAX_VALUE).min(minKeys).reduceLanes(VectorOperators.MIN);
+    return minKey == Integer.MAX_VALUE ? -1 : minKey & indexMask;
   }
 
   /**

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * SupportTable}). Immutable.
  */
 public final class PartBounds {
-  /** The byte codes of a group take as much memory as 17 centroids, and more instructions. */
-  private static final int MIN_CODED_PART_COUNT = 32;
+  /** The centroids of so many parts share the scale of their byte codes. */
+  private static final int GROUP_SIZE = 128;
+
+  /** For fewer centroids, the stages of byte codes cost more than the bytes that they save. */
+  private static final int MIN_CODED_PART_COUNT = 24;
 
   /** Codes with more error than this fraction of the median radius would weaken the bounds. */
   private static final double MAX_RELATIVE_CODE_ERROR = 0.125;
@@ -23,7 +26,7 @@ public final class PartBounds {
   private final float[] centroids;
   private final float[] radii;
 
-  /** By group of {@link ByteCodes#ROW_COUNT} parts: the codes of its centroids, if they suffice. */
+  /** By group of parts: the codes of its centroids, if they suffice. */
   private final @Nullable ByteCodes[] centroidCodes;
 
   /** By pivot and part, with padded rows. Without a table it has one row that bounds nothing. */
@@ -41,8 +44,8 @@ public final class PartBounds {
       System.arraycopy(model.featureMap().centroid(), 0, centroids, part * dimension, dimension);
       radii[part] = Math.nextUp((float) model.radius());
     }
-    centroidCodes = new ByteCodes[Math.ceilDiv(partCount, ByteCodes.ROW_COUNT)];
-    Arrays.setAll(centroidCodes, group -> encodeCentroids(group * ByteCodes.ROW_COUNT, dimension));
+    centroidCodes = new ByteCodes[Math.ceilDiv(partCount, GROUP_SIZE)];
+    Arrays.setAll(centroidCodes, group -> encodeCentroids(group * GROUP_SIZE, dimension));
     int storedPivotCount = supportWords.length / Math.max(1, partCount);
     if (storedPivotCount > partCount || storedPivotCount * partCount != supportWords.length) {
       throw new IllegalArgumentException(
@@ -78,13 +81,13 @@ public final class PartBounds {
       return Float.POSITIVE_INFINITY;
     }
     for (int group = 0; group < centroidCodes.length; group++) {
-      int from = group * ByteCodes.ROW_COUNT;
-      int to = Math.min(partCount, from + ByteCodes.ROW_COUNT);
+      int from = group * GROUP_SIZE;
+      int to = Math.min(partCount, from + GROUP_SIZE);
       ByteCodes codes = centroidCodes[group];
       if (codes == null) {
         PartKernels.estimateRowDistances(query, centroids, from, to, centroidDistances, offset);
       } else {
-        codes.computeLowerBounds(query, scratch, centroidDistances, offset + from, to - from);
+        codes.computeLowerBounds(query, scratch, centroidDistances, offset + from);
       }
     }
     int pivot = findMinimum(centroidDistances, offset, offset + pivotCount) - offset;
@@ -106,15 +109,11 @@ public final class PartBounds {
 
   /** Returns the index of the lowest of the non-negative {@code values[from..to)}. */
   private static int findMinimum(float[] values, int from, int to) {
-    long minKey = Long.MAX_VALUE;
-    for (int index = from; index < to; index++) {
-      minKey = Math.min(minKey, (long) Float.floatToRawIntBits(values[index]) << 32 | index);
-    }
-    return (int) minKey;
+    return PartKernels.findNearest(values, values, from, to, Float.POSITIVE_INFINITY);
   }
 
   private @Nullable ByteCodes encodeCentroids(int from, int dimension) {
-    int to = Math.min(partCount, from + ByteCodes.ROW_COUNT);
+    int to = Math.min(partCount, from + GROUP_SIZE);
     if (to - from < MIN_CODED_PART_COUNT) {
       return null;
     }

@@ -32,6 +32,14 @@ final class Partitioner {
 
   private static final int MAX_GRAPH_SAMPLE_COUNT = 6400;
 
+  /**
+   * A graph samples at least one row for this many that a part can hold. The sample of a small group
+   * is therefore dense, and resolves the clusters that an earlier one has missed.
+   */
+  private static final int ROWS_PER_MIN_GRAPH_SAMPLE = 32;
+
+  private static final int MIN_RESAMPLED_CLUSTER_COUNT = 8;
+
   /** Each round on the pool of outliers starts this much deeper. */
   private static final int DEPTH_PER_ROUND = 3;
 
@@ -50,6 +58,7 @@ final class Partitioner {
   private final VectorSource source;
   private final int dimension;
   private final int maxPartRowCount;
+  private final int minGraphSampleCount;
   private final SplittableRandom random = new SplittableRandom(0);
   private final List<int[]> parts = new ArrayList<>();
   private final IntArrayList outliers;
@@ -60,6 +69,7 @@ final class Partitioner {
     this.source = source;
     this.dimension = dimension;
     maxPartRowCount = getMaxPartRowCount(dimension);
+    minGraphSampleCount = Math.max(SAMPLE_COUNT, maxPartRowCount / ROWS_PER_MIN_GRAPH_SAMPLE);
     vector = new float[dimension];
   }
 
@@ -94,8 +104,8 @@ final class Partitioner {
       return;
     }
     boolean triesGraph =
-        depth < MAX_DEPTH && rows.length >= SAMPLE_COUNT && rows.length <= maxGraphRowCount;
-    if (triesGraph && tryDivideByClusters(rows, depth)) {
+        depth < MAX_DEPTH && rows.length <= maxGraphRowCount;
+    if (triesGraph && tryDivideByClusters(rows, depth, minGraphSampleCount)) {
       return;
     }
     if (isTooLarge || rows.length >= 4 * MIN_PART_ROW_COUNT) {
@@ -126,10 +136,9 @@ final class Partitioner {
     return true;
   }
 
-  private boolean tryDivideByClusters(int[] rows, int depth) {
-    int sampleCount =
-        Math.clamp(rows.length / ROWS_PER_GRAPH_SAMPLE, SAMPLE_COUNT, MAX_GRAPH_SAMPLE_COUNT);
-    var clusters = new SampledClusters(sampleVectors(rows, sampleCount), dimension);
+  private boolean tryDivideByClusters(int[] rows, int depth, int minSampleCount) {
+    int sampleCount = Math.min(Math.max(rows.length / ROWS_PER_GRAPH_SAMPLE, minSampleCount), Math.min(rows.length, MAX_GRAPH_SAMPLE_COUNT));
+    var clusters = new SampledClusters(sampleVectors(rows, sampleCount), dimension, MIN_CLUSTER_ROW_COUNT * sampleCount / rows.length);
     if (clusters.getCount() < 2) {
       return false;
     }
@@ -137,15 +146,22 @@ final class Partitioner {
     if (groups.stream().anyMatch(group -> rows.length - group.size() < MIN_CLUSTER_ROW_COUNT)) {
       return false;
     }
-    int maxGraphRowCount = rows.length / 5 * 4;
-    for (IntArrayList group : groups.subList(0, clusters.getCount())) {
-      if (group.size() >= MIN_CLUSTER_ROW_COUNT && group.size() < MIN_PART_ROW_COUNT) {
-        addWithoutOutliers(group.toIntArray());
+    for (int cluster = 0; cluster < groups.size(); cluster++) {
+      int[] group = groups.get(cluster).toIntArray();
+      if (group.length > rows.length / 5 * 4
+          && clusters.getCount() >= MIN_RESAMPLED_CLUSTER_COUNT
+          && sampleCount < Math.min(group.length, MAX_GRAPH_SAMPLE_COUNT)) {
+        // Where a sample has found many clusters, the rest probably holds smaller ones.
+        if (tryDivideByClusters(group, depth + 1, 4 * sampleCount)) {
+          continue;
+        }
+      }
+      if (cluster < clusters.getCount() && group.length >= MIN_CLUSTER_ROW_COUNT && group.length < MIN_PART_ROW_COUNT) {
+        addWithoutOutliers(group);
       } else {
-        divideOrPoolRows(group.toIntArray(), depth, maxGraphRowCount);
+        divideOrPoolRows(group, depth, rows.length / 5 * 4);
       }
     }
-    divideOrPoolRows(groups.getLast().toIntArray(), depth, maxGraphRowCount);
     return true;
   }
 

@@ -19,6 +19,12 @@ final class SampledClusters {
   private static final int REFERENCE_RANK = 2;
   private static final int MIN_COMPONENT_SIZE = 4;
 
+  /**
+   * A wide component absorbs none whose squared edges are this much shorter. Outliers and thinly
+   * sampled clusters form such a component, which overlaps every cluster.
+   */
+  private static final float MAX_DENSITY_RATIO = 4;
+
   /** Components overlap if their squared distance is below this multiple of their two variances. */
   private static final float MIN_SEPARATION = 1;
 
@@ -36,16 +42,30 @@ final class SampledClusters {
   private final float[] centerColumns;
   private final float[] centerSquaredNorms;
   private final float[] variances;
+
+  /** By component: the mean squared length of its rows' third edges. */
+  private final float[] spacings;
+
   private final int[] clustersByComponent;
   private final int clusterCount;
+  
   private final float[] dots;
 
-  /** Finds the clusters of the row-major {@code sample}, which it centers in place. */
-  SampledClusters(float[] sample, int dimension) {
+  /**
+   * Finds the clusters of the row-major {@code sample}, which it centers in place.
+   *
+   * @param minRowCount the fewest sampled rows of a cluster
+   */
+  SampledClusters(float[] sample, int dimension, int minRowCount) {
     this.dimension = dimension;
     origin = Matrices.centerRows(sample, dimension);
+    NearestEdges edges = findEdges(sample);
+    
     List<IntList> components =
-        findComponents(sample).stream().filter(rows -> rows.size() >= MIN_COMPONENT_SIZE).toList();
+        edges.findComponents().stream()
+            .filter(rows -> rows.size() >= Math.max(MIN_COMPONENT_SIZE, minRowCount))
+            .toList();
+    spacings = new float[components.size()];
     float[] centers = new float[components.size() * dimension];
     variances = new float[components.size()];
     centerSquaredNorms = new float[components.size()];
@@ -55,6 +75,7 @@ final class SampledClusters {
       for (int index = 0; index < rows.size(); index++) {
         System.arraycopy(
             sample, rows.getInt(index) * dimension, members, index * dimension, dimension);
+        spacings[component] += edges.getReferenceLength(rows.getInt(index)) / rows.size();
       }
       float[] center = Matrices.centerRows(members, dimension);
       System.arraycopy(center, 0, centers, component * dimension, dimension);
@@ -98,7 +119,7 @@ final class SampledClusters {
     return cluster;
   }
 
-  private List<IntList> findComponents(float[] sample) {
+  private NearestEdges findEdges(float[] sample) {
     int rowCount = sample.length / dimension;
     var edges = new NearestEdges(rowCount);
     float[] squaredNorms = new float[rowCount];
@@ -119,7 +140,7 @@ final class SampledClusters {
         }
       }
     }
-    return edges.findComponents();
+    return edges;
   }
 
   private List<IntList> mergeOverlappingComponents(float[] centers) {
@@ -127,8 +148,15 @@ final class SampledClusters {
     for (int first = 0; first < variances.length; first++) {
       float[] center = Arrays.copyOfRange(centers, first * dimension, (first + 1) * dimension);
       for (int second = 0; second < first; second++) {
+        boolean hasSimilarDensity =
+            Math.max(spacings[first], spacings[second])
+                < MAX_DENSITY_RATIO * Math.min(spacings[first], spacings[second]);
+        float varianceSum =
+            hasSimilarDensity
+                ? variances[first] + variances[second]
+                : 2 * Math.min(variances[first], variances[second]);
         if (FloatKernels.estimateSquaredDistance(center, centers, second * dimension)
-            < MIN_SEPARATION * (variances[first] + variances[second])) {
+            < MIN_SEPARATION * varianceSum) {
           sets.unite(first, second);
         }
       }
@@ -166,14 +194,15 @@ final class SampledClusters {
       neighbors[index] = neighbor;
     }
 
+    float getReferenceLength(int row) {
+      return squaredLengths[row * NEIGHBOR_COUNT + REFERENCE_RANK];
+    }
+
     List<IntList> findComponents() {
       var sets = new DisjointSets(neighbors.length / NEIGHBOR_COUNT);
       for (int edge = 0; edge < neighbors.length; edge++) {
         int row = edge / NEIGHBOR_COUNT;
-        float reference =
-            Math.min(
-                squaredLengths[row * NEIGHBOR_COUNT + REFERENCE_RANK],
-                squaredLengths[neighbors[edge] * NEIGHBOR_COUNT + REFERENCE_RANK]);
+        float reference = Math.min(getReferenceLength(row), getReferenceLength(neighbors[edge]));
         if (squaredLengths[edge] <= MAX_EDGE_RATIO * reference) {
           sets.unite(row, neighbors[edge]);
         }

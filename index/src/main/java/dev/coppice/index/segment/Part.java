@@ -1,5 +1,7 @@
 package dev.coppice.index.segment;
 
+import org.jspecify.annotations.Nullable;
+import dev.coppice.index.kernel.ByteCodes;
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 
 import dev.coppice.index.kernel.CheckedChunks;
@@ -13,9 +15,10 @@ import java.lang.foreign.MemorySegment;
  * @param isSortedTie whether the vectors are identical and the unsigned ids ascend
  * @param boxes a copy on the heap, which takes at most one byte per row and needs no checksums
  * @param codes by stage; each has one chunk per block
+ * @param byteCodes on the heap; null unless {@link WideParts} has chosen the part
  */
 public record Part(
-    PartModel model, int firstRow, boolean isSortedTie, short[] boxes, CheckedChunks[] codes) {
+    PartModel model, int firstRow, int rowCount, boolean isSortedTie, short[] boxes, CheckedChunks[] codes, @Nullable ByteCodes byteCodes) {
   /** Creates a part from intact data. */
   static Part create(
       PartModel model,
@@ -33,6 +36,10 @@ public record Part(
       codes[stage] = new CheckedChunks(codeData.asSlice(offset, stageBytes), blockBytes);
       offset += stageBytes;
     }
-    return new Part(model, firstRow, isSortedTie, boxes, codes);
+    return new Part(model, firstRow, model.rowCount(), isSortedTie, boxes, codes, null);
+  }
+
+  Part withByteCodes(ByteCodes newByteCodes) {
+    return new Part(model, firstRow, rowCount, isSortedTie, boxes, codes, newByteCodes);
   }
 }

@@ -23,9 +23,9 @@ public final class Segment implements RowSource {
   private final KeySection keys;
   private final @Nullable PayloadSection payloads;
   private final IdIndex idIndex;
-  private final List<Part> parts;
+  private final Part[] parts;
   private final PartBounds partBounds;
-  private final WideParts wideParts;
+  
 
   /** Parses a file that passed {@link #checkFile}, or that this process just wrote. */
   public Segment(long fileId, MemorySegment file) {
@@ -48,15 +48,15 @@ public final class Segment implements RowSource {
     payloads =
         table.hasSection(SectionType.PAYLOADS) ? new PayloadSection(table, keys, rowCount) : null;
     idIndex = new IdIndex(table, header.ids(), rowCount);
-    parts = (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
+    List<Part> storedParts = (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
     int[] supports =
         table.hasSection(SectionType.SUPPORTS)
             ? table.getSection(SectionType.SUPPORTS).toArray(FileLayouts.INT)
             : new int[0];
-    List<PartModel> models = parts.stream().map(Part::model).toList();
+    List<PartModel> models = storedParts.stream().map(Part::model).toList();
     partBounds = new PartBounds(models, dimension, supports);
-    wideParts = new WideParts(models, dimension);
-    partCount = parts.size();
+    parts = WideParts.addByteCodes(storedParts, vectors, dimension).toArray(Part[]::new);
+    partCount = parts.length;
   }
 
   /**
@@ -108,12 +108,7 @@ public final class Segment implements RowSource {
 
   /** Returns one part. */
   public Part getPart(int index) {
-    return parts.get(index);
-  }
-
-  /** Returns the byte codes of the widest parts. */
-  public WideParts getWideParts() {
-    return wideParts;
+    return parts[index];
   }
 
   /** Returns the bounds of all parts. A query that misses the segment reads only these. */

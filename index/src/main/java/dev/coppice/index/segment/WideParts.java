@@ -2,50 +2,56 @@ package dev.coppice.index.segment;
 
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.part.PartModel;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Caches {@link ByteCodes} for the widest parts of a segment. Those hold outliers, or a few rows of
+ * Gives {@link ByteCodes} to the widest parts of a segment. Those hold outliers, or a few rows of
  * each cluster, so no bound excludes them and nearly every query reads them, although it is far
  * from their rows. Byte codes need no weights, and exclude a distant row by its first components.
  */
-public final class WideParts {
+final class WideParts {
   /** The codes take at most one byte of heap for this many components of the segment. */
   private static final int COMPONENTS_PER_CODE_BYTE = 8;
 
   /** The limit for a small segment, all of whose parts may be wide. */
   private static final int MIN_CODE_BYTES = 1 << 18;
 
-  /**
-   * By part and group of rows; null for other parts. Threads that race for codes build equal ones.
-   */
-  private final @Nullable ByteCodes[] @Nullable [] codes;
+  /** The axes of a part exclude it sooner, unless its radius is this multiple of the median. */
+  private static final double MIN_ROTATED_RADIUS_RATIO = 2;
 
-  WideParts(List<PartModel> models, int dimension) {
-    codes = new @Nullable ByteCodes[models.size()][];
-    long componentCount = models.stream().mapToLong(PartModel::rowCount).sum() * dimension;
-    long remainingBytes = Math.max(MIN_CODE_BYTES, componentCount / COMPONENTS_PER_CODE_BYTE);
-    List<Integer> parts =
-        IntStream.range(0, models.size())
-            .filter(part -> models.get(part).boxGrid().getAxisCount() == 0)
+  private WideParts() {}
+
+  /** Returns {@code parts}, with byte codes from the intact {@code vectors} where they pay. */
+  static List<Part> addByteCodes(List<Part> parts, VectorSection vectors, int dimension) {
+    List<Integer> indexes =
+        IntStream.range(0, parts.size())
             .boxed()
-            .sorted(Comparator.comparingDouble(part -> -models.get(part).radius()))
+            .sorted(Comparator.comparingDouble(index -> -parts.get(index).model().radius()))
             .toList();
-    for (int part : parts) {
-      int groupCount = Math.ceilDiv(models.get(part).rowCount(), ByteCodes.ROW_COUNT);
-      long byteCount = (long) groupCount * ByteCodes.ROW_COUNT * dimension;
-      if (byteCount <= remainingBytes) {
+    long componentCount = parts.stream().mapToLong(Part::rowCount).sum() * dimension;
+    long remainingBytes = Math.max(MIN_CODE_BYTES, componentCount / COMPONENTS_PER_CODE_BYTE);
+    var result = new ArrayList<>(parts);
+    for (int index : indexes) {
+      Part part = parts.get(index);
+      PartModel model = part.model();
+      double medianRadius = parts.get(indexes.get(parts.size() / 2)).model().radius();
+      boolean isSuitable =
+          model.featureMap().axisCount() == 0
+              ? model.boxGrid().getAxisCount() == 0 && !part.isSortedTie()
+              : model.radius() > MIN_ROTATED_RADIUS_RATIO * medianRadius;
+      long byteCount = (long) Math.ceilDiv(part.rowCount(), ByteCodes.BLOCK_SIZE) * ByteCodes.BLOCK_SIZE * dimension;
+      if (isSuitable && byteCount <= remainingBytes) {
         remainingBytes -= byteCount;
-        codes[part] = new ByteCodes[groupCount];
+        float[] rows = new float[part.rowCount() * dimension];
+        for (int row = 0; row < part.rowCount(); row++) {
+          vectors.copyVector(part.firstRow() + row, rows, row * dimension);
+        }
+        result.set(index, part.withByteCodes(new ByteCodes(rows, dimension)));
       }
     }
-  }
-
-  /** Returns the array in which scans cache the codes of a part, or null if it gets none. */
-  public @Nullable ByteCodes @Nullable [] getCodeCache(int partIndex) {
-    return codes[partIndex];
+    return result;
   }
 }

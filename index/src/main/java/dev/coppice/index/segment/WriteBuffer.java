@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteBuffer implements RowSource {
   private static final int CHUNK_COMPONENT_COUNT = 4096;
+  private static final int MAX_CHUNK_ROW_COUNT = 64;
+
+  /** The most components that share byte codes. Encoding them delays one scan by about 0.1 ms. */
+  private static final int GROUP_COMPONENT_COUNT = 1 << 15;
 
   /** {@code keys} holds an id and a version per row. */
   private static final class Chunk {
@@ -22,9 +26,6 @@ public final class WriteBuffer implements RowSource {
 
     /** Null until a row of this chunk has a payload; an element is null for a row without one. */
     volatile byte @Nullable [][] payloads;
-
-    /** The codes of the rows from this chunk on. Threads that race for them build equal ones. */
-    @Nullable ByteCodes codes;
 
     Chunk(long[] keys, float[] vectors) {
       this.keys = keys;
@@ -35,20 +36,29 @@ public final class WriteBuffer implements RowSource {
   private final int dimension;
   private final int chunkShift;
   private final int chunkMask;
+  private final int maxGroupRowCount;
   private final Long2IntOpenHashMap lastRowById = new Long2IntOpenHashMap();
 
   /** For each row, the previous row with the same id, or {@link #NO_ROW}. */
   private final IntArrayList previousRows = new IntArrayList();
 
   private volatile Chunk[] chunks = new Chunk[4];
+
+  /**
+   * The codes of each group, by the index of its last block. Threads that race for them build equal
+   * ones, so a lost update only costs time.
+   */
+  private volatile @Nullable ByteCodes[] groupCodes = new ByteCodes[0];
+
   private volatile long payloadBytes;
 
   /** Creates an empty buffer. */
   public WriteBuffer(int dimension) {
     this.dimension = dimension;
-    int chunkRowCount = Math.clamp(CHUNK_COMPONENT_COUNT / dimension, 1, ByteCodes.ROW_COUNT);
+    int chunkRowCount = Math.clamp(CHUNK_COMPONENT_COUNT / dimension, 1, MAX_CHUNK_ROW_COUNT);
     chunkShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(chunkRowCount));
     chunkMask = (1 << chunkShift) - 1;
+    maxGroupRowCount = getMaxGroupRowCount(dimension);
     lastRowById.defaultReturnValue(NO_ROW);
   }
 
@@ -79,20 +89,34 @@ public final class WriteBuffer implements RowSource {
     previousRows.add(lastRowById.put(id, row));
   }
 
+  /** Returns the most rows of one {@link #getCodes}, which is a power of two. */
+  public static int getMaxGroupRowCount(int dimension) {
+    return Math.max(ByteCodes.BLOCK_SIZE, Integer.highestOneBit(GROUP_COMPONENT_COUNT / dimension));
+  }
+
   /**
-   * Returns the codes of the {@link ByteCodes#ROW_COUNT} rows from {@code firstRow}, which is a
-   * multiple of that. They are built on first use, so a buffer that is not scanned has none.
+   * Returns the codes of the group that starts at {@code firstRow}: the largest power of two of rows
+   * that ends by {@code endRow}. They are built on first use, so a buffer that is not scanned has
+   * none. As the buffer grows, larger groups replace smaller ones.
+   *
+   * @param firstRow a multiple of {@link #getMaxGroupRowCount}, or the end of the previous group
+   * @param endRow at least {@link ByteCodes#BLOCK_SIZE} after {@code firstRow}
    */
-  public ByteCodes getCodes(int firstRow) {
-    Chunk chunk = getChunk(firstRow);
-    ByteCodes codes = chunk.codes;
+  public ByteCodes getCodes(int firstRow, int endRow) {
+    int count = Math.min(maxGroupRowCount, Integer.highestOneBit(endRow - firstRow));
+    int lastBlock = (firstRow + count) / ByteCodes.BLOCK_SIZE - 1;
+    @Nullable ByteCodes[] cache = groupCodes;
+    ByteCodes codes = lastBlock < cache.length ? cache[lastBlock] : null;
     if (codes == null) {
-      float[] rows = new float[ByteCodes.ROW_COUNT * dimension];
-      for (int index = 0; index < ByteCodes.ROW_COUNT; index++) {
+      float[] rows = new float[count * dimension];
+      for (int index = 0; index < count; index++) {
         copyVector(firstRow + index, rows, index * dimension);
       }
       codes = new ByteCodes(rows, dimension);
-      chunk.codes = codes;
+      cache = lastBlock < cache.length ? cache : Arrays.copyOf(cache, 2 * lastBlock + 2);
+      Arrays.fill(cache, firstRow / ByteCodes.BLOCK_SIZE, lastBlock, null);
+      cache[lastBlock] = codes;
+      groupCodes = cache;
     }
     return codes;
   }

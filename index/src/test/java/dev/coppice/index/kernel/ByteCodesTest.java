@@ -10,50 +10,56 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ByteCodesTest {
+  private static final int MAX_ROW_COUNT = 70;
+
+  private final ByteCodes.Scratch scratch = new ByteCodes.Scratch();
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** With one dimension the bound is tight, so an understated error would exclude a row. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4, 7, 64})
+  @ValueSource(ints = {1, 2, 4, 7, 9, 64})
   void rowExactlyOnTheRadiusIsACandidateAtEveryMagnitude(int dimension) {
-    var scratch = new ByteCodes.Scratch(dimension);
-    float[] lowerBounds = new float[ByteCodes.ROW_COUNT];
+    float[] lowerBounds = new float[PartKernels.padCount(MAX_ROW_COUNT)];
     for (int trial = 0; trial < 400; trial++) {
       double spread = drawMagnitude();
       double offset = random.nextBoolean() ? 0 : drawMagnitude();
-      float[] rows = drawComponents(ByteCodes.ROW_COUNT * dimension, offset, spread);
+      int rowCount = random.nextInt(1, MAX_ROW_COUNT + 1);
+      float[] rows = drawComponents(rowCount * dimension, offset, spread);
       float[] query =
           drawComponents(dimension, offset, random.nextBoolean() ? spread : drawMagnitude());
       var codes = new ByteCodes(rows, dimension);
       Arrays.fill(lowerBounds, 0);
       if (Double.isFinite(codes.getMaxError())) {
-        codes.computeLowerBounds(query, scratch, lowerBounds, 0, ByteCodes.ROW_COUNT);
+        codes.computeLowerBounds(query, scratch, lowerBounds, 0);
       }
-      for (int row = 0; row < ByteCodes.ROW_COUNT; row++) {
-        float[] vector = Arrays.copyOfRange(rows, row * dimension, (row + 1) * dimension);
-        long mask =
-            codes.findCandidates(query, Distance.computeSquaredDistance(query, vector), scratch);
-        assertThat(mask >>> row & 1).as("trial=%d row=%d", trial, row).isOne();
-        assertThat(lowerBounds[row])
-            .isLessThanOrEqualTo((float) Distance.computeSquaredDistance(query, vector));
+      for (int row = 0; row < rowCount; row++) {
+        double squaredDistance = Distance.computeSquaredDistance(query, rows, row * dimension);
+        assertThat(findCandidateRows(codes, query, squaredDistance))
+            .as("trial=%d", trial)
+            .contains(row);
+        assertThat(lowerBounds[row]).isLessThanOrEqualTo((float) squaredDistance);
       }
+      assertThat(findCandidateRows(codes, query, Double.POSITIVE_INFINITY)).hasSize(rowCount);
     }
   }
 
   @Test
   void rowsATenthBeyondTheRadiusAreExcluded() {
-    float[] rows = drawComponents(ByteCodes.ROW_COUNT * 64, 1000, 1);
+    float[] rows = drawComponents(MAX_ROW_COUNT * 64, 1000, 1);
     float[] query = drawComponents(64, 1000, 1);
     var codes = new ByteCodes(rows, 64);
-    float[] lowerBounds = new float[ByteCodes.ROW_COUNT];
-    codes.computeLowerBounds(query, new ByteCodes.Scratch(64), lowerBounds, 0, lowerBounds.length);
-    for (int row = 0; row < ByteCodes.ROW_COUNT; row++) {
-      float[] vector = Arrays.copyOfRange(rows, row * 64, (row + 1) * 64);
-      double squaredRadius = Distance.computeSquaredDistance(query, vector) / 1.21;
-      assertThat(codes.findCandidates(query, squaredRadius, new ByteCodes.Scratch(64)) >>> row & 1)
-          .isZero();
+    float[] lowerBounds = new float[PartKernels.padCount(MAX_ROW_COUNT)];
+    codes.computeLowerBounds(query, scratch, lowerBounds, 0);
+    for (int row = 0; row < MAX_ROW_COUNT; row++) {
+      double squaredRadius = Distance.computeSquaredDistance(query, rows, row * 64) / 1.21;
+      assertThat(findCandidateRows(codes, query, squaredRadius)).doesNotContain(row);
       assertThat((double) lowerBounds[row]).isGreaterThan(squaredRadius);
     }
+  }
+
+  private int[] findCandidateRows(ByteCodes codes, float[] query, double squaredRadius) {
+    int count = codes.findCandidates(query, squaredRadius, scratch);
+    return Arrays.stream(scratch.getCandidates(), 0, count).mapToInt(key -> (int) key).toArray();
   }
 
   private double drawMagnitude() {
