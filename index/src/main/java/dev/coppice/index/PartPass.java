@@ -6,7 +6,6 @@ import dev.coppice.index.part.PartModel;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
-import org.jspecify.annotations.Nullable;
 
 /** Scans one part for several queries while it is cached, two at a time where that is possible. */
 final class PartPass {
@@ -23,7 +22,7 @@ final class PartPass {
   private final PartScanner secondScanner;
 
   PartPass(int dimension, Reranker reranker, ByteCodeScanner byteCodeScanner) {
- this.byteCodeScanner = byteCodeScanner;
+    this.byteCodeScanner = byteCodeScanner;
     this.reranker = reranker;
     firstScanner = new PartScanner(dimension, reranker, blockVerifier);
     secondScanner = new PartScanner(dimension, reranker, blockVerifier);
@@ -47,11 +46,12 @@ final class PartPass {
       if (part.isSortedTie()) {
         reranker.offerTiedRows(scan, view, viewIndex, part);
         scannedCount += Math.min(rowCount, scan.getRank());
-      } else if (matchCount < rowCount && matchCount <= MAX_UNFILTERED_ROW_COUNT + rowCount / ROWS_PER_DIRECT_ROW) {
+      } else if (matchCount < rowCount
+          && matchCount <= MAX_UNFILTERED_ROW_COUNT + rowCount / ROWS_PER_DIRECT_ROW) {
         reranker.rerankRange(scan, segment, viewIndex, part.firstRow(), part.firstRow() + rowCount);
         scannedCount += matchCount;
       } else if (byteCodes != null) {
- byteCodeScanner.scanRows(scan, segment, viewIndex, part.firstRow(), byteCodes);
+        byteCodeScanner.scanRows(scan, segment, viewIndex, part.firstRow(), byteCodes);
         scannedCount += rowCount;
       } else if (rowCount <= MAX_UNFILTERED_ROW_COUNT) {
         reranker.rerankRange(scan, segment, viewIndex, part.firstRow(), part.firstRow() + rowCount);

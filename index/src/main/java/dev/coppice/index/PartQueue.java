@@ -33,10 +33,10 @@ final class PartQueue {
   private int partCount;
   private int takenCount;
   private float minCentroidDistance;
-  
 
   /** Fills the queue with the parts of the views whose indexes pass {@code isNeeded}. */
-  void addParts(List<RowView> views, float[] query, IntPredicate isNeeded, ByteCodes.Scratch scratch) {
+  void addParts(
+      List<RowView> views, float[] query, IntPredicate isNeeded, ByteCodes.Scratch scratch) {
     partCount = 0;
     takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
@@ -49,14 +49,18 @@ final class PartQueue {
     }
   }
 
-  private void addParts(Segment segment, float[] query, boolean areNeeded, ByteCodes.Scratch scratch) {
+  private void addParts(
+      Segment segment, float[] query, boolean areNeeded, ByteCodes.Scratch scratch) {
     int end = partCount + segment.getPartCount();
     // Kernels read and write whole vectors, from the first part of the segment or of the snapshot.
     int capacity = end + PartKernels.padCount(1);
     lowerBounds = FloatArrays.grow(lowerBounds, capacity);
     centroidDistances = FloatArrays.grow(centroidDistances, capacity);
     if (areNeeded) {
-      float minDistance = segment.getPartBounds().computeBounds(query, scratch, centroidDistances, lowerBounds, partCount);
+      float minDistance =
+          segment
+              .getPartBounds()
+              .computeBounds(query, scratch, centroidDistances, lowerBounds, partCount);
       minCentroidDistance = Math.min(minCentroidDistance, minDistance);
     } else {
       Arrays.fill(lowerBounds, partCount, end, Float.NaN);
@@ -80,7 +84,8 @@ final class PartQueue {
 
   /** Returns the remaining part with the nearest centroid among those that meet the ball. */
   int findNearestPart(double squaredRadius) {
-    return PartKernels.findNearest(centroidDistances, lowerBounds, 0, partCount, PartBounds.getMaxBound(squaredRadius));
+    return PartKernels.findNearest(
+        centroidDistances, lowerBounds, 0, partCount, PartBounds.getMaxBound(squaredRadius));
   }
 
   /** Returns the squared distance of the nearest centroid; infinite if there is no part. */
@@ -97,7 +102,7 @@ final class PartQueue {
   boolean takePart(int part, double squaredRadius) {
     boolean isNeeded = lowerBounds[part] <= PartBounds.getMaxBound(squaredRadius);
     lowerBounds[part] = Float.NaN;
-    
+
     takenCount += isNeeded ? 1 : 0;
     return isNeeded;
   }

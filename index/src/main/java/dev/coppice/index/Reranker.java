@@ -4,7 +4,6 @@ import static dev.coppice.index.Shortlist.BATCH_SIZE;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.NeighborPosition;
-import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowSource;
@@ -26,13 +25,12 @@ final class Reranker {
   private final int[] liveRows = new int[BATCH_SIZE];
   private final double[] squaredDistances = new double[Distance.GROUP_SIZE];
   private final float[] vectors;
-  
+
   private final RowVerifier verifier = new RowVerifier();
   private List<RowView> views = List.of();
 
   Reranker(int dimension) {
     vectors = new float[Distance.GROUP_SIZE * dimension];
-    
   }
 
   /** Sets the views to which view indexes refer. */
@@ -40,7 +38,9 @@ final class Reranker {
     views = newViews;
   }
 
-  /** Puts {@code rows[0..count)}, which are in the query's mask, on the shortlist if they qualify. */
+  /**
+   * Puts {@code rows[0..count)}, which are in the query's mask, on the shortlist if they qualify.
+   */
   void rerankRows(QueryScan scan, RowSource source, int viewIndex, int[] rows, int count) {
     for (int from = 0; from < count; from += BATCH_SIZE) {
       int to = Math.min(count, from + BATCH_SIZE);
@@ -51,7 +51,8 @@ final class Reranker {
         }
       } else {
         for (int index = from; index < to; index++) {
-          estimates[index - from] = ((WriteBuffer) source).estimateSquaredDistance(scan.getQuery(), rows[index]);
+          estimates[index - from] =
+              ((WriteBuffer) source).estimateSquaredDistance(scan.getQuery(), rows[index]);
         }
       }
       addToShortlist(scan, viewIndex, rows, from, to);

@@ -158,11 +158,11 @@ public final class Searcher {
 
   private void allocateBuffers(int newDimension) {
     dimension = newDimension;
-    
+
     reranker = new Reranker(dimension);
     byteCodeScanner = new ByteCodeScanner(reranker, scratch);
- partPass = new PartPass(dimension, reranker, byteCodeScanner);
- ballExcluder = new BallExcluder(dimension, scratch);
+    partPass = new PartPass(dimension, reranker, byteCodeScanner);
+    ballExcluder = new BallExcluder(dimension, scratch);
   }
 
   /**
@@ -253,10 +253,10 @@ public final class Searcher {
         for (int index = 0; index < joinedCount; index++) {
           scannedCount += partScans[index].getMask().selectRows(viewIndex, from, to);
           if (view.source() instanceof WriteBuffer buffer) {
- byteCodeScanner.scanBuffer(partScans[index], buffer, viewIndex, from, to);
-} else {
- reranker.rerankRange(partScans[index], view.source(), viewIndex, from, to);
-}
+            byteCodeScanner.scanBuffer(partScans[index], buffer, viewIndex, from, to);
+          } else {
+            reranker.rerankRange(partScans[index], view.source(), viewIndex, from, to);
+          }
         }
       }
     }

@@ -177,8 +177,7 @@ class PartBoundsTest {
     float[] bounds = new float[PartKernels.padCount(segment.getPartCount())];
     segment
         .getPartBounds()
-        .computeBounds(
-            query, new ByteCodes.Scratch(), new float[bounds.length], bounds, 0);
+        .computeBounds(query, new ByteCodes.Scratch(), new float[bounds.length], bounds, 0);
     return bounds;
   }
 

@@ -1,6 +1,5 @@
 package dev.coppice.index;
 
-import java.util.ArrayList;
 import static dev.coppice.index.StoreFixtures.checkSearch;
 import static dev.coppice.index.StoreFixtures.insertRows;
 import static dev.coppice.index.StoreFixtures.runMaintenance;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.segment.Segment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;

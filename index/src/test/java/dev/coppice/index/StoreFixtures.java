@@ -47,7 +47,9 @@ final class StoreFixtures {
       Neighbors neighbors = result.neighbors().get(index);
       assertMatchesLinearScan(neighbors, rows, queries[index]);
       if (neighbors.ids().length > 0) {
-        assertThat(searcher.mayHaveRowWithin(snapshot, queries[index].vector(), neighbors.squaredDistances()[0]))
+        assertThat(
+                searcher.mayHaveRowWithin(
+                    snapshot, queries[index].vector(), neighbors.squaredDistances()[0]))
             .as("the ball through the nearest row is not excluded")
             .isTrue();
       }

@@ -128,7 +128,9 @@ public final class KernelWarmUp {
                 PartKernels.estimateBounds(
                     results, 0, query.length, partRadii, supports, 0, 0, results),
             () -> PartKernels.findNearest(matrix, matrix, 0, random.nextInt(300), 0),
-() -> ByteCodes.estimateLowerBounds(byteScratch.estimates, drawCount() * ByteCodes.BLOCK_SIZE, 1, 0, 1, results, 0),
+            () ->
+                ByteCodes.estimateLowerBounds(
+                    byteScratch.estimates, drawCount() * ByteCodes.BLOCK_SIZE, 1, 0, 1, results, 0),
             () -> ByteCodes.estimateStage(byteCodeWords, 0, drawCount(), byteScratch),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->

@@ -1,10 +1,10 @@
 package dev.coppice.index.kernel;
 
-import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.GE;
-import java.util.stream.IntStream;
+import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 
+import java.util.stream.IntStream;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
@@ -36,10 +36,12 @@ public final class PartKernels {
 
   /**
    * Returns the index in {@code [from, to)} of the lowest of the non-negative {@code distances}
-   * whose bound is at most {@code maxBound}, or -1. It ignores the low bits of a distance. A bound of {@link Float#NaN} never is. The arrays
-   * must extend to a whole number of vectors after {@code from}.
+   * whose bound is at most {@code maxBound}, or -1. It ignores the low bits of a distance. A bound
+   * of {@link Float#NaN} never is. The arrays must extend to a whole number of vectors after {@code
+   * from}.
    */
-  public static int findNearest(float[] distances, float[] bounds, int from, int to, float maxBound) {
+  public static int findNearest(
+      float[] distances, float[] bounds, int from, int to, float maxBound) {
     // The bits of a float compare with those of a non-negative one as their values do.
     int maxBits = Float.floatToRawIntBits(maxBound);
     int indexMask = -1 >>> Integer.numberOfLeadingZeros(to | 1);
@@ -56,7 +58,8 @@ public final class PartKernels {
               .blend(Integer.MAX_VALUE, indexes.compare(GE, to))
               .min(minKeys);
     }
-    int minKey = IntVector.broadcast(INTS, Integer.MAX_VALUE).min(minKeys).reduceLanes(VectorOperators.MIN);
+    int minKey =
+        IntVector.broadcast(INTS, Integer.MAX_VALUE).min(minKeys).reduceLanes(VectorOperators.MIN);
     return minKey == Integer.MAX_VALUE ? -1 : minKey & indexMask;
   }
 

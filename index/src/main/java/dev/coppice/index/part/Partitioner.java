@@ -33,8 +33,8 @@ final class Partitioner {
   private static final int MAX_GRAPH_SAMPLE_COUNT = 6400;
 
   /**
-   * A graph samples at least one row for this many that a part can hold. The sample of a small group
-   * is therefore dense, and resolves the clusters that an earlier one has missed.
+   * A graph samples at least one row for this many that a part can hold. The sample of a small
+   * group is therefore dense, and resolves the clusters that an earlier one has missed.
    */
   private static final int ROWS_PER_MIN_GRAPH_SAMPLE = 32;
 
@@ -103,8 +103,7 @@ final class Partitioner {
     if (depth < MAX_DEPTH && tryDivideByBalls(rows, depth, maxGraphRowCount)) {
       return;
     }
-    boolean triesGraph =
-        depth < MAX_DEPTH && rows.length <= maxGraphRowCount;
+    boolean triesGraph = depth < MAX_DEPTH && rows.length <= maxGraphRowCount;
     if (triesGraph && tryDivideByClusters(rows, depth, minGraphSampleCount)) {
       return;
     }
@@ -137,8 +136,15 @@ final class Partitioner {
   }
 
   private boolean tryDivideByClusters(int[] rows, int depth, int minSampleCount) {
-    int sampleCount = Math.min(Math.max(rows.length / ROWS_PER_GRAPH_SAMPLE, minSampleCount), Math.min(rows.length, MAX_GRAPH_SAMPLE_COUNT));
-    var clusters = new SampledClusters(sampleVectors(rows, sampleCount), dimension, MIN_CLUSTER_ROW_COUNT * sampleCount / rows.length);
+    int sampleCount =
+        Math.min(
+            Math.max(rows.length / ROWS_PER_GRAPH_SAMPLE, minSampleCount),
+            Math.min(rows.length, MAX_GRAPH_SAMPLE_COUNT));
+    var clusters =
+        new SampledClusters(
+            sampleVectors(rows, sampleCount),
+            dimension,
+            MIN_CLUSTER_ROW_COUNT * sampleCount / rows.length);
     if (clusters.getCount() < 2) {
       return false;
     }
@@ -156,7 +162,9 @@ final class Partitioner {
           continue;
         }
       }
-      if (cluster < clusters.getCount() && group.length >= MIN_CLUSTER_ROW_COUNT && group.length < MIN_PART_ROW_COUNT) {
+      if (cluster < clusters.getCount()
+          && group.length >= MIN_CLUSTER_ROW_COUNT
+          && group.length < MIN_PART_ROW_COUNT) {
         addWithoutOutliers(group);
       } else {
         divideOrPoolRows(group, depth, rows.length / 5 * 4);

@@ -48,7 +48,7 @@ final class SampledClusters {
 
   private final int[] clustersByComponent;
   private final int clusterCount;
-  
+
   private final float[] dots;
 
   /**
@@ -60,7 +60,7 @@ final class SampledClusters {
     this.dimension = dimension;
     origin = Matrices.centerRows(sample, dimension);
     NearestEdges edges = findEdges(sample);
-    
+
     List<IntList> components =
         edges.findComponents().stream()
             .filter(rows -> rows.size() >= Math.max(MIN_COMPONENT_SIZE, minRowCount))

@@ -1,13 +1,13 @@
 package dev.coppice.index.segment;
 
-import org.jspecify.annotations.Nullable;
-import dev.coppice.index.kernel.ByteCodes;
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 
+import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.part.CodeStage;
 import dev.coppice.index.part.PartModel;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a segment, from {@code firstRow}, that one model describes.
@@ -18,7 +18,13 @@ import java.lang.foreign.MemorySegment;
  * @param byteCodes on the heap; null unless {@link WideParts} has chosen the part
  */
 public record Part(
-    PartModel model, int firstRow, int rowCount, boolean isSortedTie, short[] boxes, CheckedChunks[] codes, @Nullable ByteCodes byteCodes) {
+    PartModel model,
+    int firstRow,
+    int rowCount,
+    boolean isSortedTie,
+    short[] boxes,
+    CheckedChunks[] codes,
+    @Nullable ByteCodes byteCodes) {
   /** Creates a part from intact data. */
   static Part create(
       PartModel model,

@@ -25,7 +25,6 @@ public final class Segment implements RowSource {
   private final IdIndex idIndex;
   private final Part[] parts;
   private final PartBounds partBounds;
-  
 
   /** Parses a file that passed {@link #checkFile}, or that this process just wrote. */
   public Segment(long fileId, MemorySegment file) {
@@ -48,7 +47,8 @@ public final class Segment implements RowSource {
     payloads =
         table.hasSection(SectionType.PAYLOADS) ? new PayloadSection(table, keys, rowCount) : null;
     idIndex = new IdIndex(table, header.ids(), rowCount);
-    List<Part> storedParts = (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
+    List<Part> storedParts =
+        (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
     int[] supports =
         table.hasSection(SectionType.SUPPORTS)
             ? table.getSection(SectionType.SUPPORTS).toArray(FileLayouts.INT)

@@ -42,7 +42,10 @@ final class WideParts {
           model.featureMap().axisCount() == 0
               ? model.boxGrid().getAxisCount() == 0 && !part.isSortedTie()
               : model.radius() > MIN_ROTATED_RADIUS_RATIO * medianRadius;
-      long byteCount = (long) Math.ceilDiv(part.rowCount(), ByteCodes.BLOCK_SIZE) * ByteCodes.BLOCK_SIZE * dimension;
+      long byteCount =
+          (long) Math.ceilDiv(part.rowCount(), ByteCodes.BLOCK_SIZE)
+              * ByteCodes.BLOCK_SIZE
+              * dimension;
       if (isSuitable && byteCount <= remainingBytes) {
         remainingBytes -= byteCount;
         float[] rows = new float[part.rowCount() * dimension];

@@ -95,9 +95,9 @@ public final class WriteBuffer implements RowSource {
   }
 
   /**
-   * Returns the codes of the group that starts at {@code firstRow}: the largest power of two of rows
-   * that ends by {@code endRow}. They are built on first use, so a buffer that is not scanned has
-   * none. As the buffer grows, larger groups replace smaller ones.
+   * Returns the codes of the group that starts at {@code firstRow}: the largest power of two of
+   * rows that ends by {@code endRow}. They are built on first use, so a buffer that is not scanned
+   * has none. As the buffer grows, larger groups replace smaller ones.
    *
    * @param firstRow a multiple of {@link #getMaxGroupRowCount}, or the end of the previous group
    * @param endRow at least {@link ByteCodes#BLOCK_SIZE} after {@code firstRow}
