@@ -35,7 +35,7 @@ public sealed interface SearchResult {
 
   /** One point. {@code id} is unsigned. */
   record Neighbor(long id, double squaredDistance) {
-    /** Returns the Euclidean distance. */
+    /** Returns the distance in the collection's metric: Euclidean, or 1 minus the similarity. */
     public double distance() {
       return Math.sqrt(squaredDistance);
     }

@@ -2,14 +2,14 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Payloads;
-import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
@@ -43,8 +43,9 @@ final class SearchSender {
     this.caller = caller;
   }
 
-  CompletableFuture<SearchResult> search(BoundQuery query, long deadlineNanos) {
-    var search = new PendingSearch(query, deadlineNanos);
+  CompletableFuture<SearchResult> search(
+      CollectionRoute route, BoundQuery query, long deadlineNanos) {
+    var search = new PendingSearch(route, query, deadlineNanos);
     search.send();
     return search.future;
   }
@@ -53,6 +54,7 @@ final class SearchSender {
     final CompletableFuture<SearchResult> future = new CompletableFuture<>();
     private final BoundQuery bound;
     private final Query query;
+    private final CollectionRoute route;
     private final long deadlineNanos;
     private final int costKey;
     private final int costClass;
@@ -68,7 +70,8 @@ final class SearchSender {
     /** The tree in which {@link #homeLabel} was found exactly, or -1 while it is only likely. */
     private long homeTreeChangeCount = -1;
 
-    PendingSearch(BoundQuery bound, long deadlineNanos) {
+    PendingSearch(CollectionRoute route, BoundQuery bound, long deadlineNanos) {
+      this.route = route;
       this.bound = bound;
       query = bound.query();
       this.deadlineNanos = deadlineNanos;
@@ -78,7 +81,7 @@ final class SearchSender {
     }
 
     void send() {
-      setHomeLeaf(map.getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(query.vector()));
+      setHomeLeaf(map.getTree(route.getSpec().id()).findLikelyLeaf(query.vector()));
       homeTreeChangeCount = -1;
       caller.callReplica(
           homeLabel, costClass, chooseTarget(), this, deadlineNanos, this::handleOutcome);
@@ -100,31 +103,32 @@ final class SearchSender {
 
     @Override
     public long findCurrentGroupId(long groupId) {
-      if (homeTreeChangeCount != map.getTreeChangeCount(CollectionSpec.DEFAULT_ID)) {
-        homeTreeChangeCount = map.getTreeChangeCount(CollectionSpec.DEFAULT_ID);
-        setHomeLeaf(map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(query.vector()));
+      if (homeTreeChangeCount != map.getTreeChangeCount(route.getSpec().id())) {
+        homeTreeChangeCount = map.getTreeChangeCount(route.getSpec().id());
+        setHomeLeaf(map.getTree(route.getSpec().id()).findLeaf(query.vector()));
       }
       return homeLabel;
     }
 
     @Override
-    public SearchRequest createRequest(
+    public Message createRequest(
         int demandCount, boolean isLastCredit, int cellTimeoutMillis, boolean willRetry) {
-      return new SearchRequest(
-          query.vector(),
-          requestedCount,
-          query.allowPartial(),
-          Replies.getRemainingMillis(scheduler, deadlineNanos),
-          isWide,
-          demandCount,
-          isLastCredit,
-          query.maxDistance(),
-          costClass,
-          /* isLeaseForbidden= */ true,
-          cellTimeoutMillis,
-          willRetry,
-          bound.options(),
-          homeLeafId);
+      return route.wrap(
+          new SearchRequest(
+              query.vector(),
+              requestedCount,
+              query.allowPartial(),
+              Replies.getRemainingMillis(scheduler, deadlineNanos),
+              isWide,
+              demandCount,
+              isLastCredit,
+              query.maxDistance(),
+              costClass,
+              /* isLeaseForbidden= */ true,
+              cellTimeoutMillis,
+              willRetry,
+              bound.options(),
+              homeLeafId));
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {
@@ -150,15 +154,16 @@ final class SearchSender {
 
   /** Fetches a newer map at once if it routes this query differently, and otherwise rarely. */
   private void updateMap(long homeLabel, SearchReply reply, @Nullable String address) {
-    if (reply.mapVersion() <= map.getVersion()) {
-      return;
-    }
-    Placement placement = map.getPlacement(homeLabel);
     long nowNanos = scheduler.nanoTime();
-    if (reply.homeLabel() != homeLabel
-        || placement == null
-        || reply.homePlacementVersion() > placement.version()
-        || nowNanos >= nextBackgroundSyncNanos) {
+    // Nodes hear of a cache set before their map has the version that publishes it.
+    boolean hasNewerCopies =
+        reply.homeLabel() == homeLabel
+            && reply.homePlacementVersion() > map.getCopiesVersion(homeLabel);
+    if (hasNewerCopies
+        || (reply.mapVersion() > map.getVersion()
+            && (reply.homeLabel() != homeLabel
+                || map.getPlacement(homeLabel) == null
+                || nowNanos >= nextBackgroundSyncNanos))) {
       nextBackgroundSyncNanos = nowNanos + BACKGROUND_SYNC_INTERVAL_NANOS;
       synchronizer.refresh(address);
     }
@@ -166,13 +171,14 @@ final class SearchSender {
 
   private static SearchResult createResult(
       SearchReply reply, BoundQuery bound, int requestedCount) {
-    var neighborArray = new SearchResult.Neighbor[Math.min(bound.query().k(), reply.ids().length)];
+    int foundCount = bound.countWithinDistance(reply.squaredDistances());
+    var neighborArray = new SearchResult.Neighbor[Math.min(bound.query().k(), foundCount)];
     Arrays.setAll(
         neighborArray,
         index -> new SearchResult.Neighbor(reply.ids()[index], reply.squaredDistances()[index]));
     List<SearchResult.Neighbor> page = List.of(neighborArray);
     boolean isExact = reply.missingCells().length == 0;
-    boolean hasMore = !isExact || reply.ids().length == requestedCount;
+    boolean hasMore = !isExact || foundCount == requestedCount;
     List<String> payloads =
         reply.payloads().isEmpty()
             ? List.of()

@@ -1,16 +1,19 @@
 package dev.coppice.client;
 
+import dev.coppice.client.collection.CollectionRouter;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 
 /** A write was not acknowledged for every id. Ids in neither array are acknowledged. */
-public final class WriteException extends CoppiceException {
+public final class WriteException extends CoppiceException
+    implements CollectionRouter.PartialFailure {
   private static final long serialVersionUID = 1;
 
   private final long[] refusedIds;
   private final long[] unknownIds;
   private final boolean isStale;
   private final boolean hasShardReply;
+  private final boolean mayHaveEffect;
 
   public WriteException(ErrorCode code, String message, long[] refusedIds, long[] unknownIds) {
     this(code, message, refusedIds, unknownIds, false);
@@ -18,7 +21,14 @@ public final class WriteException extends CoppiceException {
 
   public WriteException(
       ErrorCode code, String message, long[] refusedIds, long[] unknownIds, boolean isStale) {
-    this(code, message, refusedIds, unknownIds, isStale, /* hasShardReply= */ false);
+    this(
+        code,
+        message,
+        refusedIds,
+        unknownIds,
+        isStale,
+        /* hasShardReply= */ false,
+        /* mayHaveEffect= */ true);
   }
 
   WriteException(
@@ -27,8 +37,10 @@ public final class WriteException extends CoppiceException {
       long[] refusedIds,
       long[] unknownIds,
       boolean isStale,
-      boolean hasShardReply) {
+      boolean hasShardReply,
+      boolean mayHaveEffect) {
     super(code, message);
+    this.mayHaveEffect = mayHaveEffect;
     this.hasShardReply = hasShardReply;
     this.isStale = isStale;
     this.refusedIds = refusedIds;
@@ -56,5 +68,11 @@ public final class WriteException extends CoppiceException {
   /** Returns whether any ID shard has answered, so that a write of other ids may succeed. */
   boolean hasShardReply() {
     return hasShardReply;
+  }
+
+  /** Returns false only if every id of the write was refused. */
+  @Override
+  public boolean mayHaveEffect() {
+    return mayHaveEffect;
   }
 }

@@ -2,11 +2,13 @@ package dev.coppice.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.ClusterConnector;
 import dev.coppice.gateway.cluster.NodeAccess;
 import dev.coppice.gateway.cluster.Search;
 import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.BinaryFormat;
+import dev.coppice.gateway.message.CatalogJson;
 import dev.coppice.gateway.message.ClusterStatusJson;
 import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.gateway.message.JsonReader;
@@ -14,6 +16,12 @@ import dev.coppice.gateway.message.JsonRequests;
 import dev.coppice.gateway.message.JsonResponses;
 import dev.coppice.gateway.message.Request;
 import dev.coppice.gateway.message.Response;
+import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
+import dev.coppice.protocol.message.CatalogOperation.DeclareField;
+import dev.coppice.protocol.message.CatalogOperation.DeleteAlias;
+import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
+import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterHealth;
@@ -25,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What each route does. Nothing here blocks, and nothing heavy runs on the I/O thread. */
 final class Endpoints {
@@ -89,7 +98,36 @@ final class Endpoints {
               executor);
       case DELETE ->
           writes.handleWrite(request, decodeJson(request, JsonRequests::decodeDelete), executor);
-      case GET_POINT -> getPoint(JsonReader.parseId("id", request.getParameter()), executor);
+      case GET_POINT ->
+          getPoint(request, JsonReader.parseId("id", request.getParameter()), executor);
+      case LIST_COLLECTIONS ->
+          connector
+              .connectCluster()
+              .thenCompose(Cluster::listCollections)
+              .thenApplyAsync(
+                  list ->
+                      reserveResponse(request, Response.createJson(CatalogJson.encodeList(list))),
+                  workers);
+      case GET_COLLECTION ->
+          connector
+              .connectCluster()
+              .thenCompose(cluster -> cluster.describeCollection(request.getCollectionName()))
+              .thenApply(info -> Response.createJson(CatalogJson.encodeCollection(info)));
+      case CREATE_COLLECTION ->
+          changeCatalog(
+              new CreateCollection(
+                  request.getCollectionName(), decodeJson(request, CatalogJson::decodeOptions)));
+      case DELETE_COLLECTION -> changeCatalog(new DeleteCollection(request.getCollectionName()));
+      case DECLARE_FIELD ->
+          changeCatalog(
+              new DeclareField(
+                  request.getCollectionName(),
+                  decodeJson(
+                      request, reader -> CatalogJson.decodeField(reader, request.getParameter()))));
+      case SET_ALIAS ->
+          changeCatalog(
+              new SetAlias(request.getParameter(), decodeJson(request, CatalogJson::decodeTarget)));
+      case DELETE_ALIAS -> changeCatalog(new DeleteAlias(request.getParameter()));
       case CLUSTER -> getStatus(request, false);
       case CLUSTER_SUMMARY -> getStatus(request, true);
       case METRICS ->
@@ -100,15 +138,22 @@ final class Endpoints {
       case HEALTH -> completedFuture(Response.createOk());
       case READINESS -> checkReadiness(false);
       case CLUSTER_READINESS -> checkReadiness(true);
-      case OPENAPI -> loadAsset("openapi.json");
+      case OPENAPI -> CompletableFuture.supplyAsync(OpenApiDocument::createResponse, workers);
       case DASHBOARD -> loadAsset("dashboard/index.html");
       case DASHBOARD_ASSET -> loadAsset("dashboard/" + request.getParameter());
     };
   }
 
+  private CompletableFuture<Response> changeCatalog(CatalogOperation operation) {
+    return connector
+        .connectCluster()
+        .<@Nullable Void>thenCompose(cluster -> cluster.changeCatalog(operation))
+        .thenApply(_ -> Response.createOk());
+  }
+
   private CompletableFuture<Response> getStatus(Request request, boolean isSummary) {
     return connector
-        .getCluster()
+        .connectCluster()
         .thenCompose(cluster -> cluster.getStatus(isSummary))
         .thenApplyAsync(
             status ->
@@ -147,8 +192,8 @@ final class Endpoints {
   private CompletableFuture<Response> search(Request request, Search search, Executor executor) {
     var memory = new SearchMemory(request, List.of(search));
     return connector
-        .getCluster()
-        .thenCompose(
+        .callCollection(
+            request.getCollectionName(),
             cluster -> {
               search.checkArguments(cluster.getDimension());
               return cluster.search(search);
@@ -162,8 +207,8 @@ final class Endpoints {
   private CompletableFuture<Response> searchBatch(Request request, List<Search> searches) {
     var memory = new SearchMemory(request, searches);
     return connector
-        .getCluster()
-        .thenCompose(
+        .callCollection(
+            request.getCollectionName(),
             cluster -> {
               checkSearches(searches, cluster.getDimension());
               return SearchBatch.runSearches(
@@ -198,10 +243,9 @@ final class Endpoints {
     }
   }
 
-  private CompletableFuture<Response> getPoint(long id, Executor executor) {
+  private CompletableFuture<Response> getPoint(Request request, long id, Executor executor) {
     return connector
-        .getCluster()
-        .thenCompose(cluster -> cluster.getVector(id))
+        .callCollection(request.getCollectionName(), cluster -> cluster.getVector(id))
         .thenApplyAsync(
             vector ->
                 vector.isPresent()

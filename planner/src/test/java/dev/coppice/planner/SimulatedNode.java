@@ -16,6 +16,7 @@ final class SimulatedNode {
   boolean isStalled;
 
   final Set<SimulatedGroup> groups = new LinkedHashSet<>();
+  final Set<SimulatedGroup> cachedCells = new LinkedHashSet<>();
   long lastReportNanos;
   long nextReportNanos;
 

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class WriteFutureTest {
-  private final LatestTokens tokens = new LatestTokens(1);
+  private final LatestTokens tokens = new LatestTokens();
   private final WriteFuture write = new WriteFuture(tokens);
   private final CompletableFuture<Integer> derived = write.thenRun(() -> {}).thenApply(_ -> 1);
 

@@ -24,7 +24,7 @@ public final class Request {
   private static final int MAX_BLOCK_BYTES = 1 << 20;
 
   private final Route route;
-  private final String parameter;
+  private final RequestTarget target;
   private final boolean isBinary;
   private final String acceptHeader;
   private final long maxBodyBytes;
@@ -42,7 +42,7 @@ public final class Request {
       ByteBufAllocator allocator,
       MemoryReservation reservation) {
     route = requireNonNull(target.route());
-    parameter = route.getParameter(target.path());
+    this.target = target;
     this.reservation = reservation;
     isBinary =
         AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(head), BinaryFormat.MEDIA_TYPE);
@@ -58,7 +58,15 @@ public final class Request {
   }
 
   public String getParameter() {
-    return parameter;
+    return target.parameter();
+  }
+
+  public String getPath() {
+    return target.path();
+  }
+
+  public String getCollectionName() {
+    return target.collectionName();
   }
 
   public boolean isBinary() {

@@ -18,12 +18,14 @@ import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.server.collection.CatalogLeader;
 import dev.coppice.server.health.DirectoryStatus;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.CacheMessage.CacheNotice;
@@ -73,6 +75,7 @@ public final class DirectoryLeader implements LeaderRole {
   private final PlannerRunner plannerRunner;
   private final FailureDetector failureDetector;
   private final DirectoryStatus status;
+  private final CatalogLeader catalog;
   private final Set<Long> completelyReportedNodeIds = new HashSet<>();
   private final Long2IntMap durableLevelsByNodeId = new Long2IntOpenHashMap();
 
@@ -103,6 +106,9 @@ public final class DirectoryLeader implements LeaderRole {
     failureDetector = new FailureDetector(context.nanoTime());
     directory.map.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
     drainingNodeIds = new LongLinkedOpenHashSet(directory.drainingNodeIds);
+    // The broadcasts route by the node's map.
+    context.map().merge(directory.map.createDelta(context.map().getVersion()));
+    catalog = new CatalogLeader(context, directory.map, this::proposeFacts);
     context.scheduler().defer(this::runPlanner);
   }
 
@@ -110,6 +116,10 @@ public final class DirectoryLeader implements LeaderRole {
   public void handleRequest(Request request) {
     switch (request.getMessage()) {
       case NodeReport report -> request.reply(recordReport(report));
+      case DirectoryRequest(CatalogRequest message) ->
+          replica.read(
+              request,
+              () -> context.scheduler().defer(() -> catalog.handleRequest(message, request)));
       case DirectoryRequest(DrainRequest drain) -> drainNode(drain, request);
       case DirectoryRequest(StatusRequest(boolean isSummary)) ->
           status.addRequest(isSummary, request::reply);
@@ -122,6 +132,7 @@ public final class DirectoryLeader implements LeaderRole {
   @Override
   public void close() {
     isClosed = true;
+    catalog.close();
   }
 
   private Message recordReport(NodeReport report) {
@@ -154,7 +165,7 @@ public final class DirectoryLeader implements LeaderRole {
     return new ReportReply(
         MapServer.createSmallDelta(directory.map, report.mapVersion()),
         !completelyReportedNodeIds.contains(nodeId),
-        plannerRunner.findUrgentOrders(nodeId),
+        /* orders= */ List.of(),
         status.getHealth(),
         context.caches().departureCounter().advanceCursor());
   }
@@ -330,6 +341,7 @@ public final class DirectoryLeader implements LeaderRole {
     long nowNanos = context.nanoTime();
     failureDetector.advanceClock(nowNanos);
     admitLocalNode();
+    catalog.tick();
     for (NodeRecord node : List.copyOf(nodes.values())) {
       boolean isLive = node.state() == NodeState.UP || node.state() == NodeState.DRAINING;
       if (isLive && failureDetector.hasTimedOut(node.nodeId())) {
@@ -349,8 +361,8 @@ public final class DirectoryLeader implements LeaderRole {
       return;
     }
     for (Decision decision : decisions) {
-      if (decision.operation() instanceof SetCaches(long label, long[] nodeIds)) {
-        setCaches(label, nodeIds);
+      if (decision.operation() instanceof SetCaches order) {
+        setCaches(order);
       } else {
         context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
       }
@@ -364,6 +376,11 @@ public final class DirectoryLeader implements LeaderRole {
 
   /** Publishes {@code nodeIds} as the cache set of a cell, once all nodes know caches. */
   public void setCaches(long label, long[] nodeIds) {
+    setCaches(new SetCaches(label, nodeIds));
+  }
+
+  private void setCaches(SetCaches order) {
+    long label = order.groupId();
     CacheSet previous =
         Stream.of(
                 proposedCacheSets.get(label),
@@ -373,11 +390,22 @@ public final class DirectoryLeader implements LeaderRole {
             .max(Comparator.comparingLong(CacheSet::version))
             .orElse(new CacheSet(label, 0, new long[0]));
     if (directory.map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
-        && !Arrays.equals(previous.nodeIds(), nodeIds)) {
-      var cacheSet = new CacheSet(label, previous.version() + 1, nodeIds);
+        && !(Arrays.equals(previous.nodeIds(), order.nodeIds())
+            && Arrays.equals(previous.readyNodeIds(), order.readyNodeIds()))) {
+      var cacheSet =
+          new CacheSet(label, previous.version() + 1, order.nodeIds(), order.readyNodeIds());
       proposedCacheSets.put(label, cacheSet);
       addPendingFact(cacheSet);
     }
+  }
+
+  private void proposeFacts(List<Fact> facts, Runnable onDone) {
+    replica.propose(
+        DirectoryUpdate.CODEC.encode(new DirectoryUpdate(facts, List.of(), 0, null)),
+        _ -> {
+          context.map().merge(directory.map.createDelta(context.map().getVersion()));
+          onDone.run();
+        });
   }
 
   /** The nodes that start or serve caches hear of a new set at once, before their next reports. */
@@ -390,9 +418,12 @@ public final class DirectoryLeader implements LeaderRole {
       Placement placement = directory.map.getPlacement(cacheSet.label());
       var notice =
           new CacheNotice(placement == null ? List.of(cacheSet) : List.of(placement, cacheSet));
+      // Only callers need the readiness, and they learn it from the nodes that answer them.
+      boolean hasSameNodes =
+          Arrays.equals(cacheSet.nodeIds(), context.map().getCacheNodeIds(cacheSet.label()));
       LongStream.concat(
               Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()),
-              Arrays.stream(cacheSet.nodeIds()))
+              Arrays.stream(hasSameNodes ? cacheSet.readyNodeIds() : cacheSet.nodeIds()))
           .forEach(nodeId -> context.sendToNode(nodeId, notice));
     }
   }

@@ -24,12 +24,6 @@ final class NodeCover {
   /** The most that a scan saves on the replica that all coordinators prefer, by sharing a pass. */
   private static final double AFFINITY_SAVING = 0.8;
 
-  /**
-   * After this many replicas, a round of attempts goes on with the voters alone. A cell can have
-   * hundreds of read replicas, and those that are not ready tend to be so together.
-   */
-  private static final int MAX_TRIED_COUNT = 2;
-
   /** The reads that one node gets in one request. */
   static final class Assignment {
     final PeerState peer;
@@ -93,8 +87,8 @@ final class NodeCover {
       Placement placement = context.map().getPlacement(read.label);
       if (placement != null) {
         addHosts(read, placement.voterNodeIds(), hosts);
-        if (read.triedPeers.size() < MAX_TRIED_COUNT) {
-          addHosts(read, placement.learnerNodeIds(), hosts);
+        if (read.triedPeers.size() < ReplicaSelector.MAX_CACHE_ATTEMPT_COUNT) {
+          addHosts(read, selector.chooseCacheNodeIds(placement, context.nodeId()), hosts);
         }
       }
       hostsByRead.add(hosts);
@@ -184,7 +178,7 @@ final class NodeCover {
     best.addRead(read);
   }
 
-  /** Returns null for a cell with read replicas, whose load needs all of them. */
+  /** Returns null for a cell with caches, whose load needs all of them. */
   private @Nullable Assignment findAffineHost(long label, List<Assignment> hosts) {
     Assignment affine = null;
     PeerState striped = selector.findStripedPeer(label);
