@@ -2,10 +2,12 @@ package dev.coppice.index.segment;
 
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 
+import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.part.CodeStage;
 import dev.coppice.index.part.PartModel;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a segment, from {@code firstRow}, that one model describes.
@@ -13,9 +15,16 @@ import java.lang.foreign.MemorySegment;
  * @param isSortedTie whether the vectors are identical and the unsigned ids ascend
  * @param boxes a copy on the heap, which takes at most one byte per row and needs no checksums
  * @param codes by stage; each has one chunk per block
+ * @param byteCodes on the heap; null unless {@link WideParts} has chosen the part
  */
 public record Part(
-    PartModel model, int firstRow, boolean isSortedTie, short[] boxes, CheckedChunks[] codes) {
+    PartModel model,
+    int firstRow,
+    int rowCount,
+    boolean isSortedTie,
+    short[] boxes,
+    CheckedChunks[] codes,
+    @Nullable ByteCodes byteCodes) {
   /** Creates a part from intact data. */
   static Part create(
       PartModel model,
@@ -33,6 +42,10 @@ public record Part(
       codes[stage] = new CheckedChunks(codeData.asSlice(offset, stageBytes), blockBytes);
       offset += stageBytes;
     }
-    return new Part(model, firstRow, isSortedTie, boxes, codes);
+    return new Part(model, firstRow, model.rowCount(), isSortedTie, boxes, codes, null);
+  }
+
+  Part withByteCodes(ByteCodes newByteCodes) {
+    return new Part(model, firstRow, rowCount, isSortedTie, boxes, codes, newByteCodes);
   }
 }
