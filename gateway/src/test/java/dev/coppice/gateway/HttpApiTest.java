@@ -136,7 +136,7 @@ class HttpApiTest {
           {'id':7,'vector':[1,null,3]}                 | vector[1] must be a number, not null
           {'id':7,'vector':[1,'2',3]}                  | vector[1] must be a number, not the string
           {'id':7,'vector':[[1,2,3]]}                  | vector[0] must be a number, not an array
-          {'id':7,'vector':[1,2,3],'payload':1}        | points[1] (id=7): field 'payload' is unknown
+          {'id':7,'vector':[1,2,3],'payload':1}        | points[1] (id=7): payload must be a JSON object
           {'id':7,'id':8,'vector':[1,2,3]}             | field 'id' appears twice
           {'id':7}                                     | points[1] (id=7): field 'vector' is missing
           {'id':null,'vector':[1,2,3]}                 | points[1]: field 'id' is missing
@@ -382,8 +382,8 @@ class HttpApiTest {
         connection.callBinary("PUT /v1/points", createBinaryUpsert(Float.NaN)),
         "id=18446744073709551614");
     assertInvalid(connection.callBinary("POST /v1/search", body), "takes JSON");
-    body[4] = 2;
-    assertInvalid(connection.callBinary("PUT /v1/points", body), "version=2");
+    body[4] = 3;
+    assertInvalid(connection.callBinary("PUT /v1/points", body), "version=3");
     assertThat(cluster.points).isEmpty();
   }
 

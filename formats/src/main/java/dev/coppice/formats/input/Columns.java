@@ -227,8 +227,8 @@ public final class Columns {
                 ",", lostNames.subList(0, Math.min(lostNames.size(), MAX_LISTED_NAME_COUNT))));
     throw new IllegalArgumentException(
         hasIds()
-            ? "%1$s would not be stored; pass %2$s--ignore-columns %1$s, or --ignore-other-columns"
-                .formatted(list, areTableColumns ? "--payload-columns %s, --store-other-columns, ".formatted(list) : "")
+            ? "%1$s would not be stored; pass --ignore-columns %1$s, or --ignore-other-columns%2$s"
+                .formatted(list, areTableColumns ? "; to store it, pass --payload-columns %s, or --store-other-columns".formatted(list) : "")
             : ("%1$s could hold the ids, and would not be stored; pass --id-column NAME or --ids"
                     + " FILE, or --ignore-columns %1$s to use the row index as the id")
                 .formatted(list));
