@@ -1,10 +1,5 @@
 package dev.coppice.cli;
 
-import dev.coppice.cli.points.DeleteCommand;
-import dev.coppice.cli.points.UpdatePayloadCommand;
-import dev.coppice.cli.points.ScrollCommand;
-import dev.coppice.cli.points.CountCommand;
-import dev.coppice.cli.points.GetCommand;
 import dev.coppice.cli.bench.BenchCommand;
 import dev.coppice.cli.bench.BenchMergeCommand;
 import dev.coppice.cli.bench.WorkloadCommand;
@@ -12,9 +7,14 @@ import dev.coppice.cli.chaos.ChaosCommand;
 import dev.coppice.cli.cluster.ClusterCommand;
 import dev.coppice.cli.common.StandardOutput;
 import dev.coppice.cli.demo.DemoCommand;
+import dev.coppice.cli.points.CountCommand;
+import dev.coppice.cli.points.DeleteCommand;
 import dev.coppice.cli.points.ExportCommand;
+import dev.coppice.cli.points.GetCommand;
 import dev.coppice.cli.points.ImportCommand;
 import dev.coppice.cli.points.QueryCommand;
+import dev.coppice.cli.points.ScrollCommand;
+import dev.coppice.cli.points.UpdatePayloadCommand;
 import java.io.PrintWriter;
 import java.security.Security;
 import picocli.CommandLine;
@@ -47,7 +47,12 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       ImportCommand.class,
       ExportCommand.class,
-      QueryCommand.class, GetCommand.class, CountCommand.class, ScrollCommand.class, UpdatePayloadCommand.class, DeleteCommand.class,
+      QueryCommand.class,
+      GetCommand.class,
+      CountCommand.class,
+      ScrollCommand.class,
+      UpdatePayloadCommand.class,
+      DeleteCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       RecoverCommand.class,

@@ -48,7 +48,12 @@ public final class BulkImporter {
     void run() throws IOException;
   }
 
-  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller { @Override public boolean hasCheckedPayloads() { return true; } }
+  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {
+    @Override
+    public boolean hasCheckedPayloads() {
+      return true;
+    }
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BulkImporter.class);
 
@@ -90,7 +95,10 @@ public final class BulkImporter {
     this(client, onAcknowledged, /* forbidsOverwrite= */ false);
   }
 
-  /** With {@code forbidsOverwrite}, the import fails at an id that already has another vector or payload. */
+  /**
+   * With {@code forbidsOverwrite}, the import fails at an id that already has another vector or
+   * payload.
+   */
   public BulkImporter(CoppiceClient client, LongConsumer onAcknowledged, boolean forbidsOverwrite) {
     CoppiceClient fixedClient = client.fixCollection();
     this(
@@ -183,7 +191,8 @@ public final class BulkImporter {
     runStep(
         ids,
         () -> {
-          if (remainingRunRowCount <= 0 || (sorter != null && sorter.getByteCount() >= maxRunBytes)) {
+          if (remainingRunRowCount <= 0
+              || (sorter != null && sorter.getByteCount() >= maxRunBytes)) {
             endRun();
             startRun();
           }
@@ -232,8 +241,7 @@ public final class BulkImporter {
   private static UploadWindow.Uploader createUploader(CoppiceClient client, WriteCaller caller) {
     String clientId = UUID.randomUUID().toString();
     return (batch, sequence) ->
-        client.upsertAsync(
-            batch, new WriteIdentity(clientId, sequence), caller);
+        client.upsertAsync(batch, new WriteIdentity(clientId, sequence), caller);
   }
 
   /** Runs {@code step}, which adds {@code newIds}. A failed step drops rows, so it is the last. */

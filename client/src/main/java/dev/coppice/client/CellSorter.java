@@ -1,9 +1,5 @@
 package dev.coppice.client;
 
-import java.lang.foreign.ValueLayout;
-import dev.coppice.payload.Payloads;
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -11,21 +7,24 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.payload.Payloads;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -47,8 +46,8 @@ final class CellSorter implements AutoCloseable {
   private final FileChannel file;
   private final LongArrayList ids = new LongArrayList();
 
-/** The start of each row in the file, and then the end of the last. */
-private final LongArrayList offsets = LongArrayList.of(0);
+  /** The start of each row in the file, and then the end of the last. */
+  private final LongArrayList offsets = LongArrayList.of(0);
 
   CellSorter(int dimension, Path temporaryDirectory) throws IOException {
     this.dimension = dimension;
@@ -61,7 +60,9 @@ private final LongArrayList offsets = LongArrayList.of(0);
     int rowCount = points.ids().length;
     long[] rowEnds = new long[rowCount];
     long position = getByteCount();
-    ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, points.getByteCount())).order(ByteOrder.nativeOrder());
+    ByteBuffer bytes =
+        ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, points.getByteCount()))
+            .order(ByteOrder.nativeOrder());
     for (int row = 0; row < rowCount; row++) {
       byte[] payload = points.getPayload(row);
       if (bytes.remaining() < getVectorBytes() + payload.length) {
@@ -81,7 +82,9 @@ private final LongArrayList offsets = LongArrayList.of(0);
     return getOffset(ids.size());
   }
 
-  /** Empties {@code bytes} into the file at {@code position}, and returns the position after them. */
+  /**
+   * Empties {@code bytes} into the file at {@code position}, and returns the position after them.
+   */
   private long writeBytes(ByteBuffer bytes, long position) throws IOException {
     bytes.flip();
     while (bytes.hasRemaining()) {
@@ -114,14 +117,21 @@ private final LongArrayList offsets = LongArrayList.of(0);
   }
 
   private PointBatch readRows(MemorySegment rows, long[] keys) {
-    var points = new PointBatch(new long[keys.length], new float[keys.length * dimension], new ArrayList<>());
+    var points =
+        new PointBatch(
+            new long[keys.length], new float[keys.length * dimension], new ArrayList<>());
     for (int index = 0; index < keys.length; index++) {
       int row = (int) keys[index];
       points.ids()[index] = ids.getLong(row);
       copyRow(rows, row, points.vectors(), index * dimension);
       long payloadOffset = getOffset(row) + getVectorBytes();
       long payloadBytes = getOffset(row + 1) - payloadOffset;
-      points.payloads().add(payloadBytes == 0 ? Payloads.NONE : rows.asSlice(payloadOffset, payloadBytes).toArray(ValueLayout.JAVA_BYTE));
+      points
+          .payloads()
+          .add(
+              payloadBytes == 0
+                  ? Payloads.NONE
+                  : rows.asSlice(payloadOffset, payloadBytes).toArray(ValueLayout.JAVA_BYTE));
     }
     return points;
   }
@@ -173,8 +183,9 @@ private final LongArrayList offsets = LongArrayList.of(0);
 
   private long getOffset(int row) {
     return offsets.getLong(row);
-}
+  }
 
-private int getVectorBytes() { return dimension * Float.BYTES;
+  private int getVectorBytes() {
+    return dimension * Float.BYTES;
   }
 }

@@ -1,12 +1,5 @@
 package dev.coppice.client;
 
-import dev.coppice.protocol.message.Projection;
-import dev.coppice.client.lookup.ShardLookups;
-import dev.coppice.client.lookup.Scroll;
-import dev.coppice.client.lookup.LookupCaller;
-import java.util.function.LongConsumer;
-import dev.coppice.payload.Condition;
-import dev.coppice.payload.Filter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -16,11 +9,15 @@ import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.collection.CollectionRouter;
 import dev.coppice.client.collection.Cosine;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.lookup.ShardLookups;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.WriteCaller;
-import dev.coppice.payload.Payloads;
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
@@ -33,6 +30,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.LookupMessage.GetReply;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -55,6 +53,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -263,9 +262,14 @@ public final class ClientCore {
       Function<float[], Query> createQuery,
       long startNanos,
       long deadlineNanos) {
-    return fetchPoint(route, id, deadlineNanos).thenCompose(point -> {
-if (point.ids().length == 0) { throw new CoppiceException(ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)); }
-float[] pointVector = point.vectors();
+    return fetchPoint(route, id, deadlineNanos)
+        .thenCompose(
+            point -> {
+              if (point.ids().length == 0) {
+                throw new CoppiceException(
+                    ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id));
+              }
+              float[] pointVector = point.vectors();
               Query query = createQuery.apply(pointVector.clone());
               // Routing again confirms the fields, and notices a switch since the get.
               return router.route(
@@ -393,17 +397,28 @@ float[] pointVector = point.vectors();
     return writeSender.runDividedWrite(ids, writeCaller, sendParts);
   }
 
-  /** See {@link CoppiceClient#delete(Filter)}. {@code onDeleted} receives the count of each step. */
-  public CompletableFuture<Long> delete(Filter filter, WriteCaller writeCaller, LongConsumer onDeleted) {
+  /**
+   * See {@link CoppiceClient#delete(Filter)}. {@code onDeleted} receives the count of each step.
+   */
+  public CompletableFuture<Long> delete(
+      Filter filter, WriteCaller writeCaller, LongConsumer onDeleted) {
     Limits.checkDeleteFilter(filter);
-    LookupCaller lookupCaller = new LookupCaller() { @Override public boolean isAbandoned() { return writeCaller.isAbandoned(); } };
+    LookupCaller lookupCaller =
+        new LookupCaller() {
+          @Override
+          public boolean isAbandoned() {
+            return writeCaller.isAbandoned();
+          }
+        };
     return router.route(
         createDeadline(),
         route ->
             new FilteredDelete(
                     createLookups(route, lookupCaller),
                     Limits.bindFilter(filter, route.getFields()),
-                    (points, conditional) -> writeSender.write(route, points, conditional, null, writeCaller, createDeadline()),
+                    (points, conditional) ->
+                        writeSender.write(
+                            route, points, conditional, null, writeCaller, createDeadline()),
                     onDeleted)
                 .start());
   }
@@ -419,7 +434,9 @@ float[] pointVector = point.vectors();
   }
 
   public CompletableFuture<Optional<float[]>> get(long id) {
-    return getPoint(id).thenApply(points -> points.ids().length == 0 ? Optional.empty() : Optional.of(points.vectors()));
+    return getPoint(id)
+        .thenApply(
+            points -> points.ids().length == 0 ? Optional.empty() : Optional.of(points.vectors()));
   }
 
   /** Yields one point or none. Unlike {@link #getPoints}, it also works on nodes of 0.6.0. */
@@ -428,7 +445,8 @@ float[] pointVector = point.vectors();
     return router.route(deadlineNanos, route -> fetchPoint(route, id, deadlineNanos));
   }
 
-  private CompletableFuture<PointBatch> fetchPoint(CollectionRoute route, long id, long deadlineNanos) {
+  private CompletableFuture<PointBatch> fetchPoint(
+      CollectionRoute route, long id, long deadlineNanos) {
     var future = new CompletableFuture<PointBatch>();
     long groupId = Ids.getShardGroupId(route.getSpec().findShardIndex(id));
     caller.callReplica(
@@ -442,16 +460,27 @@ float[] pointVector = point.vectors();
                 future,
                 outcome.reply(),
                 GetReply.class,
-                reply -> reply.vector() == null ? new PointBatch(new long[0], new float[0]) : new PointBatch(new long[] {id}, reply.vector(), List.of(reply.payload()))));
+                reply ->
+                    reply.vector() == null
+                        ? new PointBatch(new long[0], new float[0])
+                        : new PointBatch(
+                            new long[] {id}, reply.vector(), List.of(reply.payload()))));
     return future;
   }
 
-  public CompletableFuture<PointBatch> getPoints(long[] ids, Projection projection, LookupCaller lookupCaller) {
-    return router.route(createDeadline(), route -> createLookups(route, lookupCaller).getPoints(ids, projection)).thenApply(PointBatch::create);
+  public CompletableFuture<PointBatch> getPoints(
+      long[] ids, Projection projection, LookupCaller lookupCaller) {
+    return router
+        .route(
+            createDeadline(),
+            route -> createLookups(route, lookupCaller).getPoints(ids, projection))
+        .thenApply(PointBatch::create);
   }
 
   public CompletableFuture<Long> countPoints(@Nullable Filter filter, LookupCaller lookupCaller) {
-    return router.route(createDeadline(), route -> createLookups(route, lookupCaller).countPoints(bindFilter(filter, route)));
+    return router.route(
+        createDeadline(),
+        route -> createLookups(route, lookupCaller).countPoints(bindFilter(filter, route)));
   }
 
   public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller lookupCaller) {
@@ -460,8 +489,18 @@ float[] pointVector = point.vectors();
         route -> {
           int collectionId = route.getSpec().id();
           return createLookups(route, lookupCaller)
-              .scrollPoints(bindFilter(scroll.filter(), route), scroll.findFirstId(collectionId), scroll.limit(), scroll.projection())
-              .thenApply(page -> new PointPage(PointBatch.create(page.points()), page.hasMore() ? Scroll.formatCursor(collectionId, page.nextId()) : null));
+              .scrollPoints(
+                  bindFilter(scroll.filter(), route),
+                  scroll.findFirstId(collectionId),
+                  scroll.limit(),
+                  scroll.projection())
+              .thenApply(
+                  page ->
+                      new PointPage(
+                          PointBatch.create(page.points()),
+                          page.hasMore()
+                              ? Scroll.formatCursor(collectionId, page.nextId())
+                              : null));
         });
   }
 

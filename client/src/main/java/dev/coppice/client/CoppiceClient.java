@@ -1,20 +1,15 @@
 package dev.coppice.client;
 
-import dev.coppice.payload.Fields;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
-import dev.coppice.protocol.message.Projection;
-import dev.coppice.client.lookup.Scroll;
-import dev.coppice.client.lookup.LookupCaller;
-import java.util.function.LongConsumer;
-import dev.coppice.payload.Filter;
 import dev.coppice.client.collection.CollectionInfo;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.BoundedCaller;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.client.write.WriteFuture;
 import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
@@ -25,12 +20,16 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.CollectionOptions;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,6 +39,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -404,9 +404,14 @@ public final class CoppiceClient implements AutoCloseable {
       WriteCaller caller,
       Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
     boolean isDivided = shouldDivide(points, identity, caller);
-    Supplier<CompletableFuture<@Nullable Void>> start = isDivided ? new DividedWrite(points, sendRequest)::start : () -> sendRequest.apply(points);
+    Supplier<CompletableFuture<@Nullable Void>> start =
+        isDivided ? new DividedWrite(points, sendRequest)::start : () -> sendRequest.apply(points);
     if (!caller.hasCheckedPayloads() && !fitsCachedFields(points)) {
-      return () -> core.runDividedWrite(points.ids(), caller, () -> core.checkFieldTypes(points).<@Nullable Void>thenCompose(_ -> start.get()));
+      return () ->
+          core.runDividedWrite(
+              points.ids(),
+              caller,
+              () -> core.checkFieldTypes(points).<@Nullable Void>thenCompose(_ -> start.get()));
     }
     return isDivided ? () -> core.runDividedWrite(points.ids(), caller, start) : start;
   }
@@ -431,53 +436,85 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   /**
-   * Merges the top-level keys of one JSON object per id, nulls included, into the stored payloads. Each id changes atomically, and keeps its vector. Returns the ids that no point has.
+   * Merges the top-level keys of one JSON object per id, nulls included, into the stored payloads.
+   * Each id changes atomically, and keeps its vector. Returns the ids that no point has.
    */
   public long[] updatePayloads(long[] ids, List<String> payloads) {
     var missingIds = new LongOpenHashSet();
     PointBatch updates = PointBatch.create(ids, new float[0], payloads);
-    this.<@Nullable Void>callBlocking(() -> updatePayloadsAsync(updates, null, WriteCaller.WAITING, missingIds));
+    this.<@Nullable Void>callBlocking(
+        () -> updatePayloadsAsync(updates, null, WriteCaller.WAITING, missingIds));
     return Arrays.stream(ids).filter(missingIds::remove).toArray();
   }
 
-  /** It may fail, and never takes effect afterwards, once this client has started a later write of an id. */
-  public CompletableFuture<long[]> updatePayloadsAsync(long[] ids, List<String> payloads, @Nullable WriteIdentity identity) {
+  /**
+   * It may fail, and never takes effect afterwards, once this client has started a later write of
+   * an id.
+   */
+  public CompletableFuture<long[]> updatePayloadsAsync(
+      long[] ids, List<String> payloads, @Nullable WriteIdentity identity) {
     var missingIds = new LongOpenHashSet();
     var result = new WriteFuture(core.getLatestTokens());
-    return submit(result, ids, prepareUpdate(PointBatch.create(ids, new float[0], payloads), identity, result, missingIds))
+    return submit(
+            result,
+            ids,
+            prepareUpdate(
+                PointBatch.create(ids, new float[0], payloads), identity, result, missingIds))
         .thenApply(_ -> Arrays.stream(ids).filter(missingIds::remove).toArray());
   }
 
   /** Updates on behalf of another program. {@code missingIds} is filled also if other ids fail. */
-  public CompletableFuture<@Nullable Void> updatePayloadsAsync(PointBatch updates, @Nullable WriteIdentity identity, WriteCaller caller, LongSet missingIds) {
+  public CompletableFuture<@Nullable Void> updatePayloadsAsync(
+      PointBatch updates,
+      @Nullable WriteIdentity identity,
+      WriteCaller caller,
+      LongSet missingIds) {
     var result = new CompletableFuture<@Nullable Void>();
-    return submit(result, updates.ids(), prepareUpdate(updates, identity, new BoundedCaller(caller, result), missingIds));
+    return submit(
+        result,
+        updates.ids(),
+        prepareUpdate(updates, identity, new BoundedCaller(caller, result), missingIds));
   }
 
-  private Supplier<CompletableFuture<@Nullable Void>> prepareUpdate(PointBatch updates, @Nullable WriteIdentity identity, WriteCaller caller, LongSet missingIds) {
+  private Supplier<CompletableFuture<@Nullable Void>> prepareUpdate(
+      PointBatch updates,
+      @Nullable WriteIdentity identity,
+      WriteCaller caller,
+      LongSet missingIds) {
     try {
       Limits.checkUpdate(updates.ids(), updates.vectors(), updates.payloads());
       PointBatch normalized = caller.hasCheckedPayloads() ? updates : updates.normalizePayloads();
-      return prepareWrite(normalized.mergeRepeatedIds(), identity, caller, batch -> core.updatePayloads(batch, identity, caller, missingIds));
+      return prepareWrite(
+          normalized.mergeRepeatedIds(),
+          identity,
+          caller,
+          batch -> core.updatePayloads(batch, identity, caller, missingIds));
     } catch (CoppiceException e) {
       return () -> CompletableFuture.failedFuture(e);
     }
   }
 
   /**
-   * Deletes the points that match {@code filter}, which needs a condition, and returns their number. Each is checked again as it is deleted, and no write that starts after the call has ended is deleted.
-   * After a {@link WriteException} other points may still match, and the call is safe to repeat.
+   * Deletes the points that match {@code filter}, which needs a condition, and returns their
+   * number. Each is checked again as it is deleted, and no write that starts after the call has
+   * ended is deleted. After a {@link WriteException} other points may still match, and the call is
+   * safe to repeat.
    */
   public long delete(Filter filter) {
     return callBlocking(() -> deleteAsync(filter, WriteCaller.WAITING, _ -> {}));
   }
 
   /**
-   * Deletes for as long as {@code caller} waits and the result is not cancelled. {@code onDeleted} receives the count of each step, on the I/O thread.
+   * Deletes for as long as {@code caller} waits and the result is not cancelled. {@code onDeleted}
+   * receives the count of each step, on the I/O thread.
    */
-  public CompletableFuture<Long> deleteAsync(Filter filter, WriteCaller caller, LongConsumer onDeleted) {
+  public CompletableFuture<Long> deleteAsync(
+      Filter filter, WriteCaller caller, LongConsumer onDeleted) {
     var result = new CompletableFuture<Long>();
-    return submit(result, new long[0], () -> core.delete(filter, new BoundedCaller(caller, result), onDeleted));
+    return submit(
+        result,
+        new long[0],
+        () -> core.delete(filter, new BoundedCaller(caller, result), onDeleted));
   }
 
   /** Deletes points. Deleting an absent id succeeds. Many ids are divided as in an upsert. */
@@ -524,7 +561,9 @@ public final class CoppiceClient implements AutoCloseable {
     return submit(() -> core.getPoint(id));
   }
 
-  /** Returns the points that exist, with their vectors and payloads, in the order of {@code ids}. */
+  /**
+   * Returns the points that exist, with their vectors and payloads, in the order of {@code ids}.
+   */
   public PointBatch getPoints(long... ids) {
     return getPoints(ids, Projection.ALL);
   }
@@ -533,11 +572,14 @@ public final class CoppiceClient implements AutoCloseable {
     return callBlocking(() -> getPointsAsync(ids, projection, LookupCaller.WAITING));
   }
 
-  public CompletableFuture<PointBatch> getPointsAsync(long[] ids, Projection projection, LookupCaller caller) {
+  public CompletableFuture<PointBatch> getPointsAsync(
+      long[] ids, Projection projection, LookupCaller caller) {
     return submit(() -> core.getPoints(ids, projection, caller));
   }
 
-  /** Returns the exact number of points that match {@code filter}, or of all points if it is null. */
+  /**
+   * Returns the exact number of points that match {@code filter}, or of all points if it is null.
+   */
   public long countPoints(@Nullable Filter filter) {
     return callBlocking(() -> countPointsAsync(filter, LookupCaller.WAITING));
   }
@@ -603,8 +645,8 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   /**
-   * Makes a node remove deleted vectors and payloads from its files, and returns its progress. Repeat the call
-   * with the same {@code purgeId} until it is done.
+   * Makes a node remove deleted vectors and payloads from its files, and returns its progress.
+   * Repeat the call with the same {@code purgeId} until it is done.
    */
   public PurgeReply purgeNode(String address, long purgeId) {
     return callBlocking(() -> submitAdmin(admin -> admin.purgeNode(address, purgeId)));

@@ -26,7 +26,8 @@ final class FilteredDelete {
 
   private final ShardLookups lookups;
   private final Condition condition;
-  private final BiFunction<PointBatch, WriteSender.Conditional, CompletableFuture<@Nullable Void>> sendDelete;
+  private final BiFunction<PointBatch, WriteSender.Conditional, CompletableFuture<@Nullable Void>>
+      sendDelete;
   private final LongConsumer onDeleted;
   private final LongArrayList refusedIds = new LongArrayList();
   private final LongArrayList unknownIds = new LongArrayList();
@@ -53,7 +54,8 @@ final class FilteredDelete {
               if (failure == null && writeFailure == null) {
                 return deletedCount;
               }
-              throw createFailure(failure == null ? writeFailure : CoppiceException.unwrapFailure(failure));
+              throw createFailure(
+                  failure == null ? writeFailure : CoppiceException.unwrapFailure(failure));
             });
   }
 
@@ -64,12 +66,16 @@ final class FilteredDelete {
             page ->
                 deleteIds(page.points().ids())
                     .<@Nullable Void>thenCompose(
-                        _ -> page.hasMore() && mayContinue() ? deleteFrom(shardIndex, page.nextId()) : CompletableFuture.completedFuture(null)));
+                        _ ->
+                            page.hasMore() && mayContinue()
+                                ? deleteFrom(shardIndex, page.nextId())
+                                : CompletableFuture.completedFuture(null)));
   }
 
   /** Points that others keep writing must not keep the rest from being deleted. */
   private boolean mayContinue() {
-    return writeFailure == null || (writeFailure.isStale() && refusedIds.size() < Limits.MAX_POINTS_PER_REQUEST);
+    return writeFailure == null
+        || (writeFailure.isStale() && refusedIds.size() < Limits.MAX_POINTS_PER_REQUEST);
   }
 
   private CompletableFuture<?> deleteIds(long[] ids) {

@@ -1,17 +1,17 @@
 package dev.coppice.client;
 
-import dev.coppice.protocol.message.LookupMessage.PointRows;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.LookupMessage.PointRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -70,7 +70,9 @@ public record PointBatch(long[] ids, float[] vectors, List<byte[]> payloads) {
     return Arrays.stream(requestedIds).filter(new LongOpenHashSet(ids)::add).toArray();
   }
 
-  /** Returns these normalized updates with one row per id, into which its rows are merged in order. */
+  /**
+   * Returns these normalized updates with one row per id, into which its rows are merged in order.
+   */
   PointBatch mergeRepeatedIds() {
     var payloadsById = new Long2ObjectLinkedOpenHashMap<byte[]>(ids.length);
     for (int row = 0; row < ids.length; row++) {
@@ -80,7 +82,8 @@ public record PointBatch(long[] ids, float[] vectors, List<byte[]> payloads) {
         throw Limits.createPayloadError(ids[row], e);
       }
     }
-    return new PointBatch(payloadsById.keySet().toLongArray(), vectors, List.copyOf(payloadsById.values()));
+    return new PointBatch(
+        payloadsById.keySet().toLongArray(), vectors, List.copyOf(payloadsById.values()));
   }
 
   /** Returns the size of the vectors and payloads. */

@@ -1,12 +1,12 @@
 package dev.coppice.client;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
@@ -67,7 +67,7 @@ final class ShardBatcher {
   }
 
   void add(PointBatch points) {
-long[] ids = points.ids();
+    long[] ids = points.ids();
     for (int row = 0; row < ids.length; row++) {
       int shardIndex = Ids.findShardIndex(ids[row], buffers.length);
       Buffer buffer = buffers[shardIndex];
@@ -77,10 +77,11 @@ long[] ids = points.ids();
         buffer.targetRowCount = Math.ceilDiv(computeTargetRowCount() * (rank + 1), buffers.length);
       }
       buffer.ids.add(ids[row]);
-      buffer.vectors.addElements(buffer.vectors.size(), points.vectors(), row * dimension, dimension);
+      buffer.vectors.addElements(
+          buffer.vectors.size(), points.vectors(), row * dimension, dimension);
       buffer.payloads.add(points.getPayload(row));
-buffer.payloadBytes += points.getPayload(row).length;
-if (buffer.ids.size() >= buffer.targetRowCount || buffer.payloadBytes >= maxPayloadBytes) {
+      buffer.payloadBytes += points.getPayload(row).length;
+      if (buffer.ids.size() >= buffer.targetRowCount || buffer.payloadBytes >= maxPayloadBytes) {
         emitBatch(shardIndex);
         buffer.targetRowCount = computeTargetRowCount();
       }
@@ -108,11 +109,15 @@ if (buffer.ids.size() >= buffer.targetRowCount || buffer.payloadBytes >= maxPayl
 
   private void emitBatch(int shardIndex) {
     Buffer buffer = buffers[shardIndex];
-    var batch = new PointBatch(buffer.ids.toLongArray(), buffer.vectors.toFloatArray(), buffer.payloadBytes == 0 ? List.of() : List.copyOf(buffer.payloads));
+    var batch =
+        new PointBatch(
+            buffer.ids.toLongArray(),
+            buffer.vectors.toFloatArray(),
+            buffer.payloadBytes == 0 ? List.of() : List.copyOf(buffer.payloads));
     onBatch.accept(batch, shardIndex);
     buffer.ids.clear();
     buffer.vectors.clear();
-buffer.payloads.clear();
-buffer.payloadBytes = 0;
+    buffer.payloads.clear();
+    buffer.payloadBytes = 0;
   }
 }

@@ -1,6 +1,5 @@
 package dev.coppice.client;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -16,7 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,9 @@ final class CellSorterTest {
       }
       sorter.emitRows(
           createTreeNodes(),
-          batch -> { long[] ids = batch.ids(); float[] vectors = batch.vectors();
+          batch -> {
+            long[] ids = batch.ids();
+            float[] vectors = batch.vectors();
             for (int row = 0; row < ids.length; row++) {
               assertThat(vectors[2 * row + 1]).isEqualTo((float) ids[row]);
               cellIndexes.add(vectors[2 * row]);
@@ -79,7 +80,8 @@ final class CellSorterTest {
     var emittedVectors = new FloatArrayList();
     try (var sorter = new CellSorter(2, directory)) {
       sorter.add(new PointBatch(ids, vectors));
-      sorter.emitRows(createTreeNodes(), batch -> emittedVectors.addAll(FloatList.of(batch.vectors())));
+      sorter.emitRows(
+          createTreeNodes(), batch -> emittedVectors.addAll(FloatList.of(batch.vectors())));
     }
     assertThat(emittedVectors.toFloatArray()).isEqualTo(vectors);
   }
@@ -106,7 +108,9 @@ final class CellSorterTest {
   }
 
   private static Consumer<PointBatch> collectRows(Map<Long, List<Float>> componentsById) {
-    return batch -> { long[] ids = batch.ids(); float[] vectors = batch.vectors();
+    return batch -> {
+      long[] ids = batch.ids();
+      float[] vectors = batch.vectors();
       for (int row = 0; row < ids.length; row++) {
         componentsById
             .computeIfAbsent(ids[row], _ -> new ArrayList<>())

@@ -1,14 +1,11 @@
 package dev.coppice.gateway;
 
-import dev.coppice.gateway.message.WriteJson;
-import dev.coppice.gateway.message.PointJson;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.ClusterConnector;
 import dev.coppice.gateway.cluster.NodeAccess;
 import dev.coppice.gateway.cluster.Search;
-import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.BinaryFormat;
 import dev.coppice.gateway.message.CatalogJson;
 import dev.coppice.gateway.message.ClusterStatusJson;
@@ -16,8 +13,10 @@ import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.gateway.message.JsonReader;
 import dev.coppice.gateway.message.JsonRequests;
 import dev.coppice.gateway.message.JsonResponses;
+import dev.coppice.gateway.message.PointJson;
 import dev.coppice.gateway.message.Request;
 import dev.coppice.gateway.message.Response;
+import dev.coppice.gateway.message.WriteJson;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
@@ -69,7 +68,7 @@ final class Endpoints {
     this.node = node;
     this.connector = connector;
     this.writes = writes;
-lookups = new LookupEndpoint(connector, workers);
+    lookups = new LookupEndpoint(connector, workers);
     this.metrics = metrics;
     this.workers = workers;
   }
@@ -102,11 +101,14 @@ lookups = new LookupEndpoint(connector, workers);
               executor);
       case DELETE ->
           writes.handleWrite(request, decodeJson(request, WriteJson::decodeDelete), executor);
-      case UPDATE_PAYLOADS -> writes.handleWrite(request, decodeJson(request, WriteJson::decodePayloadUpdate), executor);
-case GET_POINTS -> lookups.getPoints(request, decodeJson(request, PointJson::decodeGet));
-case COUNT -> lookups.countPoints(request, decodeJson(request, PointJson::decodeCount));
-case SCROLL -> lookups.scrollPoints(request, decodeJson(request, PointJson::decodeScroll));
-case GET_POINT -> lookups.getPoint(request, JsonReader.parseId("id", request.getParameter()), executor);
+      case UPDATE_PAYLOADS ->
+          writes.handleWrite(
+              request, decodeJson(request, WriteJson::decodePayloadUpdate), executor);
+      case GET_POINTS -> lookups.getPoints(request, decodeJson(request, PointJson::decodeGet));
+      case COUNT -> lookups.countPoints(request, decodeJson(request, PointJson::decodeCount));
+      case SCROLL -> lookups.scrollPoints(request, decodeJson(request, PointJson::decodeScroll));
+      case GET_POINT ->
+          lookups.getPoint(request, JsonReader.parseId("id", request.getParameter()), executor);
       case LIST_COLLECTIONS ->
           connector
               .connectCluster()

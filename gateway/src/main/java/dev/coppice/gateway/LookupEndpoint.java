@@ -18,7 +18,9 @@ import java.util.function.Function;
 
 /** Gets, counts and scrolls. */
 final class LookupEndpoint {
-  /** A component takes up to 16 bytes of JSON, and a point is held while its response is written. */
+  /**
+   * A component takes up to 16 bytes of JSON, and a point is held while its response is written.
+   */
   private static final int JSON_BYTES_PER_POINT_BYTE = 4;
 
   private static final int BINARY_BYTES_PER_POINT_BYTE = 2;
@@ -34,7 +36,9 @@ final class LookupEndpoint {
 
     @Override
     public void reserveMemory(long byteCount) {
-      request.reserveMemory(byteCount * (acceptsBinary(request) ? BINARY_BYTES_PER_POINT_BYTE : JSON_BYTES_PER_POINT_BYTE));
+      request.reserveMemory(
+          byteCount
+              * (acceptsBinary(request) ? BINARY_BYTES_PER_POINT_BYTE : JSON_BYTES_PER_POINT_BYTE));
     }
   }
 
@@ -54,37 +58,56 @@ final class LookupEndpoint {
                 points.ids().length > 0
                     ? Response.createJson(PointJson.encodePoint(points))
                     : Response.createError(
-                        ApiError.create(ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id))),
+                        ApiError.create(
+                            ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id))),
             executor);
   }
 
   CompletableFuture<Response> getPoints(Request request, PointJson.Get get) {
     request.reserveMemory((long) get.ids().length * BYTES_PER_REQUESTED_ID);
-    return callCollection(request, cluster -> cluster.getPoints(get.ids(), get.projection(), new HttpLookupCaller(request)))
+    return callCollection(
+            request,
+            cluster ->
+                cluster.getPoints(get.ids(), get.projection(), new HttpLookupCaller(request)))
         .thenApplyAsync(
-            points -> createResponse(request, points, get.projection(), PointJson.describeMissingIds(points.findMissingIds(get.ids()))),
+            points ->
+                createResponse(
+                    request,
+                    points,
+                    get.projection(),
+                    PointJson.describeMissingIds(points.findMissingIds(get.ids()))),
             workers);
   }
 
   CompletableFuture<Response> countPoints(Request request, PointJson.Count count) {
-    return callCollection(request, cluster -> cluster.countPoints(count.filter(), new HttpLookupCaller(request)))
+    return callCollection(
+            request, cluster -> cluster.countPoints(count.filter(), new HttpLookupCaller(request)))
         .thenApply(pointCount -> Response.createJson(PointJson.encodeCount(pointCount)));
   }
 
   CompletableFuture<Response> scrollPoints(Request request, Scroll scroll) {
-    return callCollection(request, cluster -> cluster.scrollPoints(scroll, new HttpLookupCaller(request)))
+    return callCollection(
+            request, cluster -> cluster.scrollPoints(scroll, new HttpLookupCaller(request)))
         .thenApplyAsync(
-            page -> createResponse(request, page.points(), scroll.projection(), PointJson.describeCursor(page.nextCursor())),
+            page ->
+                createResponse(
+                    request,
+                    page.points(),
+                    scroll.projection(),
+                    PointJson.describeCursor(page.nextCursor())),
             workers);
   }
 
-  private <T> CompletableFuture<T> callCollection(Request request, Function<Cluster, CompletableFuture<T>> call) {
+  private <T> CompletableFuture<T> callCollection(
+      Request request, Function<Cluster, CompletableFuture<T>> call) {
     return connector.callCollection(request.getCollectionName(), call);
   }
 
-  private static Response createResponse(Request request, PointBatch points, Projection projection, PointJson.Details details) {
+  private static Response createResponse(
+      Request request, PointBatch points, Projection projection, PointJson.Details details) {
     return acceptsBinary(request)
-        ? Response.create(BinaryFormat.MEDIA_TYPE, BinaryFormat.encodePoints(points, projection, details))
+        ? Response.create(
+            BinaryFormat.MEDIA_TYPE, BinaryFormat.encodePoints(points, projection, details))
         : Response.createJson(PointJson.encodePoints(points, projection, details));
   }
 

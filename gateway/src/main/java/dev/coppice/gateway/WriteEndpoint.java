@@ -1,7 +1,5 @@
 package dev.coppice.gateway;
 
-import dev.coppice.protocol.message.Limits;
-import dev.coppice.gateway.message.WriteJson;
 import dev.coppice.client.WriteException;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.ClusterConnector;
@@ -11,16 +9,18 @@ import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.Request;
 import dev.coppice.gateway.message.Response;
 import dev.coppice.gateway.message.WriteFailure;
+import dev.coppice.gateway.message.WriteJson;
 import dev.coppice.gateway.message.WriteRedirect;
 import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.Limits;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Upserts, payload updates and deletes. A request that holds nothing from the cluster looks the same whether it is
- * new or late, so a write runs only under a token. One that has none is redirected to a URL that
- * has.
+ * Upserts, payload updates and deletes. A request that holds nothing from the cluster looks the
+ * same whether it is new or late, so a write runs only under a token. One that has none is
+ * redirected to a URL that has.
  */
 final class WriteEndpoint {
   /** Until its acknowledgment, a point is copied into requests, log entries and cell writes. */
@@ -49,7 +49,8 @@ final class WriteEndpoint {
   CompletableFuture<Response> handleWrite(Request request, Write write, Executor executor) {
     long componentCount = write instanceof Write.Upsert upsert ? upsert.vectors().length : 0;
     request.reserveMemory(
-        (componentCount * Float.BYTES + Limits.countBytes(write.payloads())) * COPIES_PER_WRITTEN_BYTE
+        (componentCount * Float.BYTES + Limits.countBytes(write.payloads()))
+                * COPIES_PER_WRITTEN_BYTE
             + (long) write.ids().length * BYTES_PER_WRITTEN_ID);
     return connector
         .callCollection(request.getCollectionName(), cluster -> startWrite(request, write, cluster))
@@ -60,7 +61,10 @@ final class WriteEndpoint {
     if (write instanceof Write.Upsert upsert) {
       upsert.checkPoints(cluster.getDimension());
     }
-    Limits.checkPayloadSizes(write.ids(), write instanceof Write.Upsert upsert ? upsert.vectors() : new float[0], write.payloads());
+    Limits.checkPayloadSizes(
+        write.ids(),
+        write instanceof Write.Upsert upsert ? upsert.vectors() : new float[0],
+        write.payloads());
     Limits.checkFieldTypes(write.ids(), write.payloads(), cluster.getFields());
     if (write instanceof Write.FilteredDelete delete) {
       var _ = Limits.bindFilter(delete.filter(), cluster.getFields());

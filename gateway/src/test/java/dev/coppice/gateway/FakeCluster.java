@@ -1,16 +1,14 @@
 package dev.coppice.gateway;
 
-import dev.coppice.protocol.message.Projection;
-import dev.coppice.payload.Filter;
-import dev.coppice.client.lookup.Scroll;
-import dev.coppice.client.lookup.LookupCaller;
-import dev.coppice.client.PointPage;
-import dev.coppice.client.PointBatch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.ClientOptions;
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.collection.CollectionInfo;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.NodeAccess;
@@ -19,6 +17,7 @@ import dev.coppice.gateway.cluster.TokenIssuer;
 import dev.coppice.gateway.cluster.Write;
 import dev.coppice.geometry.Distance;
 import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
@@ -27,6 +26,7 @@ import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterStatus;
@@ -205,13 +205,28 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CompletableFuture<PointBatch> getPoint(long id) { float[] vector = points.get(id); return completedFuture(vector == null ? new PointBatch(new long[0], new float[0]) : new PointBatch(new long[] {id}, vector)); }
+  public CompletableFuture<PointBatch> getPoint(long id) {
+    float[] vector = points.get(id);
+    return completedFuture(
+        vector == null
+            ? new PointBatch(new long[0], new float[0])
+            : new PointBatch(new long[] {id}, vector));
+  }
 
-@Override public CompletableFuture<PointBatch> getPoints(long[] ids, Projection projection, LookupCaller caller) { throw new UnsupportedOperationException(); }
+  @Override
+  public CompletableFuture<PointBatch> getPoints(
+      long[] ids, Projection projection, LookupCaller caller) {
+    throw new UnsupportedOperationException();
+  }
 
-@Override public CompletableFuture<Long> countPoints(Filter filter, LookupCaller caller) { throw new UnsupportedOperationException(); }
+  @Override
+  public CompletableFuture<Long> countPoints(Filter filter, LookupCaller caller) {
+    throw new UnsupportedOperationException();
+  }
 
-@Override public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller caller) { throw new UnsupportedOperationException();
+  @Override
+  public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller caller) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -30,7 +30,8 @@ public final class CheckedPayloads {
   private record Content(long id, int[] vectorBits, int revision) {
     float[] getVector() {
       float[] vector = new float[vectorBits.length];
-      IntStream.range(0, vector.length).forEach(index -> vector[index] = Float.intBitsToFloat(vectorBits[index]));
+      IntStream.range(0, vector.length)
+          .forEach(index -> vector[index] = Float.intBitsToFloat(vectorBits[index]));
       return vector;
     }
   }
@@ -43,12 +44,19 @@ public final class CheckedPayloads {
         ids,
         vectors,
         IntStream.range(0, ids.length)
-            .mapToObj(row -> createPayload(ids[row], Arrays.copyOfRange(vectors, row * dimension, (row + 1) * dimension)))
+            .mapToObj(
+                row ->
+                    createPayload(
+                        ids[row],
+                        Arrays.copyOfRange(vectors, row * dimension, (row + 1) * dimension)))
             .toList());
   }
 
   public static byte[] createPayload(long id, float[] vector) {
-    int[] bits = IntStream.range(0, vector.length).map(index -> Float.floatToRawIntBits(vector[index])).toArray();
+    int[] bits =
+        IntStream.range(0, vector.length)
+            .map(index -> Float.floatToRawIntBits(vector[index]))
+            .toArray();
     return Json.MAPPER.writeValueAsBytes(new Content(id, bits, FIRST_REVISION));
   }
 
@@ -58,7 +66,8 @@ public final class CheckedPayloads {
   }
 
   /** Returns the event of a read of {@code points}, which have their vectors and payloads. */
-  public static HistoryEvent.PayloadRead createRead(long startNanos, long endNanos, PointBatch points) {
+  public static HistoryEvent.PayloadRead createRead(
+      long startNanos, long endNanos, PointBatch points) {
     int dimension = points.getRowLength();
     int[] revisions = new int[points.ids().length];
     Arrays.setAll(
@@ -67,12 +76,20 @@ public final class CheckedPayloads {
             findRevision(
                 points.ids()[row],
                 points.getPayloadJson(row),
-                vector -> Arrays.equals(vector, 0, vector.length, points.vectors(), row * dimension, (row + 1) * dimension)));
+                vector ->
+                    Arrays.equals(
+                        vector,
+                        0,
+                        vector.length,
+                        points.vectors(),
+                        row * dimension,
+                        (row + 1) * dimension)));
     return new HistoryEvent.PayloadRead(startNanos, endNanos, points.ids(), revisions);
   }
 
   /** Returns the event of the payloads of a search that has asked for them. */
-  public static HistoryEvent.PayloadRead createRead(long startNanos, long endNanos, Query query, SearchResult result) {
+  public static HistoryEvent.PayloadRead createRead(
+      long startNanos, long endNanos, Query query, SearchResult result) {
     List<SearchResult.Neighbor> neighbors = result.neighbors();
     int[] revisions = new int[neighbors.size()];
     Arrays.setAll(
@@ -81,15 +98,24 @@ public final class CheckedPayloads {
             findRevision(
                 neighbors.get(index).id(),
                 index < result.payloads().size() ? result.payloads().get(index) : "{}",
-                vector -> Distance.computeSquaredDistance(query.vector(), vector) == neighbors.get(index).squaredDistance()));
+                vector ->
+                    Distance.computeSquaredDistance(query.vector(), vector)
+                        == neighbors.get(index).squaredDistance()));
     return new HistoryEvent.PayloadRead(
-        startNanos, endNanos, neighbors.stream().mapToLong(SearchResult.Neighbor::id).toArray(), revisions);
+        startNanos,
+        endNanos,
+        neighbors.stream().mapToLong(SearchResult.Neighbor::id).toArray(),
+        revisions);
   }
 
   private static int findRevision(long id, String json, Predicate<float[]> isReadVector) {
     try {
       Content content = Json.MAPPER.readValue(json, Content.class);
-      return content.id() == id && content.vectorBits() != null && isReadVector.test(content.getVector()) ? content.revision() : MISMATCH;
+      return content.id() == id
+              && content.vectorBits() != null
+              && isReadVector.test(content.getVector())
+          ? content.revision()
+          : MISMATCH;
     } catch (JacksonException _) {
       return MISMATCH;
     }

@@ -1,7 +1,5 @@
 package dev.coppice.bench.history;
 
-import dev.coppice.bench.history.HistoryEvent.PayloadRead;
-import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.bench.history.HistoryEvent.ClusterFailure;
@@ -9,6 +7,8 @@ import dev.coppice.bench.history.HistoryEvent.Export;
 import dev.coppice.bench.history.HistoryEvent.FailedRead;
 import dev.coppice.bench.history.HistoryEvent.Fault;
 import dev.coppice.bench.history.HistoryEvent.Get;
+import dev.coppice.bench.history.HistoryEvent.PayloadRead;
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
 import dev.coppice.bench.history.HistoryEvent.Search;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.bench.history.HistoryReport.FaultSummary;
@@ -72,7 +72,9 @@ public final class HistoryChecker {
                 shapeChecker.checkEvent(event);
                 if (event instanceof WriteRequest request) {
                   requests.add(request);
-                } else if (event instanceof PayloadUpdate update) { writes.addUpdate(historyIndex, update); } else if (event instanceof Fault fault) {
+                } else if (event instanceof PayloadUpdate update) {
+                  writes.addUpdate(historyIndex, update);
+                } else if (event instanceof Fault fault) {
                   faults.add(fault);
                 }
               });
@@ -82,13 +84,15 @@ public final class HistoryChecker {
     for (int index = 0; index < histories.size(); index++) {
       var reads =
           new ReadChecker(writes.getIds(), writes.getWrites(index, skewNanos), this::addViolation);
-      var revisions = new RevisionChecker(writes.getRevisionWrites(index, skewNanos), this::addViolation);
+      var revisions =
+          new RevisionChecker(writes.getRevisionWrites(index, skewNanos), this::addViolation);
       histories.get(index).readEvents(event -> checkEvent(event, reads, revisions, timeline));
       reads.checkPendingSearches();
     }
   }
 
-  private void checkEvent(HistoryEvent event, ReadChecker reads, RevisionChecker revisions, FaultTimeline timeline) {
+  private void checkEvent(
+      HistoryEvent event, ReadChecker reads, RevisionChecker revisions, FaultTimeline timeline) {
     switch (event) {
       case WriteRequest write -> {
         int failedCount = write.refusedIds().length + write.unknownIds().length;
@@ -111,7 +115,10 @@ public final class HistoryChecker {
       case PayloadUpdate update -> {
         addCount("payload_updates", 1);
         revisions.checkUpdate(update);
-        checkAvailability(update, update.error().isEmpty() ? "" : "a payload update failed: " + update.error(), timeline);
+        checkAvailability(
+            update,
+            update.error().isEmpty() ? "" : "a payload update failed: " + update.error(),
+            timeline);
       }
       case PayloadRead read -> {
         addCount("read_payloads", read.ids().length);

@@ -1,8 +1,8 @@
 package dev.coppice.bench.history;
 
-import dev.coppice.bench.oracle.Write.Outcome;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.coppice.bench.oracle.Write.Outcome;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.SearchResult.Neighbor;
@@ -69,16 +69,34 @@ public sealed interface HistoryEvent {
   }
 
   /**
-   * Returns the event of a delete whose filter matches only {@code id}. One that has deleted nothing is a read.
+   * Returns the event of a delete whose filter matches only {@code id}. One that has deleted
+   * nothing is a read.
    */
-  static HistoryEvent createFilteredDelete(long startNanos, long endNanos, int client, long id, long deletedCount, @Nullable Throwable failure) {
+  static HistoryEvent createFilteredDelete(
+      long startNanos,
+      long endNanos,
+      int client,
+      long id,
+      long deletedCount,
+      @Nullable Throwable failure) {
     if (failure == null && deletedCount == 0) {
       return new Get(startNanos, endNanos, id, new float[0]);
     }
     long[] ids = {id};
     boolean isApplied = deletedCount > 0;
-    boolean isRefused = !isApplied && failure instanceof WriteException exception && exception.getUnknownIds().length == 0;
-    return new WriteRequest(startNanos, endNanos, client, ids, new float[0], isRefused ? ids : new long[0], isApplied || isRefused ? new long[0] : ids, failure == null ? "" : String.valueOf(failure.getMessage()));
+    boolean isRefused =
+        !isApplied
+            && failure instanceof WriteException exception
+            && exception.getUnknownIds().length == 0;
+    return new WriteRequest(
+        startNanos,
+        endNanos,
+        client,
+        ids,
+        new float[0],
+        isRefused ? ids : new long[0],
+        isApplied || isRefused ? new long[0] : ids,
+        failure == null ? "" : String.valueOf(failure.getMessage()));
   }
 
   /** A read of one id. {@code vector} is empty if the id was absent. */
@@ -125,19 +143,51 @@ public sealed interface HistoryEvent {
    * @param isMissing the reply says that no point has the id
    * @param error empty if the update was answered
    */
-  record PayloadUpdate(long startNanos, long endNanos, long id, int revision, Outcome outcome, boolean isMissing, String error) implements HistoryEvent {
-    /** Returns the event of an update of the Java client that ended with {@code failure}, if any. */
-    public static PayloadUpdate create(long startNanos, long endNanos, long id, int revision, boolean isMissing, @Nullable Throwable failure) {
+  record PayloadUpdate(
+      long startNanos,
+      long endNanos,
+      long id,
+      int revision,
+      Outcome outcome,
+      boolean isMissing,
+      String error)
+      implements HistoryEvent {
+    /**
+     * Returns the event of an update of the Java client that ended with {@code failure}, if any.
+     */
+    public static PayloadUpdate create(
+        long startNanos,
+        long endNanos,
+        long id,
+        int revision,
+        boolean isMissing,
+        @Nullable Throwable failure) {
       if (failure == null) {
-        return new PayloadUpdate(startNanos, endNanos, id, revision, isMissing ? Outcome.REFUSED : Outcome.ACKNOWLEDGED, isMissing, "");
+        return new PayloadUpdate(
+            startNanos,
+            endNanos,
+            id,
+            revision,
+            isMissing ? Outcome.REFUSED : Outcome.ACKNOWLEDGED,
+            isMissing,
+            "");
       }
-      boolean isRefused = failure instanceof WriteException exception && exception.getRefusedIds().length > 0;
-      return new PayloadUpdate(startNanos, endNanos, id, revision, isRefused ? Outcome.REFUSED : Outcome.UNKNOWN, false, String.valueOf(failure.getMessage()));
+      boolean isRefused =
+          failure instanceof WriteException exception && exception.getRefusedIds().length > 0;
+      return new PayloadUpdate(
+          startNanos,
+          endNanos,
+          id,
+          revision,
+          isRefused ? Outcome.REFUSED : Outcome.UNKNOWN,
+          false,
+          String.valueOf(failure.getMessage()));
     }
   }
 
   /** The revisions of the {@linkplain CheckedPayloads payloads} that came with another read. */
-  record PayloadRead(long startNanos, long endNanos, long[] ids, int[] revisions) implements HistoryEvent {}
+  record PayloadRead(long startNanos, long endNanos, long[] ids, int[] revisions)
+      implements HistoryEvent {}
 
   /** A get or search that ended with an error. */
   record FailedRead(long startNanos, long endNanos, String error) implements HistoryEvent {}

@@ -1,7 +1,6 @@
 package dev.coppice.bench.history;
 
 import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
-import java.util.stream.Stream;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.bench.oracle.Write;
 import dev.coppice.bench.oracle.Write.Outcome;
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Derives, from the write requests of several histories, the interval in which each write can have
@@ -33,7 +33,15 @@ final class ObservedWrites {
   }
 
   void addUpdate(int historyIndex, PayloadUpdate update) {
-    updateEntries.add(new Entry(historyIndex, new Write(update.id(), new float[] {update.revision()}, update.startNanos(), update.endNanos(), update.outcome())));
+    updateEntries.add(
+        new Entry(
+            historyIndex,
+            new Write(
+                update.id(),
+                new float[] {update.revision()},
+                update.startNanos(),
+                update.endNanos(),
+                update.outcome())));
   }
 
   long[] getIds() {
@@ -51,7 +59,18 @@ final class ObservedWrites {
   /** Like {@link #getWrites}, with the payload updates, and with revisions in place of vectors. */
   List<Write> getRevisionWrites(int historyIndex, long skewNanos) {
     float[] firstRevision = {CheckedPayloads.FIRST_REVISION};
-    Stream<Entry> resets = entries.stream().map(entry -> new Entry(entry.historyIndex, new Write(entry.write.id(), entry.write.vector() == null ? null : firstRevision, entry.write.startNanos(), entry.write.endNanos(), entry.write.outcome())));
+    Stream<Entry> resets =
+        entries.stream()
+            .map(
+                entry ->
+                    new Entry(
+                        entry.historyIndex,
+                        new Write(
+                            entry.write.id(),
+                            entry.write.vector() == null ? null : firstRevision,
+                            entry.write.startNanos(),
+                            entry.write.endNanos(),
+                            entry.write.outcome())));
     return alignWrites(Stream.concat(resets, updateEntries.stream()), historyIndex, skewNanos);
   }
 

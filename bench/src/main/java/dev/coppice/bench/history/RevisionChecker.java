@@ -25,7 +25,8 @@ final class RevisionChecker {
   void checkRead(PayloadRead read) {
     for (int row = 0; row < read.ids().length; row++) {
       if (read.revisions()[row] == CheckedPayloads.MISMATCH) {
-        reportViolation(read, read.ids()[row], "has lost its payload, or has that of another vector");
+        reportViolation(
+            read, read.ids()[row], "has lost its payload, or has that of another vector");
       } else {
         checkState(read, read.ids()[row], new float[] {read.revisions()[row]});
       }
@@ -45,7 +46,10 @@ final class RevisionChecker {
           revisions.getPossibleStates(id, read.startNanos(), read.endNanos()).stream()
               .map(write -> formatState(write.vector()))
               .toList();
-      reportViolation(read, id, "is %s, but its possible states are %s".formatted(formatState(revision), states));
+      reportViolation(
+          read,
+          id,
+          "is %s, but its possible states are %s".formatted(formatState(revision), states));
     }
   }
 
@@ -54,6 +58,10 @@ final class RevisionChecker {
   }
 
   private void reportViolation(HistoryEvent read, long id, String description) {
-    onViolation.accept(Violation.create(Promise.LAST_WRITE_WINS, read, "id=%s %s".formatted(Long.toUnsignedString(id), description)));
+    onViolation.accept(
+        Violation.create(
+            Promise.LAST_WRITE_WINS,
+            read,
+            "id=%s %s".formatted(Long.toUnsignedString(id), description)));
   }
 }

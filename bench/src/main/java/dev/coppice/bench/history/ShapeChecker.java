@@ -1,8 +1,8 @@
 package dev.coppice.bench.history;
 
-import dev.coppice.bench.history.HistoryEvent.PayloadRead;
 import dev.coppice.bench.history.HistoryEvent.Export;
 import dev.coppice.bench.history.HistoryEvent.Get;
+import dev.coppice.bench.history.HistoryEvent.PayloadRead;
 import dev.coppice.bench.history.HistoryEvent.Search;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 
@@ -30,7 +30,9 @@ final class ShapeChecker {
         }
       }
       case PayloadRead read when read.ids().length != read.revisions().length ->
-          throw new IllegalArgumentException("the payload read with start_nanos=%d has %d ids and %d revisions".formatted(event.startNanos(), read.ids().length, read.revisions().length));
+          throw new IllegalArgumentException(
+              "the payload read with start_nanos=%d has %d ids and %d revisions"
+                  .formatted(event.startNanos(), read.ids().length, read.revisions().length));
       default -> {}
     }
   }

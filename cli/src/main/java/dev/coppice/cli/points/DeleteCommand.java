@@ -1,21 +1,14 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.protocol.message.Projection;
 import static dev.coppice.formats.Counts.formatCount;
 
-import dev.coppice.cli.common.Arguments;
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.CoppiceClient;
-import dev.coppice.client.PointBatch;
-import dev.coppice.client.PointPage;
-import dev.coppice.client.lookup.Scroll;
 import dev.coppice.payload.Filter;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.Projection;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.util.Collections;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -23,7 +16,13 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "delete", description = {"Delete points by id, or those that match a filter. After a failure it is safe to run again.", "Their bytes leave the disks with the next 'purge'."}, footer = {"  coppice delete 42 43", "  coppice delete --filter-file drive.json --dry-run"})
+@Command(
+    name = "delete",
+    description = {
+      "Delete points by id, or those that match a filter. After a failure it is safe to run again.",
+      "Their bytes leave the disks with the next 'purge'."
+    },
+    footer = {"  coppice delete 42 43", "  coppice delete --filter-file drive.json --dry-run"})
 public final class DeleteCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private final IdArguments idArguments = new IdArguments();
@@ -48,7 +47,8 @@ public final class DeleteCommand implements Callable<Integer> {
       if (filter == null) {
         count = deleteIds(client, idArguments.parseIds());
       } else {
-        count = isDryRun ? client.countPoints(Limits.checkDeleteFilter(filter)) : client.delete(filter);
+        count =
+            isDryRun ? client.countPoints(Limits.checkDeleteFilter(filter)) : client.delete(filter);
       }
     }
     spec.commandLine()

@@ -1,12 +1,5 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.protocol.message.Limits;
-import dev.coppice.client.lookup.Scroll;
-import dev.coppice.client.PointPage;
-import dev.coppice.client.PointBatch;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import dev.coppice.payload.Filter;
 import static dev.coppice.formats.Counts.formatCount;
 
 import dev.coppice.cli.common.Arguments;
@@ -14,10 +7,15 @@ import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.cli.common.OverloadRetry;
 import dev.coppice.cli.common.ProgressBars;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.writer.PartWriter;
 import dev.coppice.formats.writer.PointWriter;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -25,7 +23,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -47,7 +47,7 @@ import picocli.CommandLine.Spec;
       "  coppice export backup-0108 --resume",
       "  coppice export backup.npy     # also writes backup.ids.npy",
       "  coppice export backup.jsonl --seeds db1:7400",
-"  coppice export drive.parquet --filter-file drive.json"
+      "  coppice export drive.parquet --filter-file drive.json"
     })
 public final class ExportCommand implements Callable<Integer> {
   /** A node keeps at most this many export cursors open. */
@@ -98,7 +98,8 @@ public final class ExportCommand implements Callable<Integer> {
     }
     filter = filterOptions.readFilter();
     if (!isFile && filter != null) {
-      throw new IllegalArgumentException("a filter needs a file, but %s names a directory".formatted(output));
+      throw new IllegalArgumentException(
+          "a filter needs a file, but %s names a directory".formatted(output));
     }
     Report report;
     try (CoppiceClient client = connection.connect()) {
@@ -152,7 +153,8 @@ public final class ExportCommand implements Callable<Integer> {
     try (PointWriter writer =
             PointWriter.create(output, client.getSettings().dimension(), overwritesFile);
         ProgressBar progress = startProgress(client)) {
-      readPoints(client,
+      readPoints(
+          client,
           batch -> {
             try {
               writer.writeBatch(batch);

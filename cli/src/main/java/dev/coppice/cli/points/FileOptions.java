@@ -1,8 +1,8 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.formats.input.PayloadOptions;
 import dev.coppice.formats.input.ComponentOrder;
 import dev.coppice.formats.input.FileFormat;
+import dev.coppice.formats.input.PayloadOptions;
 import dev.coppice.formats.input.ReadOptions;
 import java.nio.file.Path;
 import java.util.List;
@@ -70,7 +70,8 @@ final class FileOptions {
       boolean ignoresIds,
       String defaultDataset,
       boolean ignoresOtherColumns,
-      boolean roundsIntegers, PayloadOptions payloads) {
+      boolean roundsIntegers,
+      PayloadOptions payloads) {
     return new ReadOptions(
         dimension,
         format,
@@ -84,6 +85,7 @@ final class FileOptions {
         ignoredColumns,
         ignoresOtherColumns,
         componentOrder,
-        roundsIntegers, payloads);
+        roundsIntegers,
+        payloads);
   }
 }

@@ -1,28 +1,21 @@
 package dev.coppice.cli.points;
 
-import static dev.coppice.formats.Counts.formatCount;
 
-import dev.coppice.cli.common.Arguments;
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
-import dev.coppice.client.PointPage;
-import dev.coppice.client.lookup.Scroll;
-import dev.coppice.payload.Filter;
-import dev.coppice.protocol.message.Limits;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.util.Collections;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "get", description = "Print points by id, as JSON Lines. It fails afterwards if an id is missing.", footer = {"  coppice get 42 43 --no-vector"})
+@Command(
+    name = "get",
+    description = "Print points by id, as JSON Lines. It fails afterwards if an id is missing.",
+    footer = {"  coppice get 42 43 --no-vector"})
 public final class GetCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private final IdArguments idArguments = new IdArguments();

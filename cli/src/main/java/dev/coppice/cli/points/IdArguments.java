@@ -12,7 +12,9 @@ import picocli.CommandLine.Parameters;
 final class IdArguments {
   private static final int MAX_LISTED_ID_COUNT = 20;
 
-  @Parameters(paramLabel = "ID", description = "The ids of the points. @FILE reads arguments from a file.")
+  @Parameters(
+      paramLabel = "ID",
+      description = "The ids of the points. @FILE reads arguments from a file.")
   private List<String> texts = List.of();
 
   boolean isEmpty() {
@@ -32,8 +34,13 @@ final class IdArguments {
           ErrorCode.NOT_FOUND,
           "no point has id=%s%s"
               .formatted(
-                  Arrays.stream(missingIds).limit(MAX_LISTED_ID_COUNT).mapToObj(Long::toUnsignedString).collect(Collectors.joining(", ")),
-                  missingIds.length > MAX_LISTED_ID_COUNT ? " or %d others".formatted(missingIds.length - MAX_LISTED_ID_COUNT) : ""));
+                  Arrays.stream(missingIds)
+                      .limit(MAX_LISTED_ID_COUNT)
+                      .mapToObj(Long::toUnsignedString)
+                      .collect(Collectors.joining(", ")),
+                  missingIds.length > MAX_LISTED_ID_COUNT
+                      ? " or %d others".formatted(missingIds.length - MAX_LISTED_ID_COUNT)
+                      : ""));
     }
   }
 }

@@ -1,12 +1,12 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.formats.input.PayloadOptions;
 import static dev.coppice.formats.Counts.formatCount;
 
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.cli.common.ProgressBars;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Json;
+import dev.coppice.formats.input.PayloadOptions;
 import dev.coppice.formats.reader.PointSource;
 import dev.coppice.formats.reader.SourceSummary;
 import java.io.IOException;
@@ -37,8 +37,10 @@ import picocli.CommandLine.Spec;
       "  coppice import vectors.npy",
       "  coppice import vectors.npy --ids ids.npy --seeds db1:7400",
       "  coppice import backup --checkpoint restore.json",
-      "  coppice import products.csv --id-column sku --vector-column embedding --ignore-columns url",
-"  coppice import drive.parquet --payload-columns captured_at,url --geo-column location=lat,lon"
+      "  coppice import products.csv --id-column sku --vector-column embedding --ignore-columns"
+          + " url",
+      "  coppice import drive.parquet --payload-columns captured_at,url --geo-column"
+          + " location=lat,lon"
     })
 public final class ImportCommand implements Callable<Integer> {
   /** The point count is that of the distinct ids. */
@@ -98,18 +100,28 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--ignore-other-columns",
-      description = "Drop all columns, keys, datasets or arrays beside the ids, vectors and payloads.")
+      description =
+          "Drop all columns, keys, datasets or arrays beside the ids, vectors and payloads.")
   private boolean ignoresOtherColumns;
 
-  @Option(names = "--payload-columns", paramLabel = "NAME", split = ",",
-      description = "The columns or keys that are stored in each point's payload, under their names. One that is named payload holds whole payloads, and needs no option.")
+  @Option(
+      names = "--payload-columns",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "The columns or keys that are stored in each point's payload, under their names. One that"
+              + " is named payload holds whole payloads, and needs no option.")
   private List<String> payloadColumns = List.of();
 
-  @Option(names = "--geo-column", paramLabel = "KEY=LAT,LON",
+  @Option(
+      names = "--geo-column",
+      paramLabel = "KEY=LAT,LON",
       description = "Store two columns of degrees as the location under KEY. It may be repeated.")
   private List<String> geoColumns = List.of();
 
-  @Option(names = "--store-other-columns", description = "Store all columns or keys beside the ids and the vectors in the payload.")
+  @Option(
+      names = "--store-other-columns",
+      description = "Store all columns or keys beside the ids and the vectors in the payload.")
   private boolean storesOtherColumns;
 
   @Option(
@@ -144,7 +156,12 @@ public final class ImportCommand implements Callable<Integer> {
                     ignoresIds,
                     "train",
                     ignoresOtherColumns,
-                    roundsIntegers, new PayloadOptions(payloadColumns, geoColumns.stream().map(PayloadOptions.GeoColumn::parse).toList(), storesOtherColumns, client.getFields())))) {
+                    roundsIntegers,
+                    new PayloadOptions(
+                        payloadColumns,
+                        geoColumns.stream().map(PayloadOptions.GeoColumn::parse).toList(),
+                        storesOtherColumns,
+                        client.getFields())))) {
       long skippedCount;
       try (ProgressBar progress = ProgressBars.start("Importing", source.getRowCount())) {
         skippedCount = new ImportRun(client, source, progress, checkpointFile).importPoints();

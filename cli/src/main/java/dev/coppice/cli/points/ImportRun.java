@@ -1,8 +1,5 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.protocol.message.Limits;
-import dev.coppice.payload.Fields;
-import dev.coppice.payload.FieldReader;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,8 +9,10 @@ import dev.coppice.client.PointBatch;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.reader.ImportCheckpoint;
 import dev.coppice.formats.reader.PointSource;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -10,7 +10,10 @@ import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Option;
 
-/** The options and the output of commands that print points, as JSON Lines that {@code import} reads. */
+/**
+ * The options and the output of commands that print points, as JSON Lines that {@code import}
+ * reads.
+ */
 final class PointPrinter {
   @Option(names = "--no-vector", description = "Omit the vectors.")
   private boolean omitsVector;
@@ -18,14 +21,19 @@ final class PointPrinter {
   @Option(names = "--no-payload", description = "Omit the payloads.")
   private boolean omitsPayload;
 
-  @Option(names = "--with-payload", paramLabel = "KEY", split = ",", description = "Print only these keys of the payloads.")
+  @Option(
+      names = "--with-payload",
+      paramLabel = "KEY",
+      split = ",",
+      description = "Print only these keys of the payloads.")
   private List<String> payloadKeys = List.of();
 
   Projection getProjection() {
     if (omitsPayload && !payloadKeys.isEmpty()) {
       throw new IllegalArgumentException("--no-payload and --with-payload exclude each other");
     }
-    PayloadSelection selection = payloadKeys.isEmpty() ? PayloadSelection.ALL : PayloadSelection.of(payloadKeys);
+    PayloadSelection selection =
+        payloadKeys.isEmpty() ? PayloadSelection.ALL : PayloadSelection.of(payloadKeys);
     return new Projection(!omitsVector, omitsPayload ? null : selection);
   }
 

@@ -30,14 +30,20 @@ final class PageMerge {
   /** The shards that have more rows, and the first id that each has not examined. */
   private final Map<Integer, Long> nextIdsByShard = new TreeMap<>();
 
-  private final NavigableMap<Long, PointReference> pointsById = new TreeMap<>(Long::compareUnsigned);
+  private final NavigableMap<Long, PointReference> pointsById =
+      new TreeMap<>(Long::compareUnsigned);
   private long byteCount;
 
   /** The lowest match that is not in the page, if one is known. */
   private @Nullable Long endId;
 
   PageMerge(
-      ShardLookups lookups, LookupCaller caller, @Nullable Condition condition, long firstId, int limit, Projection projection) {
+      ShardLookups lookups,
+      LookupCaller caller,
+      @Nullable Condition condition,
+      long firstId,
+      int limit,
+      Projection projection) {
     this.lookups = lookups;
     this.caller = caller;
     this.condition = condition;
@@ -53,7 +59,11 @@ final class PageMerge {
     List<Integer> shardIndexes = nextIdsByShard.keySet().stream().filter(this::isBehind).toList();
     if (shardIndexes.isEmpty()) {
       return CompletableFuture.completedFuture(
-          new ScrollReply(PointReference.copyPoints(pointsById.values()), pointsById.size(), endId != null, endId == null ? 0 : endId));
+          new ScrollReply(
+              PointReference.copyPoints(pointsById.values()),
+              pointsById.size(),
+              endId != null,
+              endId == null ? 0 : endId));
     }
     return TaskWindow.runTasks(shardIndexes, this::readShard).thenCompose(_ -> readPage());
   }

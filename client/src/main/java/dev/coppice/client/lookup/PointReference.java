@@ -18,7 +18,9 @@ record PointReference(PointRows rows, int row) {
   }
 
   long getByteCount() {
-    return OVERHEAD_BYTES + (long) Float.BYTES * getRowLength() + (rows.payloads().isEmpty() ? Payloads.NONE : rows.payloads().get(row)).length;
+    return OVERHEAD_BYTES
+        + (long) Float.BYTES * getRowLength()
+        + (rows.payloads().isEmpty() ? Payloads.NONE : rows.payloads().get(row)).length;
   }
 
   private int getRowLength() {

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param limit a page also ends at 16 MiB
  * @param cursor that of the previous page, or null for the first
  */
-public record Scroll(@Nullable Filter filter, int limit, @Nullable String cursor, Projection projection) {
+public record Scroll(
+    @Nullable Filter filter, int limit, @Nullable String cursor, Projection projection) {
   public static final int DEFAULT_LIMIT = 100;
 
   private static final HexFormat HEX = HexFormat.of();
 
   public Scroll {
     if (limit < 1 || limit > Limits.MAX_SCROLL_LIMIT) {
-      throw Limits.createInvalidArgument("limit=%d is outside the range 1 to %d".formatted(limit, Limits.MAX_SCROLL_LIMIT));
+      throw Limits.createInvalidArgument(
+          "limit=%d is outside the range 1 to %d".formatted(limit, Limits.MAX_SCROLL_LIMIT));
     }
   }
 
@@ -52,7 +54,8 @@ public record Scroll(@Nullable Filter filter, int limit, @Nullable String cursor
     }
     long firstId = HexFormat.fromHexDigitsToLong(cursor.substring(2 * Integer.BYTES));
     if (!cursor.equals(formatCursor(collectionId, firstId))) {
-      throw Limits.createInvalidArgument("cursor belongs to another collection; start again without it");
+      throw Limits.createInvalidArgument(
+          "cursor belongs to another collection; start again without it");
     }
     return firstId;
   }

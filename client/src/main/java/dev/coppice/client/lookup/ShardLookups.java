@@ -47,7 +47,11 @@ public final class ShardLookups {
   private long matchCount;
 
   public ShardLookups(
-      Scheduler scheduler, GroupCaller groupCaller, CollectionRoute route, Duration timeout, LookupCaller caller) {
+      Scheduler scheduler,
+      GroupCaller groupCaller,
+      CollectionRoute route,
+      Duration timeout,
+      LookupCaller caller) {
     this.scheduler = scheduler;
     this.groupCaller = groupCaller;
     this.route = route;
@@ -60,18 +64,32 @@ public final class ShardLookups {
     var distinctIds = new LongLinkedOpenHashSet(ids);
     var idsByShard = new TreeMap<Integer, LongList>();
     distinctIds.forEach(
-        (long id) -> idsByShard.computeIfAbsent(route.getSpec().findShardIndex(id), _ -> new LongArrayList()).add(id));
-    return TaskWindow.runTasks(idsByShard.entrySet(), entry -> getShardPoints(entry.getKey(), entry.getValue(), 0, projection))
+        (long id) ->
+            idsByShard
+                .computeIfAbsent(route.getSpec().findShardIndex(id), _ -> new LongArrayList())
+                .add(id));
+    return TaskWindow.runTasks(
+            idsByShard.entrySet(),
+            entry -> getShardPoints(entry.getKey(), entry.getValue(), 0, projection))
         .thenApply(
-            _ -> PointReference.copyPoints(distinctIds.longStream().mapToObj(foundPoints::get).filter(Objects::nonNull).toList()));
+            _ ->
+                PointReference.copyPoints(
+                    distinctIds
+                        .longStream()
+                        .mapToObj(foundPoints::get)
+                        .filter(Objects::nonNull)
+                        .toList()));
   }
 
-  private CompletableFuture<@Nullable Void> getShardPoints(int shardIndex, LongList ids, int startIndex, Projection projection) {
+  private CompletableFuture<@Nullable Void> getShardPoints(
+      int shardIndex, LongList ids, int startIndex, Projection projection) {
     if (startIndex == ids.size()) {
       return completedFuture(null);
     }
     checkCallerWaits();
-    long[] requestIds = ids.subList(startIndex, Math.min(ids.size(), startIndex + Limits.MAX_IDS_PER_SHARD_GET)).toLongArray();
+    long[] requestIds =
+        ids.subList(startIndex, Math.min(ids.size(), startIndex + Limits.MAX_IDS_PER_SHARD_GET))
+            .toLongArray();
     Message request = route.wrap(new GetPointsRequest(shardIndex, requestIds, projection));
     var future = new CompletableFuture<GetPointsReply>();
     groupCaller.callReplica(
@@ -80,7 +98,8 @@ public final class ShardLookups {
         ReadTarget.REPLICA,
         (_, _, _, _) -> request,
         createDeadline(),
-        outcome -> Replies.complete(future, outcome.reply(), GetPointsReply.class, Function.identity()));
+        outcome ->
+            Replies.complete(future, outcome.reply(), GetPointsReply.class, Function.identity()));
     return future.<@Nullable Void>thenCompose(
         reply -> {
           for (int row = 0; row < reply.points().ids().length; row++) {
@@ -95,21 +114,26 @@ public final class ShardLookups {
 
   /** Yields the number of points that match {@code condition}, or of all if it is null. */
   public CompletableFuture<Long> countPoints(@Nullable Condition condition) {
-    return TaskWindow.runTasks(listShardIndexes(), shardIndex -> countShardPoints(shardIndex, condition, 0))
+    return TaskWindow.runTasks(
+            listShardIndexes(), shardIndex -> countShardPoints(shardIndex, condition, 0))
         .thenApply(_ -> matchCount);
   }
 
-  private CompletableFuture<@Nullable Void> countShardPoints(int shardIndex, @Nullable Condition condition, long firstId) {
+  private CompletableFuture<@Nullable Void> countShardPoints(
+      int shardIndex, @Nullable Condition condition, long firstId) {
     return readPage(new ScrollRequest(shardIndex, condition, firstId, Integer.MAX_VALUE, null))
         .<@Nullable Void>thenCompose(
             reply -> {
               matchCount += reply.matchCount();
-              return reply.hasMore() ? countShardPoints(shardIndex, condition, reply.nextId()) : completedFuture(null);
+              return reply.hasMore()
+                  ? countShardPoints(shardIndex, condition, reply.nextId())
+                  : completedFuture(null);
             });
   }
 
   /** Yields up to {@code limit} matches of all shards, in the order of their ids. */
-  public CompletableFuture<ScrollReply> scrollPoints(@Nullable Condition condition, long firstId, int limit, Projection projection) {
+  public CompletableFuture<ScrollReply> scrollPoints(
+      @Nullable Condition condition, long firstId, int limit, Projection projection) {
     return new PageMerge(this, caller, condition, firstId, limit, projection).readPage();
   }
 
@@ -128,7 +152,8 @@ public final class ShardLookups {
         scheduler.nanoTime(),
         createDeadline(),
         caller::isAbandoned,
-        outcome -> Replies.complete(future, outcome.reply(), ScrollReply.class, Function.identity()));
+        outcome ->
+            Replies.complete(future, outcome.reply(), ScrollReply.class, Function.identity()));
     return future;
   }
 

@@ -44,5 +44,8 @@ public record BoundedCaller(WriteCaller caller, CompletableFuture<?> result)
     return caller.forbidsOverwrite();
   }
 
-@Override public boolean hasCheckedPayloads() { return caller.hasCheckedPayloads(); }
+  @Override
+  public boolean hasCheckedPayloads() {
+    return caller.hasCheckedPayloads();
+  }
 }

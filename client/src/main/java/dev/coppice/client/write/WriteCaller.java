@@ -44,7 +44,8 @@ public interface WriteCaller {
   }
 
   /**
-   * Returns whether the payloads are normalized, and have been checked against the declared fields. This method runs on the thread that starts the write.
+   * Returns whether the payloads are normalized, and have been checked against the declared fields.
+   * This method runs on the thread that starts the write.
    */
   default boolean hasCheckedPayloads() {
     return false;

@@ -1,9 +1,9 @@
 package dev.coppice.formats.csv;
 
-import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.ComponentOrder;
 import dev.coppice.formats.input.IdColumn;
+import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.input.TextValues;
 import java.util.List;
@@ -181,7 +181,11 @@ record CsvLayout(
   /** Assigns the payload columns. Without a header, their names are their numbers. */
   PayloadLayout createPayloadLayout(Columns columns) {
     List<String> names = header.isEmpty() ? listNumbers(columnCount) : header;
-    return new PayloadLayout(names, columns, name -> names.indexOf(name) != idColumn && !vectorColumns.contains(names.indexOf(name)), /* allowsAbsentNames= */ false);
+    return new PayloadLayout(
+        names,
+        columns,
+        name -> names.indexOf(name) != idColumn && !vectorColumns.contains(names.indexOf(name)),
+        /* allowsAbsentNames= */ false);
   }
 
   private static List<String> listNumbers(int columnCount) {
@@ -196,7 +200,7 @@ record CsvLayout(
   private static List<String> listSelectedNames(ReadOptions options) {
     return Stream.concat(
             Stream.of(options.idColumn(), options.vectorColumn()).filter(Objects::nonNull),
-Stream.concat(options.ignoredColumns().stream(), options.payloads().streamNames()))
+            Stream.concat(options.ignoredColumns().stream(), options.payloads().streamNames()))
         .toList();
   }
 

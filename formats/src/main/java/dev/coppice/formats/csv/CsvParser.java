@@ -1,9 +1,8 @@
 package dev.coppice.formats.csv;
 
-import org.jspecify.annotations.Nullable;
-import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.IntegerRounding;
+import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.input.RowSpool;
 import dev.coppice.formats.input.TextValues;
@@ -14,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
 import org.apache.commons.csv.CSVException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses delimited text with one vector per row. The first rows determine the {@link CsvLayout}.
@@ -45,8 +45,15 @@ public final class CsvParser {
       throws IOException {
     // An ignored column may hold any text, also at the start of a line.
     ReadOptions options = columns.getOptions();
-    boolean allowsComments = options.vectorColumn() == null && options.ignoredColumns().isEmpty() && !options.payloads().selectsColumns();
-    var parser = new CsvParser(columns, spool, new CsvRows(input, allowsComments, options.payloads().selectsColumns()));
+    boolean allowsComments =
+        options.vectorColumn() == null
+            && options.ignoredColumns().isEmpty()
+            && !options.payloads().selectsColumns();
+    var parser =
+        new CsvParser(
+            columns,
+            spool,
+            new CsvRows(input, allowsComments, options.payloads().selectsColumns()));
     try {
       parser.parseFile();
     } catch (IllegalArgumentException e) {
@@ -177,7 +184,8 @@ public final class CsvParser {
   }
 
   /** {@code record} has the same fields with their surrounding spaces. */
-private void parseDataRow(CsvLayout layout, List<String> fields, List<String> record) throws IOException {
+  private void parseDataRow(CsvLayout layout, List<String> fields, List<String> record)
+      throws IOException {
     if (layout.idColumn() >= fields.size()) {
       throw new IllegalArgumentException(
           "the id in column %d is missing".formatted(layout.idColumn() + 1));
@@ -201,8 +209,15 @@ private void parseDataRow(CsvLayout layout, List<String> fields, List<String> re
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("column %d: %s".formatted(column + 1, e.getMessage()), e);
     }
-    if (payloadLayout == null) { payloadLayout = layout.createPayloadLayout(columns); }
-spool.addRow(id, vector, payloadLayout.createPayload((index, type) -> index < record.size() ? CsvValues.convertField(record.get(index), type) : null));
+    if (payloadLayout == null) {
+      payloadLayout = layout.createPayloadLayout(columns);
+    }
+    spool.addRow(
+        id,
+        vector,
+        payloadLayout.createPayload(
+            (index, type) ->
+                index < record.size() ? CsvValues.convertField(record.get(index), type) : null));
     evenSpacingCheck.addRow(vector);
     rowCount++;
     float lastValue = vector.getFloat(vector.size() - 1);

@@ -37,10 +37,13 @@ final class CsvRows {
   private boolean hasTrailingDelimiter;
   private boolean isOnlyFirstRowQuoted;
 
-  /** Reads up to the first row, which determines the delimiter.
- *
- * @param keepsText whether {@link #getRecord} must have the spaces and line ends of the file */
-  CsvRows(BufferedReader input, boolean hasCommentsBetweenRows, boolean keepsText) throws IOException {
+  /**
+   * Reads up to the first row, which determines the delimiter.
+   *
+   * @param keepsText whether {@link #getRecord} must have the spaces and line ends of the file
+   */
+  CsvRows(BufferedReader input, boolean hasCommentsBetweenRows, boolean keepsText)
+      throws IOException {
     int leadingLineCount = 0;
     var blankLines = new ArrayList<String>();
     String line = input.readLine();
@@ -78,7 +81,9 @@ final class CsvRows {
             .setIgnoreSurroundingSpaces(delimiter != ' ' && !keepsText)
             .setIgnoreEmptyLines(false)
             .get()
-            .parse(new LineFilter(leadingLineCount, firstLine, input, hasCommentsBetweenRows, keepsText));
+            .parse(
+                new LineFilter(
+                    leadingLineCount, firstLine, input, hasCommentsBetweenRows, keepsText));
     records = parser.iterator();
   }
 
@@ -141,7 +146,7 @@ final class CsvRows {
       for (String field : record) {
         if (delimiter != ' ' || !field.isEmpty()) {
           lastRecord.add(field);
-fields.add(field.strip());
+          fields.add(field.strip());
         }
       }
       hasTrailingDelimiter = record.get(record.size() - 1).isBlank();
@@ -197,8 +202,12 @@ fields.add(field.strip());
     private long lineNumber;
 
     LineFilter(
-        int leadingLineCount, String firstLine, BufferedReader input, boolean removesComments, boolean keepsLineEnds) {
-this.keepsLineEnds = keepsLineEnds;
+        int leadingLineCount,
+        String firstLine,
+        BufferedReader input,
+        boolean removesComments,
+        boolean keepsLineEnds) {
+      this.keepsLineEnds = keepsLineEnds;
       text = "\n".repeat(leadingLineCount) + firstLine + "\n";
       lineNumber = leadingLineCount + 1L;
       this.input = input;

@@ -12,10 +12,12 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Converts a CSV field to the value of a payload key. CSV has no types, so a field is text, exactly
- * as written, unless its key is declared with another type: {@code 00123} and {@code NA} stay as they are.
+ * as written, unless its key is declared with another type: {@code 00123} and {@code NA} stay as
+ * they are.
  */
 final class CsvValues {
-  private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,4})?");
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,4})?");
 
   /** pandas, R and databases put a space between the date and the time. */
   private static final Pattern SPACED_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) (\\d.*)");

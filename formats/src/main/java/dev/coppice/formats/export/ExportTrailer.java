@@ -23,12 +23,13 @@ import org.apache.commons.io.FilenameUtils;
  * CRC32C of the preceding bytes u32 | CRC32C of the ids file u32 | version u32 | "COPPICE-EXPORT"
  * </pre>
  *
- * Integers are little-endian. An export with payloads has version 2. Its payloads follow the elements, one JSON object per line, and then their size as a u64.
+ * Integers are little-endian. An export with payloads has version 2. Its payloads follow the
+ * elements, one JSON object per line, and then their size as a u64.
  */
 public record ExportTrailer(int vectorChecksum, int idChecksum, boolean hasPayloads) {
   private static final byte[] MAGIC = "COPPICE-EXPORT".getBytes(US_ASCII);
   private static final int VERSION = 2;
-private static final int VERSION_WITHOUT_PAYLOADS = 1;
+  private static final int VERSION_WITHOUT_PAYLOADS = 1;
   private static final int MAX_BUFFER_BYTES = 1 << 24;
   public static final int BYTES = 3 * Integer.BYTES + MAGIC.length;
 
@@ -62,10 +63,11 @@ private static final int VERSION_WITHOUT_PAYLOADS = 1;
     byte[] bytes = file.asSlice(offset).toArray(ValueLayout.JAVA_BYTE);
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
     int version = buffer.getInt(2 * Integer.BYTES);
-var trailer = new ExportTrailer(buffer.getInt(), buffer.getInt(), version == VERSION);
+    var trailer = new ExportTrailer(buffer.getInt(), buffer.getInt(), version == VERSION);
     if (version != VERSION && version != VERSION_WITHOUT_PAYLOADS) {
       throw new IllegalArgumentException(
-          "the export has version=%d; this release reads up to version=%d".formatted(version, VERSION));
+          "the export has version=%d; this release reads up to version=%d"
+              .formatted(version, VERSION));
     }
     if (computeChecksum(file.asSlice(0, offset)) != trailer.vectorChecksum) {
       throw new IllegalArgumentException("the export is corrupt: its checksum does not match");
@@ -75,13 +77,20 @@ var trailer = new ExportTrailer(buffer.getInt(), buffer.getInt(), version == VER
 
   /** Returns the .npy array of the verified {@code file}. */
   public MemorySegment getArray(MemorySegment file) {
-    return file.asSlice(0, file.byteSize() - BYTES - (hasPayloads ? getPayloadLines(file).byteSize() + Long.BYTES : 0));
+    return file.asSlice(
+        0,
+        file.byteSize()
+            - BYTES
+            - (hasPayloads ? getPayloadLines(file).byteSize() + Long.BYTES : 0));
   }
 
   /** Returns the payloads of the verified {@code file}, which must have some. */
   public MemorySegment getPayloadLines(MemorySegment file) {
     long endOffset = file.byteSize() - BYTES - Long.BYTES;
-    long byteCount = endOffset < 0 ? -1 : file.get(ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN), endOffset);
+    long byteCount =
+        endOffset < 0
+            ? -1
+            : file.get(ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN), endOffset);
     if (byteCount < 0 || byteCount > endOffset) {
       throw new IllegalArgumentException("the export is corrupt: its payloads do not fit the file");
     }

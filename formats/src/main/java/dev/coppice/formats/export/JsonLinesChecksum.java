@@ -7,14 +7,15 @@ import java.util.zip.CRC32C;
 
 /**
  * Protects a JSON Lines export. Its first line has the key {@code export_version}, and its last
- * {@code export_checksum}: the CRC32C of each row's id and components, little-endian, and its payload. The keys
- * share their lines with points, so that other programs still find one point per line.
+ * {@code export_checksum}: the CRC32C of each row's id and components, little-endian, and its
+ * payload. The keys share their lines with points, so that other programs still find one point per
+ * line.
  */
 public final class JsonLinesChecksum {
   public static final String VERSION_KEY = "export_version";
   public static final String CHECKSUM_KEY = "export_checksum";
   public static final int VERSION = 2;
- public static final int VERSION_WITHOUT_PAYLOADS = 1;
+  public static final int VERSION_WITHOUT_PAYLOADS = 1;
 
   private final CRC32C checksum = new CRC32C();
   private boolean isChecksumExpected;
@@ -24,7 +25,7 @@ public final class JsonLinesChecksum {
         ByteBuffer.allocate(Long.BYTES + vector.length * Float.BYTES).order(LITTLE_ENDIAN);
     bytes.putLong(id).asFloatBuffer().put(vector);
     checksum.update(bytes.array());
-checksum.update(payload);
+    checksum.update(payload);
   }
 
   public long getValue() {
@@ -34,9 +35,11 @@ checksum.update(payload);
   /** Handles {@link #VERSION_KEY}, before the row of its line. Exports may be concatenated. */
   public void startExport(String version) {
     checkComplete();
-    if (!String.valueOf(VERSION).equals(version) && !String.valueOf(VERSION_WITHOUT_PAYLOADS).equals(version)) {
+    if (!String.valueOf(VERSION).equals(version)
+        && !String.valueOf(VERSION_WITHOUT_PAYLOADS).equals(version)) {
       throw new IllegalArgumentException(
-          "the export has version=%s; this release reads up to version=%d".formatted(version, VERSION));
+          "the export has version=%s; this release reads up to version=%d"
+              .formatted(version, VERSION));
     }
     checksum.reset();
     isChecksumExpected = true;

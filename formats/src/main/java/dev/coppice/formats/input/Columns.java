@@ -110,7 +110,8 @@ public final class Columns {
     ignoreColumns(
         IntStream.range(0, names.size())
             .filter(other -> other != column && other != vectorColumn)
-            .mapToObj(names::get).filter(name -> !isStored(name))
+            .mapToObj(names::get)
+            .filter(name -> !isStored(name))
             .toList());
     return column;
   }
@@ -118,7 +119,9 @@ public final class Columns {
   /** Returns whether a column that holds neither the ids nor the vectors goes into the payloads. */
   public boolean isStored(String name) {
     return isNamedForPayload(name)
-        || (options.payloads().storesOtherColumns() && !options.isIgnored(name) && !IS_UNNAMED_INDEX.test(name));
+        || (options.payloads().storesOtherColumns()
+            && !options.isIgnored(name)
+            && !IS_UNNAMED_INDEX.test(name));
   }
 
   private boolean isNamedForPayload(String name) {
@@ -129,7 +132,9 @@ public final class Columns {
   /** Assigns the columns of a table in which all but the ids hold the vector. */
   public Components selectComponents(List<String> names) {
     if (options.payloads().storesOtherColumns()) {
-      throw new IllegalArgumentException("--store-other-columns needs the vectors in one column; pass --vector-column NAME, or --payload-columns NAME,...");
+      throw new IllegalArgumentException(
+          "--store-other-columns needs the vectors in one column; pass --vector-column NAME, or"
+              + " --payload-columns NAME,...");
     }
     int declaredColumn = findDeclaredId(names, "id");
     var vectorColumns = new ArrayList<Integer>();
@@ -154,8 +159,8 @@ public final class Columns {
         || (vectorColumns.size() != options.dimension() && vectorColumns.size() != 1)) {
       throw new IllegalArgumentException(
           ("the header %s has %d columns, of which %d look like ids and %d like components, but the"
-                  + " cluster has dimension=%d; remove any title, or pass --id-column NAME,"
-                  + " --vector-column NAME, --payload-columns NAME,... or --ignore-columns NAME,...")
+               + " cluster has dimension=%d; remove any title, or pass --id-column NAME,"
+               + " --vector-column NAME, --payload-columns NAME,... or --ignore-columns NAME,...")
               .formatted(
                   quoteNames(names),
                   names.size(),
@@ -207,7 +212,8 @@ public final class Columns {
             || (vectorName.equals("test") && names.contains("train"));
     Predicate<String> isBenchmarkData = name -> isBenchmark && BENCHMARK_DATASETS.contains(name);
     names.stream().filter(isBenchmarkData).forEach(this::addIgnoredName);
-    ignoreNames(names.stream().filter(isBenchmarkData.negate()).toList(), /* areTableColumns= */ false);
+    ignoreNames(
+        names.stream().filter(isBenchmarkData.negate()).toList(), /* areTableColumns= */ false);
   }
 
   /** Throws unless the values of all {@code names} may be dropped. Select the ids first. */
@@ -228,7 +234,12 @@ public final class Columns {
     throw new IllegalArgumentException(
         hasIds()
             ? "%1$s would not be stored; pass --ignore-columns %1$s, or --ignore-other-columns%2$s"
-                .formatted(list, areTableColumns ? "; to store it, pass --payload-columns %s, or --store-other-columns".formatted(list) : "")
+                .formatted(
+                    list,
+                    areTableColumns
+                        ? "; to store it, pass --payload-columns %s, or --store-other-columns"
+                            .formatted(list)
+                        : "")
             : ("%1$s could hold the ids, and would not be stored; pass --id-column NAME or --ids"
                     + " FILE, or --ignore-columns %1$s to use the row index as the id")
                 .formatted(list));

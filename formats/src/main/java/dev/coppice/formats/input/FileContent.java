@@ -9,5 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param ids the function from row index to id, or null if the file has no ids
  * @param payloads null if no row has one
  */
-public record FileContent(Matrix vectors, @Nullable LongUnaryOperator ids, @Nullable PayloadLines payloads) {
- public FileContent(Matrix vectors, @Nullable LongUnaryOperator ids) { this(vectors, ids, null); } }
+public record FileContent(
+    Matrix vectors, @Nullable LongUnaryOperator ids, @Nullable PayloadLines payloads) {
+  public FileContent(Matrix vectors, @Nullable LongUnaryOperator ids) {
+    this(vectors, ids, null);
+  }
+}

@@ -1,7 +1,5 @@
 package dev.coppice.formats.input;
 
-import org.apache.commons.lang3.math.NumberUtils;
-import tools.jackson.core.io.JsonStringEncoder;
 import dev.coppice.formats.Json;
 import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Payloads;
@@ -9,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
 
 /** Assembles the payload of a row from its columns, by the same rules for every format. */
 public final class PayloadLayout {
@@ -27,7 +27,8 @@ public final class PayloadLayout {
   }
 
   /** {@code longitudeColumn} is {@link Columns#NONE} unless the two columns form a location. */
-  private record Entry(String quotedKey, @Nullable FieldType type, int column, int longitudeColumn) {}
+  private record Entry(
+      String quotedKey, @Nullable FieldType type, int column, int longitudeColumn) {}
 
   private final List<String> names;
   private final List<Entry> entries = new ArrayList<>();
@@ -40,7 +41,10 @@ public final class PayloadLayout {
    * @param allowsAbsentNames whether the options may name a column that is not among them
    */
   public PayloadLayout(
-      List<String> names, Columns columns, Predicate<String> isAvailable, boolean allowsAbsentNames) {
+      List<String> names,
+      Columns columns,
+      Predicate<String> isAvailable,
+      boolean allowsAbsentNames) {
     this.names = names;
     PayloadOptions options = columns.getOptions().payloads();
     for (String key : options.columns()) {
@@ -54,12 +58,18 @@ public final class PayloadLayout {
           allowsAbsentNames && !hasName(geo.latitudeColumn()) && !hasName(geo.longitudeColumn());
       int column = findColumn("--geo-column", geo.latitudeColumn(), mayBeAbsent);
       if (column != Columns.NONE) {
-        addEntry(geo.key(), FieldType.FLOAT, column, findColumn("--geo-column", geo.longitudeColumn(), false));
+        addEntry(
+            geo.key(),
+            FieldType.FLOAT,
+            column,
+            findColumn("--geo-column", geo.longitudeColumn(), false));
       }
     }
     for (int column = 0; column < names.size(); column++) {
       String name = names.get(column);
-      if (isAvailable.test(name) && columns.isStored(name) && options.streamNames().noneMatch(name::equalsIgnoreCase)) {
+      if (isAvailable.test(name)
+          && columns.isStored(name)
+          && options.streamNames().noneMatch(name::equalsIgnoreCase)) {
         if (name.equalsIgnoreCase(PAYLOAD_NAME)) {
           payloadColumn = findColumn("the column", PAYLOAD_NAME, false);
         } else {
@@ -73,12 +83,15 @@ public final class PayloadLayout {
   public IntStream streamColumns() {
     return IntStream.concat(
             IntStream.of(payloadColumn),
-            entries.stream().flatMapToInt(entry -> IntStream.of(entry.column(), entry.longitudeColumn())))
+            entries.stream()
+                .flatMapToInt(entry -> IntStream.of(entry.column(), entry.longitudeColumn())))
         .filter(column -> column != Columns.NONE)
         .distinct();
   }
 
-  /** Returns the normalized payload of a row. Single columns replace the keys of a whole payload. */
+  /**
+   * Returns the normalized payload of a row. Single columns replace the keys of a whole payload.
+   */
   public byte[] createPayload(RowValues row) {
     byte[] payload = payloadColumn == Columns.NONE ? Payloads.NONE : readWholePayload(row);
     if (entries.isEmpty()) {
@@ -87,9 +100,14 @@ public final class PayloadLayout {
     var json = new StringBuilder("{");
     for (Entry entry : entries) {
       String value =
-          entry.longitudeColumn() == Columns.NONE ? readValue(row, entry.column(), entry.type()) : readLocation(row, entry);
+          entry.longitudeColumn() == Columns.NONE
+              ? readValue(row, entry.column(), entry.type())
+              : readLocation(row, entry);
       if (value != null) {
-        json.append(json.length() == 1 ? "" : ",").append(entry.quotedKey()).append(':').append(value);
+        json.append(json.length() == 1 ? "" : ",")
+            .append(entry.quotedKey())
+            .append(':')
+            .append(value);
       }
     }
     byte[] columnValues = Payloads.normalize(json.append('}').toString());
@@ -108,7 +126,8 @@ public final class PayloadLayout {
     try {
       return json == null
           ? Payloads.NONE
-          : Payloads.normalize(json.startsWith("\"") ? Json.MAPPER.readValue(json, String.class) : json);
+          : Payloads.normalize(
+              json.startsWith("\"") ? Json.MAPPER.readValue(json, String.class) : json);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "%s; pass --payload-columns %2$s to store the column under its name, or --ignore-columns %2$s"
@@ -153,7 +172,8 @@ public final class PayloadLayout {
   private void addEntry(String key, @Nullable FieldType type, int column, int longitudeColumn) {
     String quotedKey = quoteText(key);
     if (entries.stream().anyMatch(entry -> entry.quotedKey().equals(quotedKey))) {
-      throw new IllegalArgumentException("two columns would have the payload key " + Columns.quoteArgument(key));
+      throw new IllegalArgumentException(
+          "two columns would have the payload key " + Columns.quoteArgument(key));
     }
     entries.add(new Entry(quotedKey, type, column, longitudeColumn));
   }

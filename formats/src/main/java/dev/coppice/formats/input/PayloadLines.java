@@ -1,6 +1,5 @@
 package dev.coppice.formats.input;
 
-import java.util.Arrays;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.coppice.payload.Payloads;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -35,11 +35,14 @@ public final class PayloadLines {
       offsets = offsetFile.mapLongs();
     }
     if (lineCount != rowCount) {
-      throw new IllegalArgumentException("there are %d payloads for %d rows".formatted(lineCount, rowCount));
+      throw new IllegalArgumentException(
+          "there are %d payloads for %d rows".formatted(lineCount, rowCount));
     }
   }
 
-  /** Writes lines, starting with the first row that has a payload, so that other files cost nothing. */
+  /**
+   * Writes lines, starting with the first row that has a payload, so that other files cost nothing.
+   */
   public static final class Writer {
     private final OutputStream output;
     private long deferredRowCount;
@@ -74,7 +77,8 @@ public final class PayloadLines {
   /** Returns how many of {@code maxCount} rows fit {@code maxBytes}; at least one. */
   public int countFittingRows(long firstRow, int maxCount, long maxBytes) {
     int count = maxCount;
-    while (count > 1 && offsets.applyAsLong(firstRow + count) - offsets.applyAsLong(firstRow) > maxBytes) {
+    while (count > 1
+        && offsets.applyAsLong(firstRow + count) - offsets.applyAsLong(firstRow) > maxBytes) {
       count /= 2;
     }
     return count;
@@ -84,7 +88,8 @@ public final class PayloadLines {
     var payloads = new ArrayList<byte[]>(count);
     for (long row = firstRow; row < firstRow + count; row++) {
       long start = offsets.applyAsLong(row);
-      byte[] json = text.asSlice(start, offsets.applyAsLong(row + 1) - 1 - start).toArray(JAVA_BYTE);
+      byte[] json =
+          text.asSlice(start, offsets.applyAsLong(row + 1) - 1 - start).toArray(JAVA_BYTE);
       payloads.add(Arrays.equals(json, EMPTY_OBJECT) ? Payloads.NONE : json);
     }
     return payloads;

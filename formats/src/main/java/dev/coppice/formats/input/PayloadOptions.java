@@ -17,19 +17,23 @@ import org.jspecify.annotations.Nullable;
  */
 public record PayloadOptions(
     List<String> columns, List<GeoColumn> geoColumns, boolean storesOtherColumns, Fields fields) {
-  public static final PayloadOptions DEFAULT = new PayloadOptions(List.of(), List.of(), false, Fields.NONE);
+  public static final PayloadOptions DEFAULT =
+      new PayloadOptions(List.of(), List.of(), false, Fields.NONE);
 
   /** Two columns of degrees that become the location under {@code key}. */
   public record GeoColumn(String key, String latitudeColumn, String longitudeColumn) {
     /** Parses {@code KEY=LAT,LON}. */
     public static GeoColumn parse(String text) {
       if (!text.matches("[^=]+=[^,]+,[^,]+")) {
-        throw new IllegalArgumentException("--geo-column=%s does not have the form KEY=LAT,LON".formatted(text));
+        throw new IllegalArgumentException(
+            "--geo-column=%s does not have the form KEY=LAT,LON".formatted(text));
       }
       int equalsIndex = text.indexOf('=');
       int commaIndex = text.lastIndexOf(',');
       return new GeoColumn(
-          text.substring(0, equalsIndex), text.substring(equalsIndex + 1, commaIndex), text.substring(commaIndex + 1));
+          text.substring(0, equalsIndex),
+          text.substring(equalsIndex + 1, commaIndex),
+          text.substring(commaIndex + 1));
     }
   }
 

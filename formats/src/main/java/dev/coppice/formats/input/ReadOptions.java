@@ -34,14 +34,16 @@ public record ReadOptions(
     List<String> ignoredColumns,
     boolean ignoresOtherColumns,
     @Nullable ComponentOrder componentOrder,
-    boolean roundsIntegers, PayloadOptions payloads) {
+    boolean roundsIntegers,
+    PayloadOptions payloads) {
 
   public ReadOptions {
     if (ignoresIds && idsFile != null) {
       throw new IllegalArgumentException("--ids and --row-ids exclude each other");
     }
     if (ignoresOtherColumns && payloads.storesOtherColumns()) {
-      throw new IllegalArgumentException("--ignore-other-columns and --store-other-columns exclude each other");
+      throw new IllegalArgumentException(
+          "--ignore-other-columns and --store-other-columns exclude each other");
     }
   }
 
@@ -51,7 +53,8 @@ public record ReadOptions(
 
   private static ReadOptions createDefault(int dimension, PayloadOptions payloads) {
     return new ReadOptions(
-        dimension, null, null, false, null, "train", null, null, null, List.of(), false, null, false, payloads);
+        dimension, null, null, false, null, "train", null, null, null, List.of(), false, null,
+        false, payloads);
   }
 
   /** Returns whether no option says how to read the file. */

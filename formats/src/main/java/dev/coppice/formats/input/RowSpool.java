@@ -27,7 +27,7 @@ public final class RowSpool implements Closeable {
           hasIds ? "the id is missing" : "the row has an id, but earlier rows have none");
     }
     rowCount++;
-payloads.addPayload(payload);
+    payloads.addPayload(payload);
     hasIds = id.isPresent();
     if (hasIds) {
       idFile.appendLong(id.getAsLong());
@@ -48,12 +48,14 @@ payloads.addPayload(payload);
     }
     return new FileContent(
         BinaryMatrices.openFloats(vectorFile.mapContent(), options.dimension()),
-        hasIds ? idFile.mapLongs() : null, payloads.hasPayloads() ? new PayloadLines(payloadFile.mapContent(), rowCount) : null);
+        hasIds ? idFile.mapLongs() : null,
+        payloads.hasPayloads() ? new PayloadLines(payloadFile.mapContent(), rowCount) : null);
   }
 
   @Override
   public void close() throws IOException {
-    try (vectorFile; payloadFile) {
+    try (vectorFile;
+        payloadFile) {
       idFile.close();
     }
   }

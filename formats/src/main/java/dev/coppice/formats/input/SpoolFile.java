@@ -1,15 +1,13 @@
 package dev.coppice.formats.input;
 
-import java.nio.file.Path;
-import java.io.OutputStream;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -17,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -34,7 +33,9 @@ public final class SpoolFile extends OutputStream {
   }
 
   public SpoolFile(Path directory) throws IOException {
-    channel = FileChannel.open(Files.createTempFile(directory, "coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
+    channel =
+        FileChannel.open(
+            Files.createTempFile(directory, "coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
   static MemorySegment copyAndMap(InputStream input) throws IOException {

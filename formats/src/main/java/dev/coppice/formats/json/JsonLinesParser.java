@@ -1,25 +1,25 @@
 package dev.coppice.formats.json;
 
-import org.apache.commons.lang3.StringUtils;
-import java.util.HashMap;
-import java.util.Map;
-import dev.coppice.payload.Payloads;
-import dev.coppice.formats.input.PayloadLayout;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.formats.Json;
 import dev.coppice.formats.export.JsonLinesChecksum;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.IntegerRounding;
+import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.input.RowSpool;
 import dev.coppice.formats.input.TextValues;
+import dev.coppice.payload.Payloads;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -27,7 +27,10 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.ObjectReader;
 
-/** Parses lines that are each {@code {"id": ..., "vector": [...], "payload": {...}}} or a bare array. */
+/**
+ * Parses lines that are each {@code {"id": ..., "vector": [...], "payload": {...}}} or a bare
+ * array.
+ */
 public final class JsonLinesParser {
   /** Python writes NaN and Infinity, which are parsed so that the error names the value. */
   private static final ObjectReader READER =
@@ -45,7 +48,9 @@ public final class JsonLinesParser {
 
   private int idIndex;
 
-  /** Whether each key goes into the payload, and the layout for the stored keys of the last line. */
+  /**
+   * Whether each key goes into the payload, and the layout for the stored keys of the last line.
+   */
   private final Map<String, Boolean> isStoredByKey = new HashMap<>();
 
   private List<String> storedKeys = List.of();
@@ -86,8 +91,7 @@ public final class JsonLinesParser {
     String vectorKey = requireNonNullElse(options.vectorColumn(), "vector");
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       if (options.hasColumnNames()) {
-        throw new IllegalArgumentException(
-            "options that name columns need an object on each line");
+        throw new IllegalArgumentException("options that name columns need an object on each line");
       }
       spool.addRow(OptionalLong.empty(), parseVector(parser), Payloads.NONE);
       return;
@@ -138,7 +142,10 @@ public final class JsonLinesParser {
       byte[] payload = payloadLayout.createPayload((column, _) -> payloadValues.get(column));
       spool.addRow(id, vector, payload);
       boolean hasIgnoredPayload = checksum.isChecksumExpected() && !ignoredPayload.isEmpty();
-      checksum.addRow(id.orElse(0), vector.toFloatArray(), hasIgnoredPayload ? Payloads.normalize(ignoredPayload) : payload);
+      checksum.addRow(
+          id.orElse(0),
+          vector.toFloatArray(),
+          hasIgnoredPayload ? Payloads.normalize(ignoredPayload) : payload);
     } else if (versionIndex >= 0 && checksumIndex >= 0) {
       spool.allowEmpty();
     } else {
@@ -156,15 +163,20 @@ public final class JsonLinesParser {
     }
     return isStoredByKey.computeIfAbsent(
         key,
-        _ -> isIdRoot(key)
-                ? options.payloads().columns().stream().anyMatch(key::equalsIgnoreCase) || (key.equalsIgnoreCase(PayloadLayout.PAYLOAD_NAME) && columns.isStored(key))
-                : columns.isStored(key) && !key.equals(JsonLinesChecksum.VERSION_KEY) && !key.equals(JsonLinesChecksum.CHECKSUM_KEY));
+        _ ->
+            isIdRoot(key)
+                ? options.payloads().columns().stream().anyMatch(key::equalsIgnoreCase)
+                    || (key.equalsIgnoreCase(PayloadLayout.PAYLOAD_NAME) && columns.isStored(key))
+                : columns.isStored(key)
+                    && !key.equals(JsonLinesChecksum.VERSION_KEY)
+                    && !key.equals(JsonLinesChecksum.CHECKSUM_KEY));
   }
 
   /** Returns whether the id is the value of the top-level {@code key}, or lies inside it. */
   private boolean isIdRoot(String key) {
     String idPath = requireNonNullElse(options.idColumn(), "id");
-    return idPath.regionMatches(true, 0, key, 0, key.length()) && (idPath.length() == key.length() || idPath.charAt(key.length()) == '.');
+    return idPath.regionMatches(true, 0, key, 0, key.length())
+        && (idPath.length() == key.length() || idPath.charAt(key.length()) == '.');
   }
 
   private PayloadLayout createPayloadLayout() {
@@ -195,7 +207,8 @@ public final class JsonLinesParser {
     for (String key : keys) {
       String rootKey = StringUtils.substringBefore(key, '.');
       boolean isUsed =
-          (idPath != null && (idPath + ".").startsWith(key + ".")) || (isIdRoot(rootKey) && isStored(rootKey))
+          (idPath != null && (idPath + ".").startsWith(key + "."))
+              || (isIdRoot(rootKey) && isStored(rootKey))
               || key.equals(JsonLinesChecksum.VERSION_KEY)
               || key.equals(JsonLinesChecksum.CHECKSUM_KEY);
       // The key of an object stands for its fields, which follow it.

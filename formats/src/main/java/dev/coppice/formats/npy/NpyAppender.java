@@ -82,8 +82,8 @@ public final class NpyAppender implements Closeable {
   }
 
   private void appendElements(byte[] bytes) throws IOException {
-appendTrailingBytes(bytes);
-elementCount += bytes.length / type.getByteCount();
+    appendTrailingBytes(bytes);
+    elementCount += bytes.length / type.getByteCount();
   }
 
   private byte[] writeHeader() throws IOException {

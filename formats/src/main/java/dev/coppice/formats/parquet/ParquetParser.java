@@ -1,15 +1,14 @@
 package dev.coppice.formats.parquet;
 
-import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.InputFiles;
 import dev.coppice.formats.input.IntegerRounding;
+import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.input.RowSpool;
 import dev.coppice.formats.input.TextValues;
 import dev.hardwood.metadata.FileMetaData;
-import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -18,11 +17,9 @@ import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
-import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
@@ -35,20 +32,38 @@ import tools.jackson.databind.JsonNode;
 
 /** Parses a Parquet file whose vectors are one list column, or one column per component. */
 public final class ParquetParser {
-  private record Layout(@Nullable SchemaNode idField, List<SchemaNode> vectorFields, List<SchemaNode> fields, PayloadLayout payloads) {
-    static Layout create(@Nullable SchemaNode idField, List<SchemaNode> vectorFields, List<SchemaNode> fields, Columns columns) {
-      List<String> usedNames = streamPointFields(idField, vectorFields).map(SchemaNode::name).toList();
+  private record Layout(
+      @Nullable SchemaNode idField,
+      List<SchemaNode> vectorFields,
+      List<SchemaNode> fields,
+      PayloadLayout payloads) {
+    static Layout create(
+        @Nullable SchemaNode idField,
+        List<SchemaNode> vectorFields,
+        List<SchemaNode> fields,
+        Columns columns) {
+      List<String> usedNames =
+          streamPointFields(idField, vectorFields).map(SchemaNode::name).toList();
       List<String> names = fields.stream().map(SchemaNode::name).toList();
-      return new Layout(idField, vectorFields, fields, new PayloadLayout(names, columns, name -> !usedNames.contains(name), /* allowsAbsentNames= */ false));
+      return new Layout(
+          idField,
+          vectorFields,
+          fields,
+          new PayloadLayout(
+              names, columns, name -> !usedNames.contains(name), /* allowsAbsentNames= */ false));
     }
 
-    private static Stream<SchemaNode> streamPointFields(@Nullable SchemaNode idField, List<SchemaNode> vectorFields) {
+    private static Stream<SchemaNode> streamPointFields(
+        @Nullable SchemaNode idField, List<SchemaNode> vectorFields) {
       return Stream.concat(Stream.ofNullable(idField), vectorFields.stream());
     }
 
     List<String> listNames() {
-      return Stream.concat(streamPointFields(idField, vectorFields), payloads.streamColumns().mapToObj(fields::get))
-          .map(SchemaNode::name).distinct()
+      return Stream.concat(
+              streamPointFields(idField, vectorFields),
+              payloads.streamColumns().mapToObj(fields::get))
+          .map(SchemaNode::name)
+          .distinct()
           .toList();
     }
   }
@@ -137,12 +152,18 @@ public final class ParquetParser {
     List<String> names = fields.stream().map(SchemaNode::name).toList();
     List<SchemaNode> lists =
         fields.stream()
-            .filter(field -> findElement(field) != null && !options.isIgnored(field.name())).filter(field -> options.payloads().columns().stream().noneMatch(field.name()::equalsIgnoreCase))
+            .filter(field -> findElement(field) != null && !options.isIgnored(field.name()))
+            .filter(
+                field ->
+                    options.payloads().columns().stream().noneMatch(field.name()::equalsIgnoreCase))
             .toList();
     if (options.vectorColumn() == null && lists.isEmpty()) {
       Columns.Components components = columns.selectComponents(names);
-      return Layout.create(columns.getIdColumn() == null ? null : fields.get(components.idColumn()),
-          components.vectorColumns().stream().map(fields::get).toList(), fields, columns);
+      return Layout.create(
+          columns.getIdColumn() == null ? null : fields.get(components.idColumn()),
+          components.vectorColumns().stream().map(fields::get).toList(),
+          fields,
+          columns);
     }
     if (options.vectorColumn() == null && lists.size() > 1) {
       throw new IllegalArgumentException(
@@ -154,7 +175,11 @@ public final class ParquetParser {
             ? lists.getFirst()
             : fields.get(Columns.findNamed(names, "--vector-column", options.vectorColumn()));
     int idColumn = columns.selectIdBesideList(names, fields.indexOf(vectorField));
-    return Layout.create(idColumn == Columns.NONE ? null : fields.get(idColumn), List.of(vectorField), fields, columns);
+    return Layout.create(
+        idColumn == Columns.NONE ? null : fields.get(idColumn),
+        List.of(vectorField),
+        fields,
+        columns);
   }
 
   /** pandas stores an evenly spaced index in the metadata only, and any other as a column. */
@@ -198,9 +223,16 @@ public final class ParquetParser {
     spool.addRow(
         idField == null
             ? OptionalLong.empty()
-            : OptionalLong.of(parseId(ParquetValues.applySign(idField, row.getValue(idField.name())))),
+            : OptionalLong.of(
+                parseId(ParquetValues.applySign(idField, row.getValue(idField.name())))),
         vector,
-layout.payloads().createPayload((column, _) -> { SchemaNode field = layout.fields().get(column); return ParquetValues.convertToJson(field, row.getValue(field.name())); }));
+        layout
+            .payloads()
+            .createPayload(
+                (column, _) -> {
+                  SchemaNode field = layout.fields().get(column);
+                  return ParquetValues.convertToJson(field, row.getValue(field.name()));
+                }));
   }
 
   private static long parseId(@Nullable Object value) {

@@ -35,7 +35,9 @@ final class ParquetValues {
     return value;
   }
 
-  /** Returns the JSON text of a value. NaN, by which data frames mark a missing value, gives null. */
+  /**
+   * Returns the JSON text of a value. NaN, by which data frames mark a missing value, gives null.
+   */
   static String convertToJson(SchemaNode field, @Nullable Object storedValue) {
     Object value = applySign(field, storedValue);
     return switch (value) {
@@ -45,14 +47,16 @@ final class ParquetValues {
       case Number _, Boolean _ -> value.toString();
       case String _, Instant _, LocalDate _, UUID _ -> PayloadLayout.quoteText(value.toString());
       case LocalTime time -> PayloadLayout.quoteText(DateTimeFormatter.ISO_LOCAL_TIME.format(time));
-      case LocalDateTime time -> PayloadLayout.quoteText(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time));
+      case LocalDateTime time ->
+          PayloadLayout.quoteText(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time));
       case PqList list -> convertList((GroupNode) field, list);
       case PqStruct struct -> convertStruct((GroupNode) field, struct);
       case PqMap map -> convertMap((GroupNode) field, map);
       default ->
           throw new IllegalArgumentException(
               "JSON has no form for a value of type %s; convert the column to text, or ignore it"
-                  .formatted(value instanceof byte[] ? "binary" : value.getClass().getSimpleName()));
+                  .formatted(
+                      value instanceof byte[] ? "binary" : value.getClass().getSimpleName()));
     };
   }
 
@@ -74,7 +78,10 @@ final class ParquetValues {
   private static String convertStruct(GroupNode field, PqStruct struct) {
     var json = new StringJoiner(",", "{", "}");
     for (SchemaNode child : field.children()) {
-      json.add(PayloadLayout.quoteText(child.name()) + ":" + convertToJson(child, struct.getValue(child.name())));
+      json.add(
+          PayloadLayout.quoteText(child.name())
+              + ":"
+              + convertToJson(child, struct.getValue(child.name())));
     }
     return json.toString();
   }

@@ -1,6 +1,5 @@
 package dev.coppice.formats.reader;
 
-import dev.coppice.formats.input.PayloadLines;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -19,6 +18,7 @@ import dev.coppice.formats.input.IdFiles;
 import dev.coppice.formats.input.InputFiles;
 import dev.coppice.formats.input.Matrix;
 import dev.coppice.formats.input.NpzFiles;
+import dev.coppice.formats.input.PayloadLines;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.input.RowSpool;
 import dev.coppice.formats.input.TextValues;
@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PointReader implements PointSource {
   private static final int COMPONENTS_PER_BATCH = 1 << 20;
- private static final int PAYLOAD_BYTES_PER_BATCH = 16 << 20;
+  private static final int PAYLOAD_BYTES_PER_BATCH = 16 << 20;
 
   private final Path path;
   private final ReadOptions options;
@@ -76,7 +76,7 @@ public final class PointReader implements PointSource {
       FileFormat format = findFormat();
       FileContent content = openContent(format);
       matrix = content.vectors();
-payloads = content.payloads();
+      payloads = content.payloads();
       options.checkDimension(matrix.columnCount());
       selectIds(content.ids(), format);
       summary = createSummary();
@@ -110,7 +110,10 @@ payloads = content.payloads();
     int rowsPerBatch = COMPONENTS_PER_BATCH / matrix.columnCount();
     for (long row = firstRow; row < matrix.rowCount(); ) {
       int maxCount = (int) Math.min(rowsPerBatch, matrix.rowCount() - row);
-      int count = payloads == null ? maxCount : payloads.countFittingRows(row, maxCount, PAYLOAD_BYTES_PER_BATCH);
+      int count =
+          payloads == null
+              ? maxCount
+              : payloads.countFittingRows(row, maxCount, PAYLOAD_BYTES_PER_BATCH);
       consumer.accept(readBatch(row, count));
       row += count;
     }
@@ -132,11 +135,11 @@ payloads = content.payloads();
     var vectors = new float[count * matrix.columnCount()];
     try {
       long[] batchIds;
-List<byte[]> batchPayloads;
+      List<byte[]> batchPayloads;
       try {
         matrix.reader().readRows(firstRow, count, vectors);
         batchIds = LongStream.range(firstRow, firstRow + count).map(ids).toArray();
-batchPayloads = payloads == null ? List.of() : payloads.readPayloads(firstRow, count);
+        batchPayloads = payloads == null ? List.of() : payloads.readPayloads(firstRow, count);
       } finally {
         // This also explains the InternalError from a mapped file that has been truncated.
         changeDetector.checkUnchanged();
@@ -172,7 +175,8 @@ batchPayloads = payloads == null ? List.of() : payloads.readPayloads(firstRow, c
       throw new IllegalArgumentException("--vector-column applies to CSV, JSON Lines and Parquet");
     }
     if (options.payloads().selectsColumns() && !format.hasColumns()) {
-      throw new IllegalArgumentException("only CSV, JSON Lines and Parquet have columns for payloads");
+      throw new IllegalArgumentException(
+          "only CSV, JSON Lines and Parquet have columns for payloads");
     }
     if (options.idColumn() != null && !format.hasColumns() && !format.hasNamedArrays()) {
       throw new IllegalArgumentException("the format has no column for --id-column; pass --ids");
@@ -192,11 +196,14 @@ batchPayloads = payloads == null ? List.of() : payloads.readPayloads(firstRow, c
       case NPY -> {
         MemorySegment file = InputFiles.mapContent(path);
         trailer = ExportTrailer.read(file).orElse(null);
-        NpyArray array =
-            InputFiles.parseNpy(
-                trailer == null ? file : trailer.getArray(file));
+        NpyArray array = InputFiles.parseNpy(trailer == null ? file : trailer.getArray(file));
         Matrix vectors = BinaryMatrices.openNpy(array, options);
-yield new FileContent(vectors, null, trailer != null && trailer.hasPayloads() ? new PayloadLines(trailer.getPayloadLines(file), vectors.rowCount()) : null);
+        yield new FileContent(
+            vectors,
+            null,
+            trailer != null && trailer.hasPayloads()
+                ? new PayloadLines(trailer.getPayloadLines(file), vectors.rowCount())
+                : null);
       }
       case NPZ -> NpzFiles.openContent(path, columns);
       case FVECS -> new FileContent(BinaryMatrices.openFvecs(InputFiles.mapContent(path)), null);

@@ -13,7 +13,8 @@ import org.apache.commons.csv.CSVPrinter;
 
 /**
  * Writes the columns id, vector and payload, the last two as JSON. A payload thus starts with a
- * brace and has no line break, so a spreadsheet takes none of its text for a formula, number or date.
+ * brace and has no line break, so a spreadsheet takes none of its text for a formula, number or
+ * date.
  */
 final class CsvEncoder implements PointEncoder {
   private final CSVPrinter printer;
@@ -31,7 +32,10 @@ final class CsvEncoder implements PointEncoder {
 
   @Override
   public void writePoint(long id, float[] vector, byte[] payload) throws IOException {
-    printer.printRecord(Long.toUnsignedString(id), Json.MAPPER.writeValueAsString(vector), Payloads.toJson(payload));
+    printer.printRecord(
+        Long.toUnsignedString(id),
+        Json.MAPPER.writeValueAsString(vector),
+        Payloads.toJson(payload));
   }
 
   @Override

@@ -1,17 +1,17 @@
 package dev.coppice.formats.writer;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import java.lang.foreign.ValueLayout;
-import java.lang.foreign.MemorySegment;
-import dev.coppice.formats.input.PayloadLines;
-import dev.coppice.formats.input.SpoolFile;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.export.ExportTrailer;
+import dev.coppice.formats.input.PayloadLines;
+import dev.coppice.formats.input.SpoolFile;
 import dev.coppice.formats.npy.NpyAppender;
 import dev.coppice.formats.npy.NpyType;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 
 /** Appends float32 vectors and their payloads to one .npy file and their uint64 ids to another. */
@@ -32,8 +32,8 @@ final class NpyArrayPair implements Closeable {
     this.vectorPath = vectorPath;
     vectors = new NpyAppender(vectorPath, NpyType.FLOAT32, dimension);
     ids = new NpyAppender(idPath, NpyType.UINT64);
- payloadFile = new SpoolFile(vectorPath.toAbsolutePath().resolveSibling(""));
-payloads = new PayloadLines.Writer(payloadFile);
+    payloadFile = new SpoolFile(vectorPath.toAbsolutePath().resolveSibling(""));
+    payloads = new PayloadLines.Writer(payloadFile);
   }
 
   long getRowCount() {
@@ -43,14 +43,18 @@ payloads = new PayloadLines.Writer(payloadFile);
   void appendBatch(PointBatch batch) throws IOException {
     vectors.appendFloats(batch.vectors());
     ids.appendLongs(batch.ids());
-    for (int row = 0; row < batch.ids().length; row++) { payloads.addPayload(batch.getPayload(row)); }
+    for (int row = 0; row < batch.ids().length; row++) {
+      payloads.addPayload(batch.getPayload(row));
+    }
     rowCount += batch.ids().length;
   }
 
   /** Completes both files, and returns the trailer. The trailer itself is not yet durable. */
   ExportTrailer finishFiles() throws IOException {
-    if (payloads.hasPayloads()) { appendPayloads(); }
-var trailer = new ExportTrailer(vectors.finishFile(), ids.finishFile(), payloads.hasPayloads());
+    if (payloads.hasPayloads()) {
+      appendPayloads();
+    }
+    var trailer = new ExportTrailer(vectors.finishFile(), ids.finishFile(), payloads.hasPayloads());
     trailer.appendTo(vectorPath);
     return trailer;
   }
@@ -58,14 +62,22 @@ var trailer = new ExportTrailer(vectors.finishFile(), ids.finishFile(), payloads
   private void appendPayloads() throws IOException {
     MemorySegment lines = payloadFile.mapContent();
     for (long offset = 0; offset < lines.byteSize(); offset += COPY_BYTES) {
-      vectors.appendTrailingBytes(lines.asSlice(offset, Math.min(COPY_BYTES, lines.byteSize() - offset)).toArray(ValueLayout.JAVA_BYTE));
+      vectors.appendTrailingBytes(
+          lines
+              .asSlice(offset, Math.min(COPY_BYTES, lines.byteSize() - offset))
+              .toArray(ValueLayout.JAVA_BYTE));
     }
-    vectors.appendTrailingBytes(ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(lines.byteSize()).array());
+    vectors.appendTrailingBytes(
+        ByteBuffer.allocate(Long.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putLong(lines.byteSize())
+            .array());
   }
 
   @Override
   public void close() throws IOException {
-    try (ids; payloadFile) {
+    try (ids;
+        payloadFile) {
       vectors.close();
     }
   }

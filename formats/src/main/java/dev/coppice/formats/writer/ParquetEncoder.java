@@ -22,7 +22,8 @@ final class ParquetEncoder implements PointEncoder {
       FileSchema.builder("points")
           .addColumn("id", PhysicalType.INT64, REQUIRED, LogicalType.intType(Long.SIZE, false))
           .list("vector", REQUIRED, element -> element.primitive(PhysicalType.FLOAT, REQUIRED))
-          .addColumn(PayloadLayout.PAYLOAD_NAME, PhysicalType.BYTE_ARRAY, REQUIRED, LogicalType.string())
+          .addColumn(
+              PayloadLayout.PAYLOAD_NAME, PhysicalType.BYTE_ARRAY, REQUIRED, LogicalType.string())
           .build();
 
   /** The library's own output replaces its file, and with it the owner and mode that it has got. */

@@ -1,7 +1,5 @@
 package dev.coppice.formats.writer;
 
-import org.apache.commons.lang3.Strings;
-import org.apache.commons.io.function.IOFunction;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.AtomicFile;
 import dev.coppice.formats.OutputFiles;
@@ -16,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.lang3.Strings;
 
 /**
  * Writes an export. At every instant, the earlier export or the new one can be imported. A second
@@ -70,14 +70,19 @@ public interface PointWriter extends Closeable {
       }
       case null, default ->
           throw new IllegalArgumentException(
-              path + ": an export is a directory, or a file that ends in .npy, .jsonl, .parquet or .csv");
+              path
+                  + ": an export is a directory, or a file that ends in .npy, .jsonl, .parquet or"
+                  + " .csv");
     };
   }
 
   /** A table has no mark of an export, so it may be anyone's. */
-  private static PointWriter createTableWriter(Path path, boolean overwrites, IOFunction<Path, PointEncoder> openEncoder) throws IOException {
+  private static PointWriter createTableWriter(
+      Path path, boolean overwrites, IOFunction<Path, PointEncoder> openEncoder)
+      throws IOException {
     if (!overwrites && OutputFiles.hasData(path)) {
-      throw new IllegalArgumentException(path + " exists; choose another name, or pass --overwrite");
+      throw new IllegalArgumentException(
+          path + " exists; choose another name, or pass --overwrite");
     }
     return new SingleFileWriter(path, openEncoder);
   }

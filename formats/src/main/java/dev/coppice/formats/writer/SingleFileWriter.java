@@ -1,12 +1,12 @@
 package dev.coppice.formats.writer;
 
 import dev.coppice.client.PointBatch;
-import java.util.Arrays;
 import dev.coppice.formats.AtomicFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.apache.commons.io.IOUtils;

@@ -28,11 +28,16 @@ class PayloadFileTest {
       List.of(
           "{}",
           "{\"t\":1800000000000000001,\"min\":-9223372036854775808,\"f\":1.10}",
-          "{\"text\":\"=1+1,\\\"a\\\";\\t|\\r\\n# \u00e9\u4e2d\",\"none\":null,\"id\":[{\"vector\":true}]}",
+          "{\"text\":\"=1+1,\\\"a\\\";\\t|\\r"
+              + "\\n"
+              + "# \u00e9\u4e2d\",\"none\":null,\"id\":[{\"vector\":true}]}",
           "{\"long\":\"" + "x".repeat(65_525) + "\"}",
           "{}");
   private static final PointBatch POINTS =
-      PointBatch.create(new long[] {1, 2, -1, Long.MIN_VALUE, 5}, createVectors(5), PAYLOADS.stream().map(json -> json.equals("{}") ? "" : json).toList());
+      PointBatch.create(
+          new long[] {1, 2, -1, Long.MIN_VALUE, 5},
+          createVectors(5),
+          PAYLOADS.stream().map(json -> json.equals("{}") ? "" : json).toList());
 
   @TempDir private Path directory;
 
@@ -51,7 +56,9 @@ class PayloadFileTest {
       writer.writePart(0, sink -> sink.accept(new PointBatch(new long[] {9}, new float[3])));
       writer.writePart(1, sink -> sink.accept(POINTS));
     }
-    assertThat(listPayloads(read(path, parseOptions("")))).startsWith("{}").endsWith(PAYLOADS.toArray(String[]::new));
+    assertThat(listPayloads(read(path, parseOptions(""))))
+        .startsWith("{}")
+        .endsWith(PAYLOADS.toArray(String[]::new));
   }
 
   @ParameterizedTest
@@ -69,20 +76,26 @@ class PayloadFileTest {
     assertThat(Files.readString(plainPath)).startsWith("{\"export_version\":1,");
     Path path = exportPoints("b.jsonl", POINTS);
     assertThat(Files.readString(path)).startsWith("{\"export_version\":2,");
-    assertThat(listPayloads(read(path, parseOptions("--ignore-columns payload")))).containsOnly("{}");
+    assertThat(listPayloads(read(path, parseOptions("--ignore-columns payload"))))
+        .containsOnly("{}");
   }
 
   @Test
   void aTableReplacesAFileOnlyOnRequest() throws IOException {
     Path path = writeFile("a.csv", "mine");
-    assertThatIllegalArgumentException().isThrownBy(() -> PointWriter.create(path, 3, false)).withMessageContaining("--overwrite");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> PointWriter.create(path, 3, false))
+        .withMessageContaining("--overwrite");
     assertThat(path).hasContent("mine");
   }
 
   @Test
   void largePayloadsMakeSmallerBatches() throws IOException {
     PointBatch points =
-        PointBatch.create(LongStream.range(0, 400).toArray(), createVectors(400), Collections.nCopies(400, PAYLOADS.get(3)));
+        PointBatch.create(
+            LongStream.range(0, 400).toArray(),
+            createVectors(400),
+            Collections.nCopies(400, PAYLOADS.get(3)));
     try (PointSource source = PointSource.open(exportPoints("a.npy", points), parseOptions(""))) {
       source.forEachBatch(0, batch -> assertThat(batch.ids()).hasSize(200));
     }
@@ -94,12 +107,17 @@ class PayloadFileTest {
         writeFile(
             "a.csv",
             "id,zip,x,y,z,count,is_new,time,lat,lon,note\r\n"
-                + "1,00123,1,2,3,1800000000000000001,True,2026-03-01 09:30:00+02:00,48.5,-11,\" a,\r\n# b \"\r\n"
+                + "1,00123,1,2,3,1800000000000000001,True,2026-03-01 09:30:00+02:00,48.5,-11,\""
+                + " a,\r\n"
+                + "# b \"\r\n"
                 + "2,NA,1,2,3,\"[1,2]\",,,,, \r\n");
     String options = "--payload-columns zip,count,is_new,time,note --geo-column location=lat,lon";
     assertThat(listPayloads(read(path, parseOptions(options))))
         .containsExactly(
-            "{\"zip\":\"00123\",\"count\":1800000000000000001,\"is_new\":true,\"time\":\"2026-03-01T09:30:00+02:00\",\"note\":\" a,\\r\\n# b \",\"location\":{\"lat\":48.5,\"lon\":-11}}",
+            "{\"zip\":\"00123\",\"count\":1800000000000000001,\"is_new\":true,\"time\":\"2026-03-01T09:30:00+02:00\",\"note\":\""
+                + " a,\\r"
+                + "\\n"
+                + "# b \",\"location\":{\"lat\":48.5,\"lon\":-11}}",
             "{\"zip\":\"NA\",\"count\":[1,2],\"note\":\" \"}");
   }
 
@@ -113,7 +131,8 @@ class PayloadFileTest {
             {"id": 2, "vector": [1, 2, 3], "count": 1800000000000000001, "score": NaN, "payload": null}
             {"id": 3, "vector": [1, 2, 3]}
             """);
-    assertThat(listPayloads(read(path, parseOptions("--store-other-columns --geo-column at=lat,lon"))))
+    assertThat(
+            listPayloads(read(path, parseOptions("--store-other-columns --geo-column at=lat,lon"))))
         .containsExactly(
             "{\"a\":1,\"b\":[1e400,{\"c\":\"}\"}],\"at\":{\"lat\":1,\"lon\":2}}",
             "{\"count\":1800000000000000001,\"score\":null}",
@@ -146,8 +165,10 @@ class PayloadFileTest {
           a.jsonl | {"id":1,"vector":[1,2,3],"lat":1}         | --geo-column at=lat,lon    | --geo-column=lon matches 0
           a.fvecs | x                                         | --payload-columns url      | have columns for payloads
           """)
-  void refusesWhatItCannotStore(String name, String lines, String options, String expectedMessage) throws IOException {
-    assertRejected(writeFile(name, lines.replace('/', '\n')), parseOptions(options), expectedMessage);
+  void refusesWhatItCannotStore(String name, String lines, String options, String expectedMessage)
+      throws IOException {
+    assertRejected(
+        writeFile(name, lines.replace('/', '\n')), parseOptions(options), expectedMessage);
   }
 
   private Path exportPoints(String name, PointBatch points) throws IOException {

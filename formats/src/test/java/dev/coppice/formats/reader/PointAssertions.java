@@ -1,27 +1,31 @@
 package dev.coppice.formats.reader;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import dev.coppice.payload.FieldType;
-import dev.coppice.payload.Fields;
-import dev.coppice.payload.Field;
-import dev.coppice.formats.input.PayloadOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.input.ComponentOrder;
+import dev.coppice.formats.input.PayloadOptions;
 import dev.coppice.formats.input.ReadOptions;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Fields;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** Reads whole files of dimension 3, and checks the outcome. */
 public final class PointAssertions {
-  private static final Fields FIELDS = Fields.of(new Field("count", FieldType.INTEGER), new Field("is_new", FieldType.BOOLEAN), new Field("time", FieldType.DATETIME));
+  private static final Fields FIELDS =
+      Fields.of(
+          new Field("count", FieldType.INTEGER),
+          new Field("is_new", FieldType.BOOLEAN),
+          new Field("time", FieldType.DATETIME));
 
   private PointAssertions() {}
 
@@ -45,7 +49,12 @@ public final class PointAssertions {
         ignoredColumns == null ? List.of() : List.of(ignoredColumns.split(",", -1)),
         arguments.contains("--ignore-other-columns"),
         order == null ? null : ComponentOrder.valueOf(order.toUpperCase(Locale.ROOT)),
-        arguments.contains("--round-integers"), new PayloadOptions(payloadColumns == null ? List.of() : List.of(payloadColumns.split(",", -1)), geoColumn == null ? List.of() : List.of(PayloadOptions.GeoColumn.parse(geoColumn)), arguments.contains("--store-other-columns"), FIELDS));
+        arguments.contains("--round-integers"),
+        new PayloadOptions(
+            payloadColumns == null ? List.of() : List.of(payloadColumns.split(",", -1)),
+            geoColumn == null ? List.of() : List.of(PayloadOptions.GeoColumn.parse(geoColumn)),
+            arguments.contains("--store-other-columns"),
+            FIELDS));
   }
 
   public static PointBatch read(Path path, ReadOptions options) throws IOException {
@@ -56,14 +65,15 @@ public final class PointAssertions {
       throws IOException {
     var ids = new LongArrayList();
     var vectors = new FloatArrayList();
-var payloads = new ArrayList<byte[]>();
+    var payloads = new ArrayList<byte[]>();
     try (PointSource source = PointSource.open(path, options)) {
       source.forEachBatch(
           firstRow,
           batch -> {
             ids.addElements(ids.size(), batch.ids());
             vectors.addElements(vectors.size(), batch.vectors());
-IntStream.range(0, batch.ids().length).forEach(row -> payloads.add(batch.getPayload(row)));
+            IntStream.range(0, batch.ids().length)
+                .forEach(row -> payloads.add(batch.getPayload(row)));
           });
     }
     return new PointBatch(ids.toLongArray(), vectors.toFloatArray(), payloads);

@@ -1,22 +1,21 @@
 package dev.coppice.gateway.cluster;
 
-import dev.coppice.protocol.message.Projection;
-import dev.coppice.payload.Filter;
-import dev.coppice.client.lookup.Scroll;
-import dev.coppice.client.lookup.LookupCaller;
-import dev.coppice.client.PointPage;
-import dev.coppice.client.PointBatch;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.collection.CollectionInfo;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -71,21 +70,43 @@ public record ClientCluster(CoppiceClient client, CollectionRecord record) imple
   public CompletableFuture<@Nullable Void> write(Write write, WriteCaller caller) {
     return switch (write) {
       case Write.Upsert upsert ->
-          client.upsertAsync(new PointBatch(upsert.ids(), upsert.vectors(), upsert.payloads()), upsert.identity(), caller);
-case Write.PayloadUpdate update -> client.updatePayloadsAsync(new PointBatch(update.ids(), new float[0], update.payloads()), update.identity(), caller, update.missingIds());
-case Write.FilteredDelete delete -> client.deleteAsync(delete.filter(), caller, delete.deletedCount()::addAndGet).<@Nullable Void>thenApply(_ -> null);
+          client.upsertAsync(
+              new PointBatch(upsert.ids(), upsert.vectors(), upsert.payloads()),
+              upsert.identity(),
+              caller);
+      case Write.PayloadUpdate update ->
+          client.updatePayloadsAsync(
+              new PointBatch(update.ids(), new float[0], update.payloads()),
+              update.identity(),
+              caller,
+              update.missingIds());
+      case Write.FilteredDelete delete ->
+          client
+              .deleteAsync(delete.filter(), caller, delete.deletedCount()::addAndGet)
+              .<@Nullable Void>thenApply(_ -> null);
       case Write.Delete delete -> client.deleteAsync(delete.ids(), delete.identity(), caller);
     };
   }
 
   @Override
-  public CompletableFuture<PointBatch> getPoint(long id) { return client.getPointAsync(id); }
+  public CompletableFuture<PointBatch> getPoint(long id) {
+    return client.getPointAsync(id);
+  }
 
-@Override public CompletableFuture<PointBatch> getPoints(long[] ids, Projection projection, LookupCaller caller) { return client.getPointsAsync(ids, projection, caller); }
+  @Override
+  public CompletableFuture<PointBatch> getPoints(
+      long[] ids, Projection projection, LookupCaller caller) {
+    return client.getPointsAsync(ids, projection, caller);
+  }
 
-@Override public CompletableFuture<Long> countPoints(@Nullable Filter filter, LookupCaller caller) { return client.countPointsAsync(filter, caller); }
+  @Override
+  public CompletableFuture<Long> countPoints(@Nullable Filter filter, LookupCaller caller) {
+    return client.countPointsAsync(filter, caller);
+  }
 
-@Override public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller caller) { return client.scrollPointsAsync(scroll, caller);
+  @Override
+  public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller caller) {
+    return client.scrollPointsAsync(scroll, caller);
   }
 
   @Override

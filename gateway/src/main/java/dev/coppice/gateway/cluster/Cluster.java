@@ -1,20 +1,19 @@
 package dev.coppice.gateway.cluster;
 
-import dev.coppice.protocol.message.Projection;
-import dev.coppice.payload.Filter;
-import dev.coppice.client.lookup.Scroll;
-import dev.coppice.client.lookup.LookupCaller;
-import dev.coppice.client.PointPage;
 import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.collection.CollectionInfo;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

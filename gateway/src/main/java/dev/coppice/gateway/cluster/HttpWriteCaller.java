@@ -43,6 +43,9 @@ record HttpWriteCaller(
     return isDisconnected.getAsBoolean();
   }
 
-/** A worker has done that, whereas a write may start on the node's owner thread. */
-@Override public boolean hasCheckedPayloads() { return true; }
+  /** A worker has done that, whereas a write may start on the node's owner thread. */
+  @Override
+  public boolean hasCheckedPayloads() {
+    return true;
+  }
 }

@@ -1,14 +1,14 @@
 package dev.coppice.gateway.cluster;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.stream.LongStream;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.coppice.client.WriteIdentity;
 import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import java.util.List;
-import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.message.Limits;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,12 @@ public sealed interface Write {
   /**
    * The points to store: {@code rowLengths[i]} components of {@code vectors} for {@code ids[i]}.
    */
-  record Upsert(long[] ids, float[] vectors, int[] rowLengths, List<byte[]> payloads, @Nullable WriteIdentity identity)
+  record Upsert(
+      long[] ids,
+      float[] vectors,
+      int[] rowLengths,
+      List<byte[]> payloads,
+      @Nullable WriteIdentity identity)
       implements Write {
     /** Throws {@code INVALID_ARGUMENT} for the first point that is invalid for the cluster. */
     public void checkPoints(int dimension) {
@@ -49,7 +54,9 @@ public sealed interface Write {
   }
 
   /** The keys to merge into payloads. Running it adds the absent ids to {@code missingIds}. */
-  record PayloadUpdate(long[] ids, List<byte[]> payloads, @Nullable WriteIdentity identity, LongSet missingIds) implements Write {}
+  record PayloadUpdate(
+      long[] ids, List<byte[]> payloads, @Nullable WriteIdentity identity, LongSet missingIds)
+      implements Write {}
 
   /** Running it adds to {@code deletedCount}. Its token alone makes a repetition safe. */
   record FilteredDelete(Filter filter, AtomicLong deletedCount) implements Write {
@@ -66,7 +73,10 @@ public sealed interface Write {
     @Override
     public long[] findTokenIds(CollectionSpec collection) {
       var shardIndexes = new IntOpenHashSet();
-      return LongStream.iterate(0, id -> id + 1).filter(id -> shardIndexes.add(collection.findShardIndex(id))).limit(collection.shardCount()).toArray();
+      return LongStream.iterate(0, id -> id + 1)
+          .filter(id -> shardIndexes.add(collection.findShardIndex(id)))
+          .limit(collection.shardCount())
+          .toArray();
     }
   }
 

@@ -1,13 +1,11 @@
 package dev.coppice.gateway.message;
 
-import io.netty.buffer.Unpooled;
-import dev.coppice.protocol.message.Projection;
-import dev.coppice.client.PointBatch;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.coppice.client.PointBatch;
 import dev.coppice.client.QueryOptions;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.WriteIdentity;
@@ -16,8 +14,10 @@ import dev.coppice.gateway.cluster.Write;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.Projection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,8 +73,10 @@ public final class BinaryFormat {
     long sequence = body.readLongLE();
     int clientIdBytes = readInteger(body, "client_id_bytes", 0, 4 * Limits.MAX_CLIENT_ID_LENGTH);
     long fixedBytes = clientIdBytes + (long) shape.rowCount() * Long.BYTES + shape.getVectorBytes();
-boolean hasPayloads = shape.version() >= UPSERT_VERSION;
-if (!hasPayloads || body.readableBytes() < fixedBytes) { checkRemainingBytes(body, fixedBytes); }
+    boolean hasPayloads = shape.version() >= UPSERT_VERSION;
+    if (!hasPayloads || body.readableBytes() < fixedBytes) {
+      checkRemainingBytes(body, fixedBytes);
+    }
     if (!ByteBufUtil.isText(body, body.readerIndex(), clientIdBytes, UTF_8)) {
       throw Limits.createInvalidArgument("client_id is not valid UTF-8");
     }
@@ -91,7 +93,11 @@ if (!hasPayloads || body.readableBytes() < fixedBytes) { checkRemainingBytes(bod
     return new Write.Upsert(
         ids,
         vectors,
-        rowLengths, hasPayloads ? JsonReader.readDocument(body, _ -> {}, reader -> WriteJson.decodePayloads(reader, ids)) : List.of(),
+        rowLengths,
+        hasPayloads
+            ? JsonReader.readDocument(
+                body, _ -> {}, reader -> WriteJson.decodePayloads(reader, ids))
+            : List.of(),
         clientId.isEmpty() ? null : new WriteIdentity(clientId, sequence));
   }
 
@@ -173,13 +179,22 @@ if (!hasPayloads || body.readableBytes() < fixedBytes) { checkRemainingBytes(bod
     return bytes;
   }
 
-  public static ByteBuf encodePoints(PointBatch points, Projection projection, PointJson.Details details) {
+  public static ByteBuf encodePoints(
+      PointBatch points, Projection projection, PointJson.Details details) {
     int idBytes = points.ids().length * Long.BYTES;
-    ByteBuffer output = ByteBuffer.allocate(RESULTS_HEADER_BYTES + idBytes + points.vectors().length * Float.BYTES).order(LITTLE_ENDIAN);
-    output.put("CPPT".getBytes(US_ASCII)).putInt(VERSION).putInt(points.ids().length).putInt(points.getRowLength());
+    ByteBuffer output =
+        ByteBuffer.allocate(RESULTS_HEADER_BYTES + idBytes + points.vectors().length * Float.BYTES)
+            .order(LITTLE_ENDIAN);
+    output
+        .put("CPPT".getBytes(US_ASCII))
+        .putInt(VERSION)
+        .putInt(points.ids().length)
+        .putInt(points.getRowLength());
     output.asLongBuffer().put(points.ids());
     output.position(RESULTS_HEADER_BYTES + idBytes).asFloatBuffer().put(points.vectors());
-    return Unpooled.wrappedBuffer(Unpooled.wrappedBuffer(output.clear()), PointJson.encodeBinaryTrailer(points, projection, details));
+    return Unpooled.wrappedBuffer(
+        Unpooled.wrappedBuffer(output.clear()),
+        PointJson.encodeBinaryTrailer(points, projection, details));
   }
 
   private static Shape readShape(ByteBuf body, String magic, int maxVersion, int maxRowCount) {

@@ -1,18 +1,18 @@
 package dev.coppice.gateway.message;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.coppice.payload.Payloads;
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 
 import dev.coppice.formats.json.JsonErrors;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.PayloadSelection;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -214,7 +214,8 @@ public final class JsonReader {
 
   long[] readIds(String name) {
     var ids = new LongArrayList();
-    readArray(name, Limits.MAX_POINTS_PER_REQUEST, index -> ids.add(readId(name + "[" + index + "]")));
+    readArray(
+        name, Limits.MAX_POINTS_PER_REQUEST, index -> ids.add(readId(name + "[" + index + "]")));
     return ids.toLongArray();
   }
 

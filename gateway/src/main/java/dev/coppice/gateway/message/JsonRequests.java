@@ -2,18 +2,13 @@ package dev.coppice.gateway.message;
 
 import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 
-import dev.coppice.client.WriteIdentity;
 import dev.coppice.gateway.cluster.Search;
-import dev.coppice.gateway.cluster.Write;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

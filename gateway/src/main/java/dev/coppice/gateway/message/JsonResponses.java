@@ -1,6 +1,5 @@
 package dev.coppice.gateway.message;
 
-import java.util.function.Consumer;
 import dev.coppice.client.SearchResult;
 import dev.coppice.protocol.message.CellProfile;
 import io.netty.buffer.ByteBuf;
@@ -8,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.SerializableString;
 import tools.jackson.core.io.SerializedString;
@@ -84,13 +84,14 @@ public final class JsonResponses {
     return Json.encode(json -> writeError(json, error));
   }
 
-  static byte[] encodeWriteError(ApiError error, long[] refusedIds, long[] unknownIds, Consumer<JsonGenerator> writeEffects) {
+  static byte[] encodeWriteError(
+      ApiError error, long[] refusedIds, long[] unknownIds, Consumer<JsonGenerator> writeEffects) {
     return Json.encode(
         json -> {
           startError(json.writeStartObject(), error);
           writeIds(json, "refused_ids", refusedIds);
           writeIds(json, "unknown_ids", unknownIds);
-writeEffects.accept(json);
+          writeEffects.accept(json);
           json.writeEndObject().writeEndObject();
         });
   }

@@ -70,7 +70,8 @@ public final class PointJson {
   }
 
   public static Scroll decodeScroll(JsonReader reader) {
-    var fields = new LookupFields(reader, "filter", "limit", "cursor", "with_vector", "with_payload");
+    var fields =
+        new LookupFields(reader, "filter", "limit", "cursor", "with_vector", "with_payload");
     return new Scroll(fields.filter, fields.limit, fields.cursor, fields.getProjection());
   }
 
@@ -86,9 +87,14 @@ public final class PointJson {
     return encodeObject(json -> json.writeNumberProperty("count", count));
   }
 
-  /** Returns the response of {@code GET /v1/points/{id}}, which has a payload only if the point has. */
+  /**
+   * Returns the response of {@code GET /v1/points/{id}}, which has a payload only if the point has.
+   */
   public static byte[] encodePoint(PointBatch points) {
-    return encodePoint(points, 0, new Projection(true, points.getPayload(0).length == 0 ? null : PayloadSelection.ALL));
+    return encodePoint(
+        points,
+        0,
+        new Projection(true, points.getPayload(0).length == 0 ? null : PayloadSelection.ALL));
   }
 
   /** Returns one element of the {@code points} of a response, which commands print too. */
@@ -134,7 +140,8 @@ public final class PointJson {
         });
   }
 
-  private static void writePoint(JsonGenerator json, PointBatch points, int row, Projection projection) {
+  private static void writePoint(
+      JsonGenerator json, PointBatch points, int row, Projection projection) {
     json.writeStartObject().writeStringProperty("id", Long.toUnsignedString(points.ids()[row]));
     if (projection.withVector()) {
       json.writeArrayPropertyStart("vector");

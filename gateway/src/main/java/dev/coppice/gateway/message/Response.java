@@ -27,7 +27,9 @@ public record Response(
     return new Response(200, contentType, Unpooled.wrappedBuffer(body), Map.of());
   }
 
-  public static Response create(String contentType, ByteBuf body) { return new Response(200, contentType, body, Map.of()); }
+  public static Response create(String contentType, ByteBuf body) {
+    return new Response(200, contentType, body, Map.of());
+  }
 
   public static Response createJson(byte[] body) {
     return create(JSON_MEDIA_TYPE, body);

@@ -39,8 +39,13 @@ public record WriteFailure(ApiError error, boolean listsIds, long[] refusedIds, 
     if (write instanceof Write.FilteredDelete delete) {
       return delete.deletedCount().get() == 0 && unknownIds.length == 0;
     }
-    LongStream missingIds = write instanceof Write.PayloadUpdate update ? update.missingIds().longStream() : LongStream.empty();
-    return unknownIds.length == 0 && LongStream.concat(Arrays.stream(refusedIds), missingIds).distinct().count() == findDistinctIds(write).length;
+    LongStream missingIds =
+        write instanceof Write.PayloadUpdate update
+            ? update.missingIds().longStream()
+            : LongStream.empty();
+    return unknownIds.length == 0
+        && LongStream.concat(Arrays.stream(refusedIds), missingIds).distinct().count()
+            == findDistinctIds(write).length;
   }
 
   public WriteFailure withError(ApiError newError) {
@@ -54,7 +59,9 @@ public record WriteFailure(ApiError error, boolean listsIds, long[] refusedIds, 
     return route == Route.UPSERT_BY_PUT && refusedIds.length > 0
         ? convertToUnknownOutcome().createResponse(route, write)
         : Response.createError(
-            error, JsonResponses.encodeWriteError(error, refusedIds, unknownIds, json -> WriteJson.writeEffects(json, write)));
+            error,
+            JsonResponses.encodeWriteError(
+                error, refusedIds, unknownIds, json -> WriteJson.writeEffects(json, write)));
   }
 
   /**

@@ -40,7 +40,8 @@ public final class WriteJson {
 
   public static Write.PayloadUpdate decodePayloadUpdate(JsonReader reader) {
     var body = new Body(reader, UPDATE_FIELDS, "points");
-    return new Write.PayloadUpdate(body.requireIds("points"), body.payloads, body.getIdentity(), new LongOpenHashSet());
+    return new Write.PayloadUpdate(
+        body.requireIds("points"), body.payloads, body.getIdentity(), new LongOpenHashSet());
   }
 
   public static Write decodeDelete(JsonReader reader) {
@@ -69,7 +70,8 @@ public final class WriteJson {
           }
         });
     if (payloads.size() != ids.length) {
-      throw createInvalidArgument("the body has %d payloads for %d ids".formatted(payloads.size(), ids.length));
+      throw createInvalidArgument(
+          "the body has %d payloads for %d ids".formatted(payloads.size(), ids.length));
     }
     return payloads;
   }
@@ -87,7 +89,8 @@ public final class WriteJson {
   static void writeEffects(JsonGenerator json, Write write) {
     if (write instanceof Write.PayloadUpdate update) {
       var remainingIds = new LongOpenHashSet(update.missingIds());
-      JsonResponses.writeIds(json, "missing_ids", Arrays.stream(update.ids()).filter(remainingIds::remove).toArray());
+      JsonResponses.writeIds(
+          json, "missing_ids", Arrays.stream(update.ids()).filter(remainingIds::remove).toArray());
     } else if (write instanceof Write.FilteredDelete delete) {
       json.writeNumberProperty("deleted_count", delete.deletedCount().get());
     }
@@ -109,7 +112,10 @@ public final class WriteJson {
     Body(JsonReader reader, List<String> pointFields, String... contentFields) {
       this.reader = reader;
       this.pointFields = pointFields;
-      reader.readObject("the body", Stream.concat(Stream.of(contentFields), Stream.of("client_id", "sequence")).toList(), this::readField);
+      reader.readObject(
+          "the body",
+          Stream.concat(Stream.of(contentFields), Stream.of("client_id", "sequence")).toList(),
+          this::readField);
     }
 
     long[] requireIds(String field) {
@@ -163,7 +169,10 @@ public final class WriteJson {
           payloads.add(Payloads.NONE);
         }
       } catch (CoppiceException e) {
-        String id = pointIds.size() > row ? " (id=" + Long.toUnsignedString(pointIds.getLong(row)) + ")" : "";
+        String id =
+            pointIds.size() > row
+                ? " (id=" + Long.toUnsignedString(pointIds.getLong(row)) + ")"
+                : "";
         throw JsonReader.addContext("points[" + row + "]" + id, e);
       }
     }

@@ -1,9 +1,9 @@
 package dev.coppice.protocol.message;
 
-import dev.coppice.payload.FieldReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.payload.Condition;
+import dev.coppice.payload.FieldReader;
 import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.Payloads;
@@ -165,7 +165,8 @@ public final class Limits {
   }
 
   public static CoppiceException createPayloadError(long id, IllegalArgumentException cause) {
-    return createInvalidArgument("id=%s: %s".formatted(Long.toUnsignedString(id), cause.getMessage()));
+    return createInvalidArgument(
+        "id=%s: %s".formatted(Long.toUnsignedString(id), cause.getMessage()));
   }
 
   /** Returns {@code filter}, unless a delete with it could be meant to do something else. */

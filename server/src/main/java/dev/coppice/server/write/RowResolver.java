@@ -1,13 +1,12 @@
 package dev.coppice.server.write;
 
-import dev.coppice.protocol.message.CoppiceException;
-import dev.coppice.protocol.message.Limits;
 import dev.coppice.index.Row;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.ConditionEvaluator;
-import dev.coppice.payload.FieldReader;
 import dev.coppice.payload.Fields;
 import dev.coppice.payload.Payloads;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.server.idshard.ShardBatch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
