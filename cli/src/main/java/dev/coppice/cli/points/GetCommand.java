@@ -1,6 +1,5 @@
 package dev.coppice.cli.points;
 
-
 import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
