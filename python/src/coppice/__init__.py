@@ -2,6 +2,7 @@
 
 from coppice._client import Client
 from coppice._errors import CoppiceError, InvalidArgumentError, NotFoundError, WriteError
+from coppice._lookups import Points
 from coppice._results import PartialInfo, SearchResult
 
 __all__ = [
@@ -10,6 +11,7 @@ __all__ = [
     "InvalidArgumentError",
     "NotFoundError",
     "PartialInfo",
+    "Points",
     "SearchResult",
     "WriteError",
 ]

@@ -33,6 +33,11 @@ def convert_ids(ids: ArrayLike) -> NDArray[np.uint64]:
     return np.array(values, dtype=np.uint64)
 
 
+def parse_ids(texts: list[str]) -> NDArray[np.uint64]:
+    """Returns the ids of a response."""
+    return np.array([int(text) for text in texts], dtype=np.uint64)
+
+
 def convert_vectors(name: str, vectors: ArrayLike, dimension: int) -> NDArray[Any]:
     """Returns one vector or a matrix, in its own type, after checking that it fits float32.
 
@@ -43,6 +48,9 @@ def convert_vectors(name: str, vectors: ArrayLike, dimension: int) -> NDArray[An
         array = np.asarray(vectors)
     except ValueError as error:
         raise InvalidArgumentError(f"{name} is not a rectangular array: {error}") from None
+    if array.dtype == object and array.ndim == 1 and len(array) and isinstance(array[0], list | np.ndarray):
+        # A list column of pandas or Arrow has one object per row.
+        return convert_vectors(name, array.tolist(), dimension)
     if array.shape == (0,):
         return np.empty((0, dimension), dtype=np.float32)
     if array.dtype.kind not in "fiu":

@@ -16,6 +16,8 @@ MEDIA_TYPE = "application/vnd.coppice.binary"
 ACCEPTED_MEDIA_TYPES = f"{MEDIA_TYPE}; version=2, */*"
 
 _UPSERT_VERSION = 1
+_UPSERT_WITH_PAYLOADS_VERSION = 2
+_POINTS_VERSION = 1
 _QUERIES_VERSION = 2
 _RESULTS_VERSION = 2
 _UPSERT_HEADER = struct.Struct("<4sIIIqI")
@@ -23,10 +25,27 @@ _QUERIES_HEADER = struct.Struct("<4sIIIIIId")
 _RESULTS_HEADER = struct.Struct("<4sIII")
 
 
-def encode_upsert(ids: NDArray[np.uint64], vectors: NDArray[Any], client_id: str, sequence: int) -> bytes:
+def encode_upsert(
+    ids: NDArray[np.uint64], vectors: NDArray[Any], client_id: str, sequence: int, payloads: list[bytes] | None = None
+) -> bytes:
     name = client_id.encode()
-    header = _UPSERT_HEADER.pack(b"CPUP", _UPSERT_VERSION, *vectors.shape, sequence, len(name))
-    return b"".join((header, name, ids.astype("<u8").tobytes(), _encode_vectors(vectors)))
+    version = _UPSERT_VERSION if payloads is None else _UPSERT_WITH_PAYLOADS_VERSION
+    header = _UPSERT_HEADER.pack(b"CPUP", version, *vectors.shape, sequence, len(name))
+    trailer = b"" if payloads is None else b"[%b]" % b",".join(payloads)
+    return b"".join((header, name, ids.astype("<u8").tobytes(), _encode_vectors(vectors), trailer))
+
+
+def decode_points(body: bytes) -> tuple[NDArray[np.uint64], NDArray[np.float32], dict[str, Any]]:
+    """Returns the ids, the vectors and the JSON fields of a get or scroll."""
+    magic, version, point_count, dimension = _RESULTS_HEADER.unpack_from(body)
+    if magic != b"CPPT" or version != _POINTS_VERSION:
+        raise CoppiceError(
+            f"the response has magic={magic!r} and version={version}; this client reads {_POINTS_VERSION}", "INTERNAL"
+        )
+    ids = np.frombuffer(body, "<u8", point_count, _RESULTS_HEADER.size)
+    offset = _RESULTS_HEADER.size + ids.nbytes
+    vectors = np.frombuffer(body, "<f4", point_count * dimension, offset).reshape(point_count, dimension)
+    return ids.copy(), vectors.copy(), json.loads(body[offset + vectors.nbytes :])
 
 
 def encode_queries(

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coppice import _binary
+from coppice._arguments import parse_ids
 from coppice._errors import CoppiceError
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import INITIAL_WRITE_TOKEN, JSON_MEDIA_TYPE, Response, TokenRenewal, Transport
@@ -24,7 +25,7 @@ class Points:
 
     Attributes:
         ids: Their ids.
-        vectors: One row per id, or None if they were not requested.
+        vectors: A matrix with one row per id, or None if they were not requested.
         payloads: One per id, which is empty for a point without one, or None if they were not requested.
         missing_ids: After `get_points`, the requested ids that no point has.
         next_cursor: After `scroll_points`, the cursor of the next page, or None at the end.
@@ -37,7 +38,7 @@ class Points:
     next_cursor: str | None = None
 
 
-def get_points(transport: Transport, prefix: str, ids: NDArray[np.uint64], options: Mapping[str, Any]) -> Points:
+def get_points(transport: Transport, ids: NDArray[np.uint64], options: Mapping[str, Any]) -> Points:
     """Returns the points in the order in which their ids first occur."""
     distinct_ids = ids[np.sort(np.unique(ids, return_index=True)[1])]
 
@@ -45,7 +46,7 @@ def get_points(transport: Transport, prefix: str, ids: NDArray[np.uint64], optio
         if stop.is_set():
             return []
         try:
-            return [read_points(transport, prefix + "/points/get", {"ids": batch_ids.tolist(), **options})]
+            return [read_points(transport, "/v1/points/get", {"ids": batch_ids.tolist(), **options})]
         except CoppiceError as error:
             # Only the node knows the size of the payloads.
             if error.code != "TOO_LARGE" or len(batch_ids) < 2:
@@ -55,10 +56,10 @@ def get_points(transport: Transport, prefix: str, ids: NDArray[np.uint64], optio
     starts = range(0, max(1, len(distinct_ids)), _MAX_IDS_PER_GET)
     tasks = [partial(get_batch, distinct_ids[start : start + _MAX_IDS_PER_GET]) for start in starts]
     parts = [points for result in run_tasks(tasks, transport.concurrency) for points in result]
-    vectors = [part.vectors for part in parts if part.vectors is not None]
+    vectors = [part.vectors for part in parts if part.vectors is not None and len(part.ids)]
     return Points(
         np.concatenate([part.ids for part in parts]),
-        np.concatenate(vectors) if vectors else None,
+        np.concatenate(vectors) if vectors else parts[0].vectors,
         None if parts[0].payloads is None else [payload for part in parts for payload in part.payloads or ()],
         np.concatenate([part.missing_ids for part in parts]),
     )
@@ -66,12 +67,13 @@ def get_points(transport: Transport, prefix: str, ids: NDArray[np.uint64], optio
 
 def read_points(transport: Transport, path: str, fields: Mapping[str, Any]) -> Points:
     ids, vectors, details = _binary.decode_points(_send_read(transport, path, fields))
-    missing_ids = np.array([int(text) for text in details.get("missing_ids", ())], dtype=np.uint64)
-    return Points(ids, vectors, details.get("payloads"), missing_ids, details.get("next_cursor"))
+    missing_ids = parse_ids(details.get("missing_ids", []))
+    requested_vectors = vectors if fields["with_vector"] else None
+    return Points(ids, requested_vectors, details.get("payloads"), missing_ids, details.get("next_cursor"))
 
 
-def count_points(transport: Transport, prefix: str, fields: Mapping[str, Any]) -> int:
-    return int(json.loads(_send_read(transport, prefix + "/points/count", fields))["count"])
+def count_points(transport: Transport, fields: Mapping[str, Any]) -> int:
+    return int(json.loads(_send_read(transport, "/v1/points/count", fields))["count"])
 
 
 def _send_read(transport: Transport, path: str, fields: Mapping[str, Any]) -> bytes:
@@ -79,12 +81,13 @@ def _send_read(transport: Transport, path: str, fields: Mapping[str, Any]) -> by
     return transport.read_response("POST", path, lambda _: body, is_long=True).body
 
 
-def delete_points(transport: Transport, prefix: str, fields: Mapping[str, Any]) -> int:
+def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
     """Repeats a delete by filter until no point is left, and returns the number that the nodes have reported."""
-    request = ("POST", prefix + "/points/delete", json.dumps(fields).encode(), JSON_MEDIA_TYPE, transport.timeout_s)
+    request = ("POST", "/v1/points/delete", json.dumps(fields).encode(), JSON_MEDIA_TYPE, transport.timeout_s)
     deleted_count = 0
     renewal: TokenRenewal | None = None
-    for _ in transport.generate_attempts(lambda: renewal is None, lambda: deleted_count):
+    attempts = transport.generate_attempts(lambda: renewal is None, lambda: deleted_count)
+    for _ in attempts:
         # A token of this client's last write would spare all that others have written since.
         if renewal is None:
             reply = transport.send(*request, INITIAL_WRITE_TOKEN)

@@ -9,15 +9,17 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coppice._errors import InvalidArgumentError
 
 MAX_PAYLOAD_BYTES = 64 * 1024
 
-Payload = Mapping[str, Any] | None
+# pandas and Arrow are optional, so their tables and columns count as `Any`.
+Payloads = Mapping[str, Any] | Iterable[Mapping[str, Any] | None] | Any
 
 
-def encode_payloads(payloads: Payload | Iterable[Payload] | Any, row_count: int) -> list[bytes]:
+def encode_payloads(payloads: Payloads, row_count: int) -> list[bytes]:
     """Returns one JSON object per row, from a mapping, a sequence of mappings, a data frame or an Arrow table."""
     rows = _list_rows(payloads)
     if len(rows) != row_count:
@@ -34,6 +36,22 @@ def encode_payloads(payloads: Payload | Iterable[Payload] | Any, row_count: int)
             raise InvalidArgumentError(f"payloads[{index}] has {len(text)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
         encoded.append(text)
     return encoded
+
+
+def merge_repeated_ids(ids: NDArray[np.uint64], payloads: list[bytes]) -> list[bytes]:
+    """Returns updates in which the last row of each id has the keys of all its rows."""
+    merged = []
+    latest_by_id: dict[int, bytes] = {}
+    for point_id, payload in zip(ids.tolist(), payloads, strict=True):
+        earlier = latest_by_id.get(point_id)
+        text = payload if earlier is None else _ENCODER.encode(json.loads(earlier) | json.loads(payload)).encode()
+        latest_by_id[point_id] = text
+        merged.append(text)
+    return merged
+
+
+def measure_payloads(payloads: list[bytes]) -> NDArray[np.int64]:
+    return np.fromiter(map(len, payloads), np.int64, len(payloads))
 
 
 def _list_rows(payloads: Any) -> list[Any]:

@@ -33,7 +33,7 @@ _MIN_LIVENESS_INTERVAL_S = 0.5
 _CLUSTER_ID_HEADER = "Coppice-Cluster-Id"
 _WRITE_TOKEN_HEADER = "Coppice-Write-Token"
 # No node has issued this token, so a write with it is refused with a valid one.
-_INITIAL_WRITE_TOKEN = "0" * 48
+INITIAL_WRITE_TOKEN = "0" * 48
 _WRONG_CLUSTER_STATUS = 421
 _BINARY_PROTOCOL_MAGIC = "CPPC"
 
@@ -115,7 +115,7 @@ class Transport:
         self._failure_times: dict[str, float] = {}
         self._rejection_times: dict[str, float] = {}
         self._request_count = 0
-        self._write_token = _INITIAL_WRITE_TOKEN
+        self._write_token = INITIAL_WRITE_TOKEN
 
     def close(self) -> None:
         self._pools.clear()
@@ -158,9 +158,17 @@ class Transport:
         """Returns the JSON body of `read_response`."""
         return json.loads(self.read_response(method, path, create_body).body)
 
-    def read_response(self, method: str, path: str, create_body: Callable[[float], bytes]) -> Response:
-        """Repeats a JSON request without side effects until it succeeds."""
-        for timeout_s in self.generate_attempts():
+    def read_response(
+        self, method: str, path: str, create_body: Callable[[float], bytes], *, is_long: bool = False
+    ) -> Response:
+        """Repeats a JSON request without side effects until it succeeds.
+
+        Args:
+            is_long: Whether the node's time grows with the data, so that one attempt may need all of the timeout.
+        """
+        deadline = time.monotonic() + self.timeout_s
+        for attempt_timeout_s in self.generate_attempts():
+            timeout_s = max(attempt_timeout_s, deadline - time.monotonic()) if is_long else attempt_timeout_s
             reply = self.send(method, path, create_body(timeout_s), JSON_MEDIA_TYPE, timeout_s)
             if isinstance(reply, Response):
                 return reply
@@ -274,7 +282,7 @@ class Transport:
             return Failure(CoppiceError(message, "UNAVAILABLE"), is_transient, is_unanswered=True, fields={})
         new_token = response.headers.get(_WRITE_TOKEN_HEADER)
         # The token of a read's response may not cover this client's writes through other nodes.
-        is_useful = bool(write_token) or self._write_token == _INITIAL_WRITE_TOKEN
+        is_useful = bool(write_token) or self._write_token == INITIAL_WRITE_TOKEN
         # After a server error, the next node may be unable to reach this one to check its token.
         if new_token and is_useful and response.status != _WRONG_CLUSTER_STATUS and response.status < 500:
             self._write_token = new_token

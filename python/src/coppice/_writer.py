@@ -1,5 +1,6 @@
 """Writes in batches, with retries that cannot overwrite a later write."""
 
+import json
 import time
 import uuid
 from collections import deque
@@ -11,6 +12,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from coppice._arguments import parse_ids
 from coppice._errors import TRANSIENT_CODES, CoppiceError, WriteError
 from coppice._memory_waiters import MemoryWaiters
 from coppice._tasks import StopFlag, run_tasks
@@ -22,14 +24,17 @@ _TIMED_OUT_S = 0.8 * NODE_TIMEOUT_S
 _NO_IDS = np.empty(0, dtype=np.uint64)
 # An ID shard first reserves a stale id for this long, and only for a retry with the same sequence.
 _RESERVATION_S = 0.3
+_MAX_PAYLOAD_BYTES_PER_BATCH = 4 << 20
 
 
 @dataclass(frozen=True, eq=False)
 class Write:
-    """An upsert or a delete.
+    """An upsert, a payload update or a delete.
 
     Attributes:
         encode_batch: Returns the body for the given row indexes, client id and sequence.
+        payload_sizes: The bytes of each row's payload, if the rows have payloads.
+        missing_ids: Receives the ids that a payload update finds absent.
     """
 
     path: str
@@ -37,6 +42,8 @@ class Write:
     ids: NDArray[np.uint64]
     batch_size: int
     encode_batch: Callable[[NDArray[np.intp], str, int], bytes]
+    payload_sizes: NDArray[np.int64] | None = None
+    missing_ids: list[str] | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -118,12 +125,12 @@ class Writer:
         stop: StopFlag,
     ) -> None:
         """Sends `rows`, and appends their failures to `outcomes`, which all tasks of the write share."""
-        for start in range(0, len(rows), write.batch_size):
+        for start, end in _split_rows(write, rows):
             waiters.wait_until_empty(stop)
             if stop.is_set():
                 outcomes.append(_Incomplete(None, write.ids[rows[start:]], _NO_IDS))
                 return
-            batch_rows = rows[start : start + write.batch_size]
+            batch_rows = rows[start:end]
             with pool.acquire_stream() as stream:
                 outcome = self._send_batch(write, batch_rows, stream, waiters, stop, has_earlier_failure=bool(outcomes))
                 waiters.remove_client(stream.client_id)
@@ -170,6 +177,9 @@ class Writer:
                 break
             start_time = time.monotonic()
             reply = self._send_attempt(write, body, renewal, write_token)
+            if write.missing_ids is not None:
+                fields = json.loads(reply.body) if isinstance(reply, Response) else reply.fields
+                write.missing_ids.extend(fields.get("missing_ids", ()))
             if isinstance(reply, Response):
                 return None
             failure = reply
@@ -181,8 +191,8 @@ class Writer:
             if failure.is_unanswered:
                 uncertain_ids = ids
             elif "refused_ids" in failure.fields:
-                refused_ids = _parse_ids(failure.fields["refused_ids"])
-                unknown_ids = _parse_ids(failure.fields["unknown_ids"])
+                refused_ids = parse_ids(failure.fields["refused_ids"])
+                unknown_ids = parse_ids(failure.fields["unknown_ids"])
                 uncertain_ids = np.union1d(uncertain_ids, unknown_ids)
                 pending_ids = np.intersect1d(pending_ids, np.union1d(refused_ids, unknown_ids))
                 if len(pending_ids) == 0:
@@ -226,8 +236,16 @@ def _select_last_rows(ids: NDArray[np.uint64], rows: NDArray[np.intp]) -> NDArra
     return np.sort(rows[::-1][reversed_indexes])
 
 
-def _parse_ids(texts: list[str]) -> NDArray[np.uint64]:
-    return np.array([int(text) for text in texts], dtype=np.uint64)
+def _split_rows(write: Write, rows: NDArray[np.intp]) -> Iterator[tuple[int, int]]:
+    """Yields the start and end of each batch, as indexes into `rows`."""
+    end_offsets = None if write.payload_sizes is None else np.cumsum(write.payload_sizes[rows])
+    start = 0
+    while start < len(rows):
+        end = start + write.batch_size
+        if end_offsets is not None:
+            end = min(end, int(np.searchsorted(end_offsets, end_offsets[start] + _MAX_PAYLOAD_BYTES_PER_BATCH)))
+        yield start, end
+        start = end
 
 
 def _combine_outcomes(ids: NDArray[np.uint64], outcomes: list[_Incomplete]) -> CoppiceError:

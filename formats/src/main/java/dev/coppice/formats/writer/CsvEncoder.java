@@ -1,5 +1,6 @@
 package dev.coppice.formats.writer;
 
+import java.io.BufferedWriter;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.coppice.formats.Json;
@@ -17,22 +18,23 @@ import org.apache.commons.csv.CSVPrinter;
  * date.
  */
 final class CsvEncoder implements PointEncoder {
-  private final CSVPrinter printer;
+  private final CSVFormat format;
+private final BufferedWriter output;
 
   CsvEncoder(Path path, char delimiter) throws IOException {
-    printer =
+    format =
         CSVFormat.DEFAULT
             .builder()
             .setDelimiter(delimiter)
             .setRecordSeparator('\n')
-            .setHeader("id", "vector", PayloadLayout.PAYLOAD_NAME)
-            .get()
-            .print(Files.newBufferedWriter(path, WRITE));
+            .get();
+output = Files.newBufferedWriter(path, WRITE);
+format.printRecord(output, "id", "vector", PayloadLayout.PAYLOAD_NAME);
   }
 
   @Override
   public void writePoint(long id, float[] vector, byte[] payload) throws IOException {
-    printer.printRecord(
+    format.printRecord(output,
         Long.toUnsignedString(id),
         Json.MAPPER.writeValueAsString(vector),
         Payloads.toJson(payload));
@@ -40,11 +42,11 @@ final class CsvEncoder implements PointEncoder {
 
   @Override
   public void finishFile() throws IOException {
-    printer.close();
+    output.close();
   }
 
   @Override
   public void close() throws IOException {
-    printer.close();
+    output.close();
   }
 }

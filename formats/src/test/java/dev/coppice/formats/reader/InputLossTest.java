@@ -133,7 +133,7 @@ class InputLossTest {
           a.csv   | --vector-column v | url     | id,url,v\\n7,a,"[1.5,2,3]"\\n8,,"[4.5,5,6]"
           a.csv   | --vector-column v | a,b     | id,"a,b",v\\n7,a,"[1.5,2,3]"\\n8,,"[4.5,5,6]"
           a.csv   | --id-column 1 --vector-column 2 | 3 | 7,"[1.5,2,3]",a\\n8,"[4.5,5,6]",
-          a.jsonl | ``                | payload | {"id":7,"vector":[1.5,2,3]}\\n{"id":8,"vector":[4.5,5,6],"payload":{"a":1}}
+          a.jsonl | ``                | details | {"id":7,"vector":[1.5,2,3]}\\n{"id":8,"vector":[4.5,5,6],"details":{"a":1}}
           a.jsonl | --id-column m.id  | m.url   | {"m":{"id":7,"url":""},"vector":[1.5,2,3]}\\n{"m":{"id":8},"vector":[4.5,5,6]}
           """)
   void otherColumnsNeedAnOption(String fileName, String options, String name, String text)
