@@ -8,18 +8,20 @@ import re
 import threading
 import time
 import weakref
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, overload
 
 import numpy as np
 import urllib3
 from numpy.typing import ArrayLike, NDArray
 
-from coppice import _binary, _searcher
-from coppice._arguments import MAX_ID, convert_ids, convert_integer, convert_vectors
+from coppice import _binary, _lookups, _searcher
+from coppice._arguments import MAX_ID, convert_ids, convert_integer, convert_vectors, parse_ids
 from coppice._errors import InvalidArgumentError, NotFoundError
+from coppice._lookups import Points
+from coppice._payloads import Payloads, encode_payloads, measure_payloads, merge_repeated_ids
 from coppice._process_local import ProcessLocal
 from coppice._results import SearchResult, stack_results
 from coppice._seeds import find_cluster_id
@@ -113,7 +115,7 @@ class Client:
         """Closes the idle connections."""
         self._transport.close()
 
-    def upsert(self, ids: ArrayLike, vectors: ArrayLike) -> None:
+    def upsert(self, ids: ArrayLike, vectors: ArrayLike, payloads: Payloads = None) -> None:
         """Inserts or replaces points, and returns when all are durable.
 
         All arguments are checked before anything is sent. If an id repeats, its last row wins.
@@ -121,6 +123,9 @@ class Client:
         Args:
             ids: One id or a sequence of ids, from 0 to 2**64 - 1.
             vectors: One vector or a matrix with one row per id. It is converted to float32.
+                A list column of pandas or Arrow works too.
+            payloads: One mapping or None per id, or a pandas or Arrow table whose columns become the keys.
+                Each replaces the point's whole payload.
 
         Raises:
             WriteError: Some ids are not acknowledged. Repeating the call is safe.
@@ -130,18 +135,58 @@ class Client:
         if len(id_array) != len(matrix):
             raise InvalidArgumentError(f"ids has {len(id_array)} elements, but vectors has {len(matrix)} rows")
 
+        texts = None if payloads is None else encode_payloads(payloads, len(id_array))
+
         def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
-            return _binary.encode_upsert(id_array[rows], matrix[rows], client_id, sequence)
+            batch_texts = None if texts is None else [texts[row] for row in rows.tolist()]
+            return _binary.encode_upsert(id_array[rows], matrix[rows], client_id, sequence, batch_texts)
 
         batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // self._dimension)
-        self._writer.write(Write("/v1/points/upsert", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch))
+        sizes = None if texts is None else measure_payloads(texts)
+        self._writer.write(Write("/v1/points/upsert", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch, sizes))
 
-    def delete(self, ids: ArrayLike | Set[int]) -> None:
-        """Deletes one id, or a sequence or set of ids. Deleting an absent id succeeds.
+    def update_payloads(self, ids: ArrayLike, payloads: Payloads) -> NDArray[np.uint64]:
+        """Merges top-level keys, also those set to None, into the payloads of points. Returns the absent ids.
+
+        Each id changes atomically, and keeps its vector. `payloads` has the same forms as in `upsert`.
 
         Raises:
             WriteError: Some ids are not acknowledged. Repeating the call is safe.
         """
+        id_array = convert_ids(ids)
+        texts = merge_repeated_ids(id_array, encode_payloads(payloads, len(id_array)))
+
+        def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
+            points = b",".join(b'{"id":%d,"payload":%b}' % (id_array[row], texts[row]) for row in rows.tolist())
+            return b'{"points":[%b],"client_id":"%b","sequence":%d}' % (points, client_id.encode(), sequence)
+
+        missing_ids: list[str] = []
+        sizes = measure_payloads(texts)
+        self._writer.write(
+            Write("/v1/points/payload", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch, sizes, missing_ids)
+        )
+        return np.unique(parse_ids(missing_ids))
+
+    @overload
+    def delete(self, ids: ArrayLike | Set[int]) -> None: ...
+
+    @overload
+    def delete(self, *, filter: Mapping[str, Any]) -> int: ...
+
+    def delete(self, ids: ArrayLike | Set[int] | None = None, *, filter: Mapping[str, Any] | None = None) -> int | None:
+        """Deletes one id, a sequence or set of ids, or the points that match `filter`. An absent id is no error.
+
+        With a filter it returns the number of deleted points, which is too low if a response was lost.
+        No write that starts after the call has ended is deleted.
+
+        Raises:
+            WriteError: Some ids are not acknowledged. Repeating the call is safe.
+            CoppiceError: Points may still match the filter. Repeating the call is safe.
+        """
+        if (ids is None) == (filter is None):
+            raise InvalidArgumentError("delete needs exactly one of ids and filter")
+        if ids is None:
+            return _lookups.delete_points(self._transport, {"filter": filter})
         id_array = convert_ids(list(ids) if isinstance(ids, Set) else ids)
 
         def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
@@ -149,6 +194,7 @@ class Client:
             return json.dumps(fields).encode()
 
         self._writer.write(Write("/v1/points/delete", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch))
+        return None
 
     def get(self, point_id: int | np.integer[Any]) -> NDArray[np.float32] | None:
         """Returns the vector of a point, or None if the id is absent."""
@@ -158,6 +204,43 @@ class Client:
         except NotFoundError:
             return None
         return np.array(fields["vector"], dtype=np.float32)
+
+    def get_points(
+        self, ids: ArrayLike, *, with_vector: bool = True, with_payload: bool | Sequence[str] = True
+    ) -> Points:
+        """Returns the points that exist, in the order of `ids`, and the other ids as `missing_ids`.
+
+        Args:
+            with_payload: Whether to return the payloads, or the keys to return.
+        """
+        return _lookups.get_points(self._transport, convert_ids(ids), _lookups.create_projection(with_vector, with_payload))
+
+    def count_points(self, filter: Mapping[str, Any] | None = None) -> int:
+        """Returns the exact number of points, or of those that match `filter`."""
+        return _lookups.count_points(self._transport, {"filter": filter})
+
+    def scroll_points(
+        self,
+        filter: Mapping[str, Any] | None = None,
+        *,
+        limit: int = 100,
+        cursor: str | None = None,
+        with_vector: bool = True,
+        with_payload: bool | Sequence[str] = True,
+    ) -> Points:
+        """Returns one page of the points that match `filter`, in the order of their ids.
+
+        Args:
+            limit: At most 10,000. A page also ends at 16 MiB.
+            cursor: The `next_cursor` of the previous page.
+        """
+        fields = {
+            "filter": filter,
+            "limit": convert_integer("limit", limit, 1, _lookups.MAX_SCROLL_LIMIT),
+            "cursor": cursor,
+            **_lookups.create_projection(with_vector, with_payload),
+        }
+        return _lookups.read_points(self._transport, "/v1/points/scroll", fields)
 
     def search(
         self, queries: ArrayLike, k: int = 20, *, allow_partial: bool = False, max_distance: float | None = None

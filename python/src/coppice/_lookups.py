@@ -1,7 +1,7 @@
 """Requests that go to the ID shards: batch gets, counts, scrolls and deletes by filter."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from coppice import _binary
 from coppice._arguments import parse_ids
 from coppice._errors import CoppiceError
+from coppice._payloads import encode_json
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import INITIAL_WRITE_TOKEN, JSON_MEDIA_TYPE, Response, TokenRenewal, Transport
 
@@ -36,6 +37,11 @@ class Points:
     payloads: list[dict[str, Any]] | None
     missing_ids: NDArray[np.uint64]
     next_cursor: str | None = None
+
+
+def create_projection(with_vector: bool, with_payload: bool | str | Sequence[str]) -> dict[str, Any]:
+    keys = [with_payload] if isinstance(with_payload, str) else with_payload
+    return {"with_vector": bool(with_vector), "with_payload": list(keys) if isinstance(keys, Iterable) else bool(keys)}
 
 
 def get_points(transport: Transport, ids: NDArray[np.uint64], options: Mapping[str, Any]) -> Points:
@@ -77,13 +83,14 @@ def count_points(transport: Transport, fields: Mapping[str, Any]) -> int:
 
 
 def _send_read(transport: Transport, path: str, fields: Mapping[str, Any]) -> bytes:
-    body = json.dumps(fields).encode()
+    body = encode_json("the request", fields)
     return transport.read_response("POST", path, lambda _: body, is_long=True).body
 
 
 def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
     """Repeats a delete by filter until no point is left, and returns the number that the nodes have reported."""
-    request = ("POST", "/v1/points/delete", json.dumps(fields).encode(), JSON_MEDIA_TYPE, transport.timeout_s)
+    body = encode_json("filter", fields)
+    request = ("POST", "/v1/points/delete", body, JSON_MEDIA_TYPE, transport.timeout_s)
     deleted_count = 0
     renewal: TokenRenewal | None = None
     attempts = transport.generate_attempts(lambda: renewal is None, lambda: deleted_count)

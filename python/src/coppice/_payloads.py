@@ -28,14 +28,19 @@ def encode_payloads(payloads: Payloads, row_count: int) -> list[bytes]:
     for index, row in enumerate(rows):
         if not (isinstance(row, dict | Mapping) or _is_missing(row)):
             raise InvalidArgumentError(f"payloads[{index}] has type {type(row).__name__}; expected a mapping or None")
-        try:
-            text = _ENCODER.encode(row).encode() if isinstance(row, dict | Mapping) else b"{}"
-        except (TypeError, ValueError, RecursionError) as error:
-            raise InvalidArgumentError(f"payloads[{index}] is not JSON: {error}") from None
+        text = encode_json(f"payloads[{index}]", row) if isinstance(row, dict | Mapping) else b"{}"
         if len(text) > MAX_PAYLOAD_BYTES:
             raise InvalidArgumentError(f"payloads[{index}] has {len(text)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
         encoded.append(text)
     return encoded
+
+
+def encode_json(name: str, value: object) -> bytes:
+    """Returns the UTF-8 text of a value, which may contain times and NumPy scalars."""
+    try:
+        return _ENCODER.encode(value).encode()
+    except (TypeError, ValueError, RecursionError) as error:
+        raise InvalidArgumentError(f"{name} is not JSON: {error}") from None
 
 
 def merge_repeated_ids(ids: NDArray[np.uint64], payloads: list[bytes]) -> list[bytes]:
