@@ -1,16 +1,15 @@
 package dev.coppice.formats.writer;
 
-import java.io.BufferedWriter;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.coppice.formats.Json;
 import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.payload.Payloads;
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVPrinter;
 
 /**
  * Writes the columns id, vector and payload, the last two as JSON. A payload thus starts with a
@@ -19,22 +18,18 @@ import org.apache.commons.csv.CSVPrinter;
  */
 final class CsvEncoder implements PointEncoder {
   private final CSVFormat format;
-private final BufferedWriter output;
+  private final BufferedWriter output;
 
   CsvEncoder(Path path, char delimiter) throws IOException {
-    format =
-        CSVFormat.DEFAULT
-            .builder()
-            .setDelimiter(delimiter)
-            .setRecordSeparator('\n')
-            .get();
-output = Files.newBufferedWriter(path, WRITE);
-format.printRecord(output, "id", "vector", PayloadLayout.PAYLOAD_NAME);
+    format = CSVFormat.DEFAULT.builder().setDelimiter(delimiter).setRecordSeparator('\n').get();
+    output = Files.newBufferedWriter(path, WRITE);
+    format.printRecord(output, "id", "vector", PayloadLayout.PAYLOAD_NAME);
   }
 
   @Override
   public void writePoint(long id, float[] vector, byte[] payload) throws IOException {
-    format.printRecord(output,
+    format.printRecord(
+        output,
         Long.toUnsignedString(id),
         Json.MAPPER.writeValueAsString(vector),
         Payloads.toJson(payload));
