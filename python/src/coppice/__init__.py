@@ -1,11 +1,14 @@
 """The Python client of Coppice, an exact nearest-neighbor service. Start with `Client`."""
 
 from coppice._client import Client
-from coppice._errors import CoppiceError, InvalidArgumentError, NotFoundError, WriteError
+from coppice._collections import CollectionInfo
+from coppice._errors import ConflictError, CoppiceError, InvalidArgumentError, NotFoundError, WriteError
 from coppice._results import PartialInfo, SearchResult
 
 __all__ = [
     "Client",
+    "CollectionInfo",
+    "ConflictError",
     "CoppiceError",
     "InvalidArgumentError",
     "NotFoundError",

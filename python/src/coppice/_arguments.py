@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from coppice._errors import InvalidArgumentError
 
+MAX_DIMENSION = 4096
 MAX_ID = 2**64 - 1
 _COMPONENTS_PER_CHECK = 1 << 20
 
@@ -33,10 +34,11 @@ def convert_ids(ids: ArrayLike) -> NDArray[np.uint64]:
     return np.array(values, dtype=np.uint64)
 
 
-def convert_vectors(name: str, vectors: ArrayLike, dimension: int) -> NDArray[Any]:
+def convert_vectors(name: str, vectors: ArrayLike, dimension: int | None) -> NDArray[Any]:
     """Returns one vector or a matrix, in its own type, after checking that it fits float32.
 
     The array is checked in pieces and not copied, so a memory-mapped one may exceed memory.
+    Without `dimension`, the nodes check it.
     """
     _check_unmasked(name, vectors)
     try:
@@ -44,9 +46,13 @@ def convert_vectors(name: str, vectors: ArrayLike, dimension: int) -> NDArray[An
     except ValueError as error:
         raise InvalidArgumentError(f"{name} is not a rectangular array: {error}") from None
     if array.shape == (0,):
-        return np.empty((0, dimension), dtype=np.float32)
+        return np.empty((0, dimension or 1), dtype=np.float32)
     if array.dtype.kind not in "fiu":
         raise InvalidArgumentError(f"{name} has dtype={array.dtype}; expected real numbers")
+    if dimension is None:
+        if array.ndim not in (1, 2) or not 1 <= array.shape[-1] <= MAX_DIMENSION:
+            raise InvalidArgumentError(f"{name} has shape={array.shape}; expected rows of 1 to {MAX_DIMENSION} numbers")
+        dimension = array.shape[-1]
     if array.ndim not in (1, 2) or array.shape[-1] != dimension:
         raise InvalidArgumentError(f"{name} has shape={array.shape}, but the cluster has dimension={dimension}")
     matrix = np.atleast_2d(array)

@@ -1,5 +1,6 @@
 """The public client."""
 
+import copy
 import json
 import math
 import numbers
@@ -8,7 +9,7 @@ import re
 import threading
 import time
 import weakref
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -17,8 +18,9 @@ import numpy as np
 import urllib3
 from numpy.typing import ArrayLike, NDArray
 
-from coppice import _binary, _searcher
-from coppice._arguments import MAX_ID, convert_ids, convert_integer, convert_vectors
+from coppice import _binary, _collections, _searcher
+from coppice._arguments import MAX_DIMENSION, MAX_ID, convert_ids, convert_integer, convert_vectors
+from coppice._collections import CollectionInfo
 from coppice._errors import InvalidArgumentError, NotFoundError
 from coppice._process_local import ProcessLocal
 from coppice._results import SearchResult, stack_results
@@ -40,6 +42,8 @@ _DISCOVERY_TIMEOUT_S = 1.0
 
 class Client:
     """A connection to a Coppice cluster. It may be shared by threads and inherited by `fork`.
+
+    It addresses the collection `default`. `get_collection` returns a client of another one.
 
     Args:
         urls: The HTTP address of one node, or of several. One reachable node is enough.
@@ -86,11 +90,15 @@ class Client:
         self._discovered_urls: list[str] = []
         self._discovery_time = time.monotonic()
         self._cluster_id = cluster_id
+        self._collection_name = _collections.DEFAULT_NAME
+        # The client that owns the connections, if `get_collection` has made this one.
+        self._owner: Client | None = None
         # With an ancestor's client ids, a process's writes would be discarded as duplicates.
         self._process_state: ProcessLocal[tuple[Transport, Writer]] = ProcessLocal()
         if cluster_id is None and len(self._seed_urls) > 1:
             self._transport.cluster_id = find_cluster_id(self._transport, self._seed_urls)
-        self._dimension: int = self.get_cluster()["settings"]["dimension"]
+        # None for a name, which can come to stand for a collection of another dimension.
+        self._dimension: int | None = self.get_cluster()["settings"]["dimension"]
         self._cluster_id = self._transport.cluster_id
 
     def __enter__(self) -> "Client":
@@ -102,7 +110,7 @@ class Client:
     @property
     def dimension(self) -> int:
         """The number of components of every vector."""
-        return self._dimension
+        return self._dimension or self.describe_collection().dimension
 
     @property
     def cluster_id(self) -> str | None:
@@ -133,7 +141,7 @@ class Client:
         def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
             return _binary.encode_upsert(id_array[rows], matrix[rows], client_id, sequence)
 
-        batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // self._dimension)
+        batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // matrix.shape[1])
         self._writer.write(Write("/v1/points/upsert", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch))
 
     def delete(self, ids: ArrayLike | Set[int]) -> None:
@@ -155,8 +163,10 @@ class Client:
         path = f"/v1/points/{convert_integer('point_id', point_id, 0, MAX_ID)}"
         try:
             fields = self._transport.read_json("GET", path, lambda _: b"")
-        except NotFoundError:
-            return None
+        except NotFoundError as error:
+            if error.message.startswith("no point "):
+                return None
+            raise
         return np.array(fields["vector"], dtype=np.float32)
 
     def search(
@@ -194,6 +204,89 @@ class Client:
             _convert_search_options(k, allow_partial, max_distance),
         ).to_search_result()
 
+    def get_collection(self, name: str) -> "Client":
+        """Returns a client of the collection or alias `name`. It sends nothing, and shares the connections.
+
+        Each request uses the collection that the name stands for when it starts.
+        """
+        owner = self._owner or self
+        if _collections.check_name(name) == _collections.DEFAULT_NAME:
+            return owner
+        client = copy.copy(owner)
+        client._owner = owner
+        client._collection_name = name
+        client._dimension = None
+        client._process_state = ProcessLocal()
+        return client
+
+    def create_collection(
+        self,
+        name: str,
+        dimension: int,
+        *,
+        metric: str = "euclidean",
+        fields: Mapping[str, str] | None = None,
+        shard_count: int | None = None,
+    ) -> "Client":
+        """Creates a collection, unless it exists with these settings, and returns its client once it serves.
+
+        Args:
+            metric: "euclidean" or "cosine".
+            fields: The type of each payload key that filters may name, such as `{"location": "geo"}`.
+            shard_count: The number of ID shards, which never changes. The default is one per two nodes.
+
+        Raises:
+            ConflictError: The name is an alias, or a collection with other settings.
+        """
+        options = {
+            "dimension": convert_integer("dimension", dimension, 1, MAX_DIMENSION),
+            "metric": metric,
+            "fields": dict(fields or {}),
+            "shard_count": None if shard_count is None else convert_integer("shard_count", shard_count, 1, 1024),
+        }
+        _collections.send_change(self._transport, "PUT", _collections.format_collection_path(name), options)
+        return self.get_collection(name)
+
+    def delete_collection(self, name: str) -> None:
+        """Deletes a collection and its points.
+
+        Raises:
+            ConflictError: It is `default`, or the target of an alias.
+            NotFoundError: No collection has the name.
+        """
+        _collections.send_change(self._transport, "DELETE", _collections.format_collection_path(name))
+
+    def list_collections(self) -> list[CollectionInfo]:
+        """Returns all collections, sorted by name."""
+        fields = self._transport.read_json("GET", "/v1/collections", lambda _: b"")
+        return [_collections.convert_info(collection) for collection in fields["collections"]]
+
+    def describe_collection(self) -> CollectionInfo:
+        """Returns the settings of this client's collection."""
+        path = _collections.format_collection_path(self._collection_name)
+        return _collections.convert_info(self._transport.read_json("GET", path, lambda _: b""))
+
+    def declare_field(self, key: str, field_type: str) -> None:
+        """Declares a field of this client's collection, and returns once filters on it cover all points.
+
+        Args:
+            field_type: "integer", "float", "boolean", "keyword", "datetime" or "geo".
+
+        Raises:
+            ConflictError: A payload or an earlier declaration has another type.
+        """
+        path = _collections.format_field_path(self._collection_name, key)
+        _collections.send_change(self._transport, "PUT", path, {"type": field_type})
+
+    def set_alias(self, alias: str, collection: str) -> None:
+        """Creates or switches an alias. Every request that starts afterwards uses the new target."""
+        fields = {"collection": _collections.check_name(collection)}
+        _collections.send_change(self._transport, "PUT", _collections.format_alias_path(alias), fields)
+
+    def delete_alias(self, alias: str) -> None:
+        """Deletes an alias, and no points."""
+        _collections.send_change(self._transport, "DELETE", _collections.format_alias_path(alias))
+
     def get_cluster(self) -> dict[str, Any]:
         """Returns the nodes, cells and recent events, as `GET /v1/cluster` describes them."""
         status: dict[str, Any] = self._transport.read_json("GET", "/v1/cluster", lambda _: b"")
@@ -224,6 +317,9 @@ class Client:
         return self._process_state.get_value(self._open_transport)[1]
 
     def _open_transport(self) -> tuple[Transport, Writer]:
+        if self._owner is not None:
+            view = _collections.CollectionTransport(self._owner._transport, self._collection_name)
+            return view, Writer(view)
         transport = Transport(
             self._seed_urls, self._token, self._ca_certificate, self._timeout_s, self._concurrency, self._cluster_id
         )

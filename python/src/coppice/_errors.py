@@ -32,7 +32,11 @@ class InvalidArgumentError(CoppiceError, ValueError):
 
 
 class NotFoundError(CoppiceError, LookupError):
-    """No point has the id."""
+    """No point has the id, or no collection or alias has the name."""
+
+
+class ConflictError(CoppiceError):
+    """A collection, alias or field exists with other settings, or is in use. Nothing was changed."""
 
 
 class WriteError(CoppiceError):
@@ -60,6 +64,7 @@ class WriteError(CoppiceError):
 def create_error(fields: Mapping[str, Any]) -> CoppiceError:
     """Converts the `error` object of a response."""
     error_types: dict[str, type[CoppiceError]] = {
+        "CONFLICT": ConflictError,
         "INVALID_ARGUMENT": InvalidArgumentError,
         "NOT_FOUND": NotFoundError,
     }

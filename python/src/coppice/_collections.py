@@ -1,0 +1,96 @@
+"""The requests that address, create and change collections."""
+
+import json
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import quote
+
+from coppice._errors import InvalidArgumentError, NotFoundError
+from coppice._transport import JSON_MEDIA_TYPE, Failure, Response, Transport
+
+DEFAULT_NAME = "default"
+_NAME_PATTERN = re.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")
+_DATA_PATH_PREFIXES = ("/v1/points", "/v1/search")
+# A node waits this long for a change, which continues afterwards.
+_NODE_CHANGE_TIMEOUT_S = 30.0
+
+
+@dataclass(frozen=True)
+class CollectionInfo:
+    """The settings of a collection.
+
+    Attributes:
+        metric: "euclidean" or "cosine".
+        fields: The type of each payload key that filters may name.
+        shard_count: The number of ID shards.
+        aliases: The aliases that stand for the collection.
+    """
+
+    name: str
+    dimension: int
+    metric: str
+    fields: dict[str, str]
+    shard_count: int
+    aliases: list[str]
+
+
+class CollectionTransport(Transport):
+    """Sends the requests for points to one collection. It shares all other state with `transport`."""
+
+    __slots__ = ("_collection_path",)
+
+    def __init__(self, transport: Transport, name: str) -> None:
+        self.__dict__ = transport.__dict__
+        self._collection_path = format_collection_path(name)
+
+    def send_to_node(
+        self, url: str, method: str, path: str, body: bytes, media_type: str, timeout_s: float, write_token: str = ""
+    ) -> Response | Failure:
+        if path.startswith(_DATA_PATH_PREFIXES):
+            path = self._collection_path + path.removeprefix("/v1")
+        return super().send_to_node(url, method, path, body, media_type, timeout_s, write_token)
+
+
+def check_name(name: str) -> str:
+    if not isinstance(name, str) or not _NAME_PATTERN.fullmatch(name):
+        raise InvalidArgumentError(
+            f"name={name!r} must be 1 to 128 ASCII letters, digits, '_', '-' or '.', and start with a letter or digit"
+        )
+    return name
+
+
+def format_collection_path(name: str) -> str:
+    return f"/v1/collections/{check_name(name)}"
+
+
+def format_alias_path(alias: str) -> str:
+    return f"/v1/aliases/{check_name(alias)}"
+
+
+def format_field_path(name: str, key: str) -> str:
+    if not isinstance(key, str) or not key:
+        raise InvalidArgumentError(f"key={key!r} is not a non-empty string")
+    return f"{format_collection_path(name)}/fields/{quote(key, safe='')}"
+
+
+def convert_info(fields: Mapping[str, Any]) -> CollectionInfo:
+    return CollectionInfo(**{name: fields[name] for name in CollectionInfo.__dataclass_fields__})
+
+
+def send_change(transport: Transport, method: str, path: str, fields: Mapping[str, Any] | None = None) -> None:
+    """Repeats a change until it has finished. A repetition waits for the earlier attempt's change."""
+    body = b"" if fields is None else json.dumps(fields).encode()
+    may_have_effect = False
+    for _ in transport.generate_attempts():
+        reply = transport.send(method, path, body, JSON_MEDIA_TYPE, _NODE_CHANGE_TIMEOUT_S)
+        if isinstance(reply, Response):
+            return
+        failure = reply
+        if method == "DELETE" and may_have_effect and isinstance(failure.error, NotFoundError):
+            return
+        if not failure.is_transient:
+            break
+        may_have_effect |= failure.is_unanswered or failure.error.code == "OUTCOME_UNKNOWN"
+    raise failure.error
