@@ -24,6 +24,14 @@ REQUESTS: list[tuple[str, str, str, Any, int]] = [
     ("post", "/v1/search/batch", "", {"searches": [{"vector": VECTOR, "k": 1}, {"id": 1}]}, 200),
     ("post", "/v1/points/delete", "", {"ids": [ID], "client_id": "openapi", "sequence": 1}, 200),
     ("get", "/v1/points/{id}", ID, None, 404),
+    ("put", "/v1/collections/{name}", "openapi", {"dimension": 8, "fields": {"tag": "keyword"}}, 200),
+    ("put", "/v1/collections/{name}", "openapi", {"dimension": 8, "metric": "cosine"}, 409),
+    ("put", "/v1/collections/{name}/fields/{key}", "openapi", {"type": "geo"}, 200),
+    ("put", "/v1/aliases/{alias}", "openapi-alias", {"collection": "openapi"}, 200),
+    ("get", "/v1/collections/{name}", "openapi-alias", None, 200),
+    ("get", "/v1/collections", "", None, 200),
+    ("delete", "/v1/aliases/{alias}", "openapi-alias", None, 200),
+    ("delete", "/v1/collections/{name}", "openapi", None, 200),
     ("get", "/v1/cluster", "", None, 200),
     ("get", "/v1/cluster/summary", "", None, 200),
     ("get", "/metrics", "", None, 200),
@@ -33,6 +41,17 @@ REQUESTS: list[tuple[str, str, str, Any, int]] = [
     ("get", "/readyz/cluster", "", None, 200),
     ("get", "/", "", None, 200),
     ("get", "/dashboard/{name}", "main.js", None, 200),
+]
+# Each request for points is repeated on a collection of its own.
+COLLECTION_NAME = "openapi-points"
+REQUESTS += [
+    ("put", "/v1/collections/{name}", COLLECTION_NAME, {"dimension": 8}, 200),
+    *[
+        (method, template.replace("/v1", "/v1/collections/{name}"), parameter, body, status)
+        for method, template, parameter, body, status in REQUESTS
+        if template.startswith(("/v1/points", "/v1/search"))
+    ],
+    ("delete", "/v1/collections/{name}", COLLECTION_NAME, None, 200),
 ]
 
 
@@ -48,7 +67,9 @@ def create_validator(description: Any, content: Any) -> Draft202012Validator:
 
 def test_description_is_valid_and_every_operation_is_tested(description: Any) -> None:
     validate(description)
-    operations = {(method, path) for path, item in description["paths"].items() for method in item}
+    operations = {
+        (method, path) for path, item in description["paths"].items() for method in item.keys() - {"parameters"}
+    }
     assert operations == {request[:2] for request in REQUESTS}
 
 
@@ -57,7 +78,8 @@ def test_responses_match_description(cluster: LocalCluster, description: Any) ->
         operation = description["paths"][template][method]
         if body is not None:
             create_validator(description, operation["requestBody"]["content"]).validate(body)
-        url = cluster.get_url() + template.format(id=parameter, name=parameter)
+        name = COLLECTION_NAME if "{name}/points" in template or "{name}/search" in template else parameter
+        url = cluster.get_url() + template.format(id=parameter, name=name, alias=parameter, key="location")
         response = urllib3.request(method, url, json=body, timeout=30, redirect=expected_status != 307)
         assert response.status == expected_status, response.data
 

@@ -54,7 +54,7 @@ def convert_vectors(name: str, vectors: ArrayLike, dimension: int | None) -> NDA
             raise InvalidArgumentError(f"{name} has shape={array.shape}; expected rows of 1 to {MAX_DIMENSION} numbers")
         dimension = array.shape[-1]
     if array.ndim not in (1, 2) or array.shape[-1] != dimension:
-        raise InvalidArgumentError(f"{name} has shape={array.shape}, but the cluster has dimension={dimension}")
+        raise InvalidArgumentError(f"{name} has shape={array.shape}, but the collection has dimension={dimension}")
     matrix = np.atleast_2d(array)
     rows_per_check = _COMPONENTS_PER_CHECK // dimension
     for start in range(0, len(matrix), rows_per_check):

@@ -3,6 +3,8 @@ package dev.coppice.cli;
 import dev.coppice.cli.bench.BenchCommand;
 import dev.coppice.cli.bench.BenchMergeCommand;
 import dev.coppice.cli.bench.WorkloadCommand;
+import dev.coppice.cli.catalog.AliasCommand;
+import dev.coppice.cli.catalog.CollectionCommand;
 import dev.coppice.cli.chaos.ChaosCommand;
 import dev.coppice.cli.cluster.ClusterCommand;
 import dev.coppice.cli.common.StandardOutput;
@@ -40,6 +42,8 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.class,
       InitCommand.class,
+      CollectionCommand.class,
+      AliasCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       QueryCommand.class,

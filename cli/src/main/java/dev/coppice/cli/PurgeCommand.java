@@ -39,6 +39,10 @@ final class PurgeCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     long purgeId = new SecureRandom().nextLong();
     try (CoppiceClient client = connection.connect()) {
+      // The nodes must wait for every acknowledged deletion of a collection.
+      if (client.getStatusSummary().isDirectoryAvailable()) {
+        var _ = client.listCollections();
+      }
       // A node that is done can still receive files from one that is not, so the purge ends only
       // when every node is done in two polls in a row.
       for (int pollCount = 1, doneCount = 0; doneCount < 2; pollCount++) {

@@ -8,6 +8,7 @@ import dev.coppice.cli.common.ConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Table;
 import dev.coppice.gateway.message.ClusterStatusJson;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
@@ -17,6 +18,7 @@ import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.protocol.status.ClusterStatus.GroupState;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
+import dev.coppice.protocol.status.CollectionStatus;
 import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import java.io.PrintWriter;
@@ -24,6 +26,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,7 +47,8 @@ final class StatusCommand implements Callable<Integer> {
   @Option(
       names = "--limit",
       paramLabel = "N",
-      description = "The number of cells and decisions to show (default: ${DEFAULT-VALUE}).")
+      description =
+          "The number of collections, cells and decisions to show (default: ${DEFAULT-VALUE}).")
   private int rowLimit = 10;
 
   @Option(names = "--json", description = "Print the whole status as JSON.")
@@ -84,7 +88,10 @@ final class StatusCommand implements Callable<Integer> {
     }
     printSummary(status, output);
     output.printf("%nNodes%n%s", formatNodes(status));
-    output.printf("%nCells, unavailable and hottest first%n%s", formatCells(status.cells()));
+    if (status.collectionCount() > 1) {
+      output.printf("%nCollections, unavailable and busiest first%n%s", formatCollections(status));
+    }
+    output.printf("%nCells, unavailable and hottest first%n%s", formatCells(status));
     if (!status.events().isEmpty()) {
       output.printf("%nRecent decisions%n%s", formatEvents(status.events()));
     }
@@ -92,11 +99,13 @@ final class StatusCommand implements Callable<Integer> {
 
   private static void printSummary(ClusterStatus status, PrintWriter output) {
     output.printf(
-        "%s of dimension %d in %s; %d of %d nodes are up.%n",
+        "%s %s in %s; %d of %d nodes are up.%n",
         status.cellCounts().isPointCountKnown()
             ? formatCount(status.cellCounts().pointCount(), "point")
             : "An unknown number of points",
-        status.settings().dimension(),
+        status.collectionCount() > 1
+            ? "of " + formatCount(status.collectionCount(), "collection")
+            : "of dimension " + status.settings().dimension(),
         formatCount(status.cells().size(), "cell"),
         status.nodes().stream().filter(node -> node.state() == NodeState.UP).count(),
         status.nodes().stream().filter(node -> node.state() != NodeState.REPLACED).count());
@@ -156,7 +165,36 @@ final class StatusCommand implements Callable<Integer> {
     return table;
   }
 
-  private Table formatCells(List<GroupStatus> cells) {
+  private Table formatCollections(ClusterStatus status) {
+    var table =
+        new Table(
+            "NAME",
+            "STATE",
+            ">DIMENSION",
+            "METRIC",
+            ">POINTS",
+            ">CELLS",
+            ">SCANS/S",
+            ">WRITES/S",
+            "ALIASES");
+    for (CollectionStatus each : status.collections().stream().limit(rowLimit).toList()) {
+      boolean isKnown = each.isPointCountKnown();
+      table.addRow(
+          each.name(),
+          each.state(),
+          each.spec().dimension(),
+          each.spec().metric(),
+          formatIfKnown(each.pointCount(), isKnown),
+          each.cellCount(),
+          formatIfKnown(Math.round(each.scanRate()), isKnown),
+          formatIfKnown(Math.round(each.writeRate()), isKnown),
+          String.join(",", each.aliases()));
+    }
+    return table;
+  }
+
+  private Table formatCells(ClusterStatus status) {
+    Map<Integer, String> names = status.getCollectionNames();
     var table =
         new Table(
             ">LABEL",
@@ -167,8 +205,9 @@ final class StatusCommand implements Callable<Integer> {
             ">WRITES/S",
             ">CACHES",
             "LEADER",
-            "VOTERS");
-    cells.stream()
+            "VOTERS",
+            "COLLECTION");
+    status.cells().stream()
         .sorted(
             Comparator.comparing((GroupStatus cell) -> cell.state() == GroupState.UNAVAILABLE)
                 .thenComparingDouble(GroupStatus::scanCores)
@@ -186,7 +225,9 @@ final class StatusCommand implements Callable<Integer> {
                     formatIfKnown(Math.round(cell.writeRate()), cell.hasLoad()),
                     cell.readReplicas().size(),
                     requireNonNullElse(cell.leader(), "?"),
-                    String.join(",", cell.voters())));
+                    String.join(",", cell.voters()),
+                    names.getOrDefault(
+                        Ids.getCollectionId(cell.groupId()), CollectionSpec.DEFAULT_NAME)));
     return table;
   }
 

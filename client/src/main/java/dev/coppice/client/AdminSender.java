@@ -8,6 +8,7 @@ import dev.coppice.client.collection.CollectionRouter;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Recovery;
@@ -122,7 +123,14 @@ final class AdminSender {
     var future = new CompletableFuture<PurgeReply>();
     rpc.call(
         address,
-        new PurgeRequest(purgeId),
+        new PurgeRequest(
+            purgeId,
+            map.getCollections()
+                .streamRecords()
+                .filter(CollectionRecord::isDeleted)
+                .mapToLong(CollectionRecord::version)
+                .max()
+                .orElse(0)),
         timeoutNanos,
         2,
         reply -> Replies.complete(future, reply, PurgeReply.class, progress -> progress));
@@ -253,6 +261,19 @@ final class AdminSender {
 
   long getRecoveryId() {
     return map.getRecovery().version() >>> Recovery.STEP_BITS;
+  }
+
+  /** Yields the number of cells that own a leaf, after a sync of the map. */
+  CompletableFuture<Integer> countLeafOwners() {
+    return syncMap()
+        .thenApply(
+            _ ->
+                (int)
+                    getTreeNodes().stream()
+                        .filter(node -> node.isLeaf() && node.owner() != TreeNode.NO_OWNER)
+                        .mapToLong(TreeNode::owner)
+                        .distinct()
+                        .count());
   }
 
   List<TreeNode> getTreeNodes() {

@@ -157,7 +157,7 @@ public final class BulkImporter {
     int maxCellCount = 0;
     int unchangedPollCount = 0;
     while (unchangedPollCount < MAX_UNCHANGED_POLL_COUNT) {
-      int cellCount = client.getStatusSummary().cellCounts().leafOwnerCount();
+      int cellCount = CoppiceClient.await(client.submitAdmin(AdminSender::countLeafOwners));
       if (cellCount >= plan.leafGroups().size()) {
         return;
       }

@@ -1,5 +1,7 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.net.TransportSecurity;
 import java.nio.file.Path;
@@ -12,9 +14,14 @@ import java.util.List;
  * @param seeds the addresses ({@code host:port}) of any nodes; one reachable node is enough
  * @param timeout the deadline of each request, retries included
  * @param clusterId the only cluster to connect to, or 0 for that of the seeds, which must agree
+ * @param collectionName the collection or alias that the client addresses
  */
 public record ClientOptions(
-    List<String> seeds, Duration timeout, TransportSecurity security, long clusterId) {
+    List<String> seeds,
+    Duration timeout,
+    TransportSecurity security,
+    long clusterId,
+    String collectionName) {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
   public ClientOptions {
@@ -22,7 +29,13 @@ public record ClientOptions(
       throw Limits.createInvalidArgument("seeds is empty; give at least one host:port");
     }
     Limits.checkTimeout(timeout.toMillis());
+    CatalogOperation.checkName(collectionName);
     seeds = List.copyOf(seeds);
+  }
+
+  public ClientOptions(
+      List<String> seeds, Duration timeout, TransportSecurity security, long clusterId) {
+    this(seeds, timeout, security, clusterId, CollectionSpec.DEFAULT_NAME);
   }
 
   public ClientOptions(List<String> seeds, Duration timeout, TransportSecurity security) {
@@ -35,17 +48,25 @@ public record ClientOptions(
   }
 
   public ClientOptions withTimeout(Duration newTimeout) {
-    return new ClientOptions(seeds, newTimeout, security, clusterId);
+    return new ClientOptions(seeds, newTimeout, security, clusterId, collectionName);
   }
 
   /** Returns options that accept only the cluster with this {@link CoppiceClient#getClusterId}. */
   public ClientOptions withClusterId(long newClusterId) {
-    return new ClientOptions(seeds, timeout, security, newClusterId);
+    return new ClientOptions(seeds, timeout, security, newClusterId, collectionName);
   }
 
   /** Returns options that use TLS, trust {@code caCertificate} and present {@code token}. */
   public ClientOptions withCredentials(Path caCertificate, String token) {
     return new ClientOptions(
-        seeds, timeout, TransportSecurity.forClient(caCertificate, token), clusterId);
+        seeds,
+        timeout,
+        TransportSecurity.forClient(caCertificate, token),
+        clusterId,
+        collectionName);
+  }
+
+  public ClientOptions withCollection(String name) {
+    return new ClientOptions(seeds, timeout, security, clusterId, name);
   }
 }

@@ -75,14 +75,15 @@ public final class CoppiceClient implements AutoCloseable {
     try {
       core =
           await(
-              submit(
-                  () ->
-                      ClientCore.connect(
-                          eventLoop,
-                          transport,
-                          options.seeds(),
-                          options.timeout(),
-                          options.clusterId())));
+                  submit(
+                      () ->
+                          ClientCore.connect(
+                              eventLoop,
+                              transport,
+                              options.seeds(),
+                              options.timeout(),
+                              options.clusterId())))
+              .getCollection(options.collectionName());
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -259,6 +260,11 @@ public final class CoppiceClient implements AutoCloseable {
   /** Returns the timeout of a request that has none of its own. */
   public Duration getTimeout() {
     return core.getTimeout();
+  }
+
+  /** Returns a number that tells this client's collection from those of any cluster. */
+  public long getCollectionKey() {
+    return getClusterId() + getSpec().id();
   }
 
   /** Returns the exact {@code k} nearest points, or all points if there are fewer. */

@@ -7,6 +7,7 @@ import dev.coppice.protocol.net.MemoryBudget;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.protocol.status.NodeStats.CollectionShare;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,19 @@ final class Metrics {
     boolean isReady = node.isRecovered() && !node.isIsolated();
     snapshots.add(createGauge("ready", "1 if /readyz returns 200.", isReady ? 1 : 0));
     snapshots.add(createProblemGauge(stats.clusterHealth()));
+    snapshots.add(
+        createCollectionGauge(
+            "collection_points",
+            "Points in the cells that the node leads. The sum over all nodes is the collection's"
+                + " size.",
+            stats,
+            CollectionShare::ledPointCount));
+    snapshots.add(
+        createCollectionGauge(
+            "collection_stored_bytes",
+            "Bytes in the node's replicas of a collection.",
+            stats,
+            CollectionShare::storedBytes));
     snapshots.add(
         createGauge(
             "disk_free_bytes",
@@ -135,6 +150,19 @@ final class Metrics {
                     .labels(Labels.of("kind", kind.name()))
                     .value(count.doubleValue())
                     .build()));
+    return builder.build();
+  }
+
+  private static MetricSnapshot createCollectionGauge(
+      String name, String help, NodeStats stats, ToLongFunction<CollectionShare> getValue) {
+    GaugeSnapshot.Builder builder = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    for (CollectionShare share : stats.collections()) {
+      builder.dataPoint(
+          GaugeDataPointSnapshot.builder()
+              .labels(Labels.of("collection", share.name()))
+              .value((double) getValue.applyAsLong(share))
+              .build());
+    }
     return builder.build();
   }
 

@@ -346,7 +346,8 @@ final class NodeServices implements GroupFactory {
       case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));
       case StatusRequest status -> getStatus(status, request);
-      case PurgeRequest purge -> request.reply(purger.handleRequest(purge.purgeId()));
+      case PurgeRequest purge ->
+          request.reply(purger.handleRequest(purge.purgeId(), purge.minMapVersion()));
       case CatalogRequest catalog ->
           callDirectory(catalog, DIRECTORY_TIMEOUT_NANOS, request::reply);
       case RecordRequest read -> readRecord(Ids.getShardGroupId(read.shardIndex()), request);

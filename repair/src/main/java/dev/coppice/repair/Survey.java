@@ -421,6 +421,13 @@ final class Survey {
                         id,
                         /* mayRelease= */ Ids.isCell(id)
                             && lossyCollectionIds.contains(Ids.getCollectionId(id))))
+            .map(
+                group ->
+                    new UnavailableGroup(
+                        group.groupId(),
+                        group.action(),
+                        map.getCollections().formatPrefix(group.groupId()) + group.reason(),
+                        group.isWaiting()))
             .toList();
     // Every acknowledged write is in both kinds of group, so either suffices.
     mayBothKindsLackWrites =

@@ -102,7 +102,7 @@ public record Benchmark(
   public static void checkDimension(CoppiceClient client, int dimension) {
     if (client.getSettings().dimension() != dimension) {
       throw new IllegalArgumentException(
-          "the workload has dimension=%d, but the cluster has dimension=%d"
+          "the workload has dimension=%d, but the collection has dimension=%d"
               .formatted(dimension, client.getSettings().dimension()));
     }
   }

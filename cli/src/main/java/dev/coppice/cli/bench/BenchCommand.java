@@ -12,7 +12,7 @@ import dev.coppice.bench.report.RunRecord.LoadResult;
 import dev.coppice.bench.workload.RateSteps;
 import dev.coppice.bench.workload.Workload;
 import dev.coppice.bench.workload.WorkloadSource;
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.cli.common.OverloadRetry;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.server.runtime.ProcessPriority;
@@ -58,7 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Generate the workload without files: " + WorkloadOptions.NAMES)
   private @Nullable String generatedName;
 
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
   @Mixin private final BenchReportOptions reportOptions = new BenchReportOptions();
 
   @Option(

@@ -1,7 +1,7 @@
 package dev.coppice.cli.chaos;
 
 import dev.coppice.bench.history.HistoryWriter;
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.client.ClientOptions;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -35,7 +35,7 @@ final class ChaosRecordCommand implements Callable<Integer> {
 
   @Mixin private final ChaosLoadOptions loadOptions = new ChaosLoadOptions();
 
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of every command that connects to a cluster. Use it as a picocli mixin. */
-public final class ConnectionOptions {
+public class ConnectionOptions {
   private static final String TOKEN_VARIABLE = "COPPICE_TOKEN";
 
   @Option(

@@ -3,7 +3,7 @@ package dev.coppice.cli.points;
 import static dev.coppice.formats.Counts.formatCount;
 
 import dev.coppice.cli.common.Arguments;
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.cli.common.OverloadRetry;
 import dev.coppice.cli.common.ProgressBars;
 import dev.coppice.client.CoppiceClient;
@@ -11,6 +11,8 @@ import dev.coppice.formats.Json;
 import dev.coppice.formats.writer.PartWriter;
 import dev.coppice.formats.writer.PointWriter;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.CollectionStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -68,7 +70,7 @@ public final class ExportCommand implements Callable<Integer> {
       description = "The parts that are written at a time (default: ${DEFAULT-VALUE}).")
   private int threadCount = 8;
 
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Option(names = "--json", description = "Print the summary as JSON.")
   private boolean isJson;
@@ -111,7 +113,7 @@ public final class ExportCommand implements Callable<Integer> {
     try (var writer =
             new PartWriter(
                 output,
-                client.getClusterId(),
+                client.getCollectionKey(),
                 client.getSettings().dimension(),
                 client.getSettings().shardCount(),
                 isResumed);
@@ -160,6 +162,14 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private static ProgressBar startProgress(CoppiceClient client) {
-    return ProgressBars.start("Exporting", client.getStatusSummary().cellCounts().pointCount());
+    ClusterStatus status = client.getStatusSummary();
+    // A summary omits small collections, and that of a node of 0.6.0 all.
+    long pointCount =
+        status.collections().stream()
+            .filter(collection -> collection.spec().equals(client.getSpec()))
+            .mapToLong(CollectionStatus::pointCount)
+            .findAny()
+            .orElse(status.collectionCount() == 0 ? status.cellCounts().pointCount() : 0);
+    return ProgressBars.start("Exporting", pointCount);
   }
 }

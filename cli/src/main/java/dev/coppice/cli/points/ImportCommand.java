@@ -2,7 +2,7 @@ package dev.coppice.cli.points;
 
 import static dev.coppice.formats.Counts.formatCount;
 
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.cli.common.ProgressBars;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Json;
@@ -113,7 +113,7 @@ public final class ImportCommand implements Callable<Integer> {
   private @Nullable Path checkpointFile;
 
   @Mixin private final FileOptions fileOptions = new FileOptions();
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Option(names = "--json", description = "Print the summary as JSON.")
   private boolean isJson;

@@ -68,7 +68,7 @@ final class ImportRun {
       checkpoint =
           ImportCheckpoint.open(
               checkpointFile,
-              client.getClusterId(),
+              client.getCollectionKey(),
               recoveryId,
               rowCount,
               inputChecksum.getValue());

@@ -1,7 +1,7 @@
 package dev.coppice.cli.points;
 
 import dev.coppice.cli.common.Arguments;
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.cli.common.StandardOutput;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
@@ -80,7 +80,7 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Mixin private final SearchOptions searchOptions = new SearchOptions();
   @Mixin private final FileOptions fileOptions = new FileOptions();
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Option(names = "--json", description = "Print one line of JSON per query.")
   private boolean isJson;

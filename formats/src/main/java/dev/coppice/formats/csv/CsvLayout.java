@@ -162,7 +162,7 @@ record CsvLayout(
     }
     if (!IS_INTEGER.test(firstRow.getFirst())) {
       throw new IllegalArgumentException(
-          "the row has %d values, but the cluster has dimension=%d; pass --id-column NUMBER or --ignore-columns NUMBER"
+          "the row has %d values, but the collection has dimension=%d; pass --id-column NUMBER or --ignore-columns NUMBER"
               .formatted(valueCount, options.dimension()));
     }
     columns.selectId("1", IdColumn.Origin.POSITION);

@@ -60,7 +60,7 @@ public record ReadOptions(
   public void checkDimension(long componentCount) {
     if (componentCount != dimension) {
       throw new IllegalArgumentException(
-          "the vector has %d components, but the cluster has dimension=%d"
+          "the vector has %d components, but the collection has dimension=%d"
               .formatted(componentCount, dimension));
     }
   }

@@ -46,7 +46,9 @@ public record ImportCheckpoint(
           "--checkpoint=%s belongs to %s; delete it to import from the first row"
               .formatted(
                   path,
-                  saved.clusterId.equals(initial.clusterId) ? "other input" : "another cluster"));
+                  saved.clusterId.equals(initial.clusterId)
+                      ? "other input"
+                      : "another cluster or collection"));
     }
     return saved;
   }

@@ -23,7 +23,7 @@ public sealed interface Write {
       for (int row = 0; row < ids.length; row++) {
         if (rowLengths[row] != dimension) {
           throw Limits.createInvalidArgument(
-              "points[%d] (id=%s): vector has %d components, but the cluster has dimension=%d"
+              "points[%d] (id=%s): vector has %d components, but the collection has dimension=%d"
                   .formatted(row, Long.toUnsignedString(ids[row]), rowLengths[row], dimension));
         }
       }

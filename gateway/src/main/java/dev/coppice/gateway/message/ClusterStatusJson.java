@@ -1,16 +1,19 @@
 package dev.coppice.gateway.message;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.Event;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
+import dev.coppice.protocol.status.CollectionStatus;
 import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -44,15 +47,19 @@ public final class ClusterStatusJson {
     json.writeNumberProperty("read_replica_count", counts.readReplicaCount());
     writeIfKnown(json, "pending_operation_count", status.pendingOperationCount(), hasDirectory);
     json.writeNumberProperty("tree_node_count", status.treeNodeCount());
+    json.writeNumberProperty("collection_count", status.collectionCount());
+    Json.writeArray(json, "collections", status.collections(), each -> writeCollection(json, each));
+    Map<Integer, String> names = status.getCollectionNames();
     Json.writeArray(json, "nodes", status.nodes(), node -> writeNode(json, node, hasDirectory));
     if (isSummary) {
       Json.writeArray(json, "history", status.history(), sample -> writeSample(json, sample));
     } else {
-      Json.writeArray(json, "cells", status.cells(), cell -> writeGroup(json, cell));
-      Json.writeArray(json, "id_shards", status.idShards(), shard -> writeGroup(json, shard));
+      Json.writeArray(json, "cells", status.cells(), cell -> writeGroup(json, cell, names));
+      Json.writeArray(
+          json, "id_shards", status.idShards(), shard -> writeGroup(json, shard, names));
     }
     json.writeName("directory");
-    writeGroup(json, status.directory());
+    writeGroup(json, status.directory(), names);
     Json.writeArray(json, "events", status.events(), event -> writeEvent(json, event));
     ClusterStatus.Totals totals = status.totals();
     json.writeObjectPropertyStart("totals");
@@ -79,6 +86,21 @@ public final class ClusterStatusJson {
     } else {
       json.writeNullProperty(name);
     }
+  }
+
+  private static void writeCollection(JsonGenerator json, CollectionStatus collection) {
+    json.writeStartObject();
+    json.writeStringProperty("name", collection.name());
+    json.writeNumberProperty("dimension", collection.spec().dimension());
+    json.writeStringProperty("metric", collection.spec().metric().toString());
+    Json.writeArray(json, "aliases", collection.aliases(), json::writeString);
+    json.writeStringProperty("state", collection.state().name());
+    json.writeNumberProperty("cell_count", collection.cellCount());
+    json.writeNumberProperty("shard_count", collection.spec().shardCount());
+    writeIfKnown(json, "point_count", collection.pointCount(), collection.isPointCountKnown());
+    writeRateIfKnown(json, "scan_rate", collection.scanRate(), collection.isPointCountKnown());
+    writeRateIfKnown(json, "write_rate", collection.writeRate(), collection.isPointCountKnown());
+    json.writeEndObject();
   }
 
   private static void writeProblem(JsonGenerator json, Problem problem) {
@@ -154,9 +176,16 @@ public final class ClusterStatusJson {
     json.writeEndObject();
   }
 
-  private static void writeGroup(JsonGenerator json, GroupStatus group) {
+  private static void writeGroup(
+      JsonGenerator json, GroupStatus group, Map<Integer, String> collectionNames) {
     json.writeStartObject();
     writeGroupIdentity(json, group.groupId());
+    if (group.groupId() != Ids.DIRECTORY) {
+      json.writeStringProperty(
+          "collection",
+          collectionNames.getOrDefault(
+              Ids.getCollectionId(group.groupId()), CollectionSpec.DEFAULT_NAME));
+    }
     json.writeStringProperty("state", group.state().name());
     writeIfKnown(json, "point_count", group.pointCount(), group.hasLoad());
     writeIfKnown(json, "leaf_count", group.leafCount(), group.hasLoad());

@@ -113,6 +113,25 @@ function renderFigures() {
   );
 }
 
+function renderCollections() {
+  const { collections, collection_count: count } = cluster;
+  getElement("collections").hidden = count <= 1;
+  getElement("collection-summary").textContent =
+    count > collections.length ? `the ${collections.length} busiest of ${formatNumber(count)}` : "";
+  getElement("collection-rows").replaceChildren(
+    ...collections.map((collection) =>
+      createRow(
+        collection.name,
+        collection.aliases.join(", "),
+        collection.state.toLowerCase().replaceAll("_", " "),
+        String(collection.dimension),
+        collection.metric,
+        ...["point_count", "cell_count", "scan_rate", "write_rate"].map((key) => formatNumber(collection[key])),
+      ),
+    ),
+  );
+}
+
 function formatGroup(event) {
   if ("label" in event) {
     return `cell ${event.label}`;
@@ -158,7 +177,7 @@ function renderSummary(summary) {
   getElement("charts-note").hidden = summary.history.length > 0;
   const { settings } = cluster;
   getElement("settings").textContent = [
-    `${settings.dimension} dimensions`,
+    cluster.collection_count > 1 ? formatCount(cluster.collection_count, "collection") : `${settings.dimension} dimensions`,
     `up to ${formatNumber(settings.max_cell_size)} points per cell`,
     `balancer ${settings.balancer_enabled ? "on" : "off"}`,
   ].join(" · ");
@@ -167,6 +186,7 @@ function renderSummary(summary) {
   renderHealth();
   renderFigures();
   renderNodes(cluster.nodes);
+  renderCollections();
   renderEvents();
   renderCanvases();
 }

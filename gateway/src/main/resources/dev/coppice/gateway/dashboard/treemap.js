@@ -123,7 +123,7 @@ attachDetails(canvas, {
   getLines: (index) => {
     const { cell } = tiles[index];
     return [
-      `Cell ${cell.label} (${formatState(cell)})`,
+      `Cell ${cell.label}${cell.collection === "default" ? "" : ` of ${cell.collection}`} (${formatState(cell)})`,
       `${formatCount(cell.point_count, "point")}, ${formatNumber(cell.write_rate)} writes/s`,
       `${formatNumber(cell.scan_rate)} scans/s on ${formatCount(cell.scan_cores, "core")}`,
       `Leader: ${cell.leader ?? "unknown"}`,

@@ -73,6 +73,14 @@ public final class CollectionTable {
     return streamRecords().filter(each -> !each.isDeleted()).map(CollectionRecord::spec).toList();
   }
 
+  /** Returns what precedes a message about a group, unless that is of the default collection. */
+  public String formatPrefix(long groupId) {
+    CollectionRecord record = findRecord(Ids.getCollectionId(groupId));
+    return record == null || record.getId() == CollectionSpec.DEFAULT_ID
+        ? ""
+        : "collection %s: ".formatted(record.name());
+  }
+
   public boolean isDeleted(int collectionId) {
     CollectionRecord record = findRecord(collectionId);
     return record != null && record.isDeleted();

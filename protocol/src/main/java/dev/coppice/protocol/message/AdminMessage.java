@@ -3,6 +3,7 @@ package dev.coppice.protocol.message;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
+import dev.coppice.protocol.status.CollectionStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
 import java.util.List;
@@ -31,7 +32,11 @@ public sealed interface AdminMessage extends ClientMessage {
   record StatusRequest(boolean isSummary) implements AdminMessage {}
 
   /** The state of the cluster. It is encoded separately, so that no event loop need do that. */
-  record StatusReply(byte[] encodedStatus, @Added List<Problem> addedProblems)
+  record StatusReply(
+      byte[] encodedStatus,
+      @Added List<Problem> addedProblems,
+      @Added List<CollectionStatus> collections,
+      @Added int collectionCount)
       implements AdminMessage {}
 
   /** Asks for the counters of the receiving node. */
@@ -40,8 +45,16 @@ public sealed interface AdminMessage extends ClientMessage {
   /** The counters of one node. */
   record StatsReply(NodeStats stats) implements AdminMessage {}
 
-  /** Makes the receiver purge its files. A repeated {@code purgeId} only asks for the progress. */
-  record PurgeRequest(long purgeId) implements AdminMessage {}
+  /**
+   * Makes the receiver purge its files. A repeated {@code purgeId} only asks for the progress.
+   *
+   * @param minMapVersion that of the last deletion of a collection, which the receiver must know
+   */
+  record PurgeRequest(long purgeId, @Added long minMapVersion) implements AdminMessage {
+    public PurgeRequest(long purgeId) {
+      this(purgeId, 0);
+    }
+  }
 
   /** The progress of one node's purge. */
   record PurgeReply(boolean isDone, String pendingStep) implements AdminMessage {}

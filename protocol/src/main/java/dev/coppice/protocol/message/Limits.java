@@ -64,7 +64,7 @@ public final class Limits {
     }
     if (vector.length != dimension) {
       throw createInvalidArgument(
-          "vector has %d components, but the cluster has dimension=%d"
+          "vector has %d components, but the collection has dimension=%d"
               .formatted(vector.length, dimension));
     }
     int index = findNonFinite(vector);
@@ -89,7 +89,7 @@ public final class Limits {
   public static void checkVectors(long[] ids, float[] vectors, int dimension) {
     if (vectors.length != (long) ids.length * dimension) {
       throw createInvalidArgument(
-          "vectors has %d components for %d ids, but the cluster has dimension=%d"
+          "vectors has %d components for %d ids, but the collection has dimension=%d"
               .formatted(vectors.length, ids.length, dimension));
     }
     int index = findNonFinite(vectors);

@@ -31,14 +31,19 @@ public final class StatusReplies {
         status.withHealth(
             new ClusterHealth(knownProblems, status.health().isComplete()),
             status.nodes().stream().map(NodeStatus::withoutAddedComponents).toList());
-    return new StatusReply(CODEC.encode(knownStatus), addedProblems);
+    return new StatusReply(
+        CODEC.encode(knownStatus.withCollections(List.of(), 0)),
+        addedProblems,
+        status.collections(),
+        status.collectionCount());
   }
 
   public static ClusterStatus decode(StatusReply reply) {
     ClusterStatus status = CODEC.decode(reply.encodedStatus());
     List<Problem> problems =
         Stream.concat(status.health().problems().stream(), reply.addedProblems().stream()).toList();
-    return status.withHealth(
-        new ClusterHealth(problems, status.health().isComplete()), status.nodes());
+    return status
+        .withHealth(new ClusterHealth(problems, status.health().isComplete()), status.nodes())
+        .withCollections(reply.collections(), reply.collectionCount());
   }
 }

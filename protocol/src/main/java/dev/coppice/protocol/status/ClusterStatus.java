@@ -2,7 +2,10 @@ package dev.coppice.protocol.status;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.codec.Added;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cells empty in a summary, as is {@code idShards}
  * @param events the most recent decisions, oldest first
  * @param history in a summary, up to five minutes, oldest first
+ * @param collections unavailable and busiest first; a summary has only the first few
  */
 public record ClusterStatus(
     ClusterSettings settings,
@@ -25,7 +29,66 @@ public record ClusterStatus(
     GroupStatus directory,
     List<Event> events,
     Totals totals,
-    List<Sample> history) {
+    List<Sample> history,
+    @Added List<CollectionStatus> collections,
+    @Added int collectionCount) {
+  /** The most collections that a summary lists. */
+  public static final int MAX_SUMMARY_COLLECTION_COUNT = 20;
+
+  /** Creates a status without collections, as a node of release 0.6.0 reports it. */
+  public ClusterStatus(
+      ClusterSettings settings,
+      ClusterHealth health,
+      CellCounts cellCounts,
+      int pendingOperationCount,
+      int treeNodeCount,
+      List<NodeStatus> nodes,
+      List<GroupStatus> cells,
+      List<GroupStatus> idShards,
+      GroupStatus directory,
+      List<Event> events,
+      Totals totals,
+      List<Sample> history) {
+    this(
+        settings,
+        health,
+        cellCounts,
+        pendingOperationCount,
+        treeNodeCount,
+        nodes,
+        cells,
+        idShards,
+        directory,
+        events,
+        totals,
+        history,
+        List.of(),
+        0);
+  }
+
+  public ClusterStatus withCollections(List<CollectionStatus> newCollections, int newCount) {
+    return new ClusterStatus(
+        settings,
+        health,
+        cellCounts,
+        pendingOperationCount,
+        treeNodeCount,
+        nodes,
+        cells,
+        idShards,
+        directory,
+        events,
+        totals,
+        history,
+        newCollections,
+        newCount);
+  }
+
+  /** Returns the names of the listed collections, by id. */
+  public Map<Integer, String> getCollectionNames() {
+    return collections.stream()
+        .collect(Collectors.toMap(each -> each.spec().id(), CollectionStatus::name));
+  }
 
   /** If false, the operation count, the leader counts, the events and the totals are unknown. */
   public boolean isDirectoryAvailable() {
@@ -45,7 +108,9 @@ public record ClusterStatus(
         directory,
         events,
         totals,
-        history);
+        history,
+        collections,
+        collectionCount);
   }
 
   /**

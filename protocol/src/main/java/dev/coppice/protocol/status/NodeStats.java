@@ -1,5 +1,6 @@
 package dev.coppice.protocol.status;
 
+import dev.coppice.protocol.codec.Added;
 import java.util.List;
 
 /**
@@ -19,7 +20,41 @@ public record NodeStats(
     List<Counter> counters,
     List<Histogram> histograms,
     NodeHealth health,
-    ClusterHealth clusterHealth) {
+    ClusterHealth clusterHealth,
+    @Added List<CollectionShare> collections) {
+  /** Creates the statistics of a node without collections. */
+  public NodeStats(
+      long nodeId,
+      boolean isRecovered,
+      long cpuNanos,
+      long copiedBytes,
+      NodeLoad load,
+      List<Counter> counters,
+      List<Histogram> histograms,
+      NodeHealth health,
+      ClusterHealth clusterHealth) {
+    this(
+        nodeId,
+        isRecovered,
+        cpuNanos,
+        copiedBytes,
+        load,
+        counters,
+        histograms,
+        health,
+        clusterHealth,
+        List.of());
+  }
+
+  /**
+   * What a node holds of one collection.
+   *
+   * @param ledPointCount the points of the cells that it leads; all nodes' add up to the
+   *     collection's
+   * @param storedBytes those of all its replicas of cells and ID shards
+   */
+  public record CollectionShare(String name, long ledPointCount, long storedBytes) {}
+
   /** One monotonic counter. */
   public record Counter(String name, long value) {}
 

@@ -125,7 +125,8 @@ public final class HealthMonitor {
             counters.getQueryLatency().createSnapshot("query"),
             counters.getWriteLatency().createSnapshot("write")),
         nodeHealth,
-        clusterHealth);
+        clusterHealth,
+        CollectionSummaries.summarizeReplicas(context.map().getCollections(), replicas.getAll()));
   }
 
   private void setClusterHealth(ClusterHealth health) {

@@ -20,6 +20,7 @@ import dev.coppice.protocol.status.ClusterStatus.GroupState;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
 import dev.coppice.protocol.status.ClusterStatus.Sample;
+import dev.coppice.protocol.status.CollectionStatus;
 import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -33,11 +34,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +154,7 @@ final class StatusBuilder {
   /** A summary has the history in place of the cells and ID shards. */
   ClusterStatus buildStatus(boolean isSummary) {
     List<Group> cells = streamGroups(Ids::isCell).toList();
+    List<CollectionStatus> collections = describeCollections();
     Group directory = groups.get(Ids.DIRECTORY);
     return new ClusterStatus(
         map.getSettings(),
@@ -174,7 +178,11 @@ final class StatusBuilder {
         view.totals(),
         isSummary && health.isComplete()
             ? Stream.concat(view.history().stream(), findSample().stream()).toList()
-            : List.of());
+            : List.of(),
+        isSummary
+            ? collections.stream().limit(ClusterStatus.MAX_SUMMARY_COLLECTION_COUNT).toList()
+            : collections,
+        collections.size());
   }
 
   /** A node that answers is up, although the directory may not yet have published that. */
@@ -299,9 +307,8 @@ final class StatusBuilder {
             .map(group -> group.placement().groupId())
             .toList();
     if (!groupIds.isEmpty()) {
-      String message =
-          describe.apply(
-              groupIds.stream().filter(Ids::isCell).findFirst().orElse(groupIds.getFirst()));
+      long firstId = groupIds.stream().filter(Ids::isCell).findFirst().orElse(groupIds.getFirst());
+      String message = map.getCollections().formatPrefix(firstId) + describe.apply(firstId);
       problems.add(
           new Problem(
               kind,
@@ -378,6 +385,14 @@ final class StatusBuilder {
                 node ->
                     node.state() != NodeState.REPLACED
                         && node.address().equals(replaced.address()));
+  }
+
+  private List<CollectionStatus> describeCollections() {
+    Map<Integer, List<GroupStatus>> groupsByCollectionId =
+        streamGroups(groupId -> groupId != Ids.DIRECTORY)
+            .map(this::describeGroup)
+            .collect(Collectors.groupingBy(group -> Ids.getCollectionId(group.groupId())));
+    return CollectionSummaries.summarizeCollections(map.getCollections(), groupsByCollectionId);
   }
 
   private List<GroupStatus> describeCells() {

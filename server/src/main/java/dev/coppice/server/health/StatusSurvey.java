@@ -2,6 +2,7 @@ package dev.coppice.server.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.AdminMessage.StatsReply;
@@ -77,6 +78,7 @@ public final class StatusSurvey {
     StatusBatch batch = requests;
     requests = new StatusBatch();
     List<Placement> placements = context.map().getActivePlacements();
+    List<CollectionRecord> records = context.map().getCollections().streamRecords().toList();
     int treeNodeCount = context.map().getCollections().countTreeNodes();
     var mapCopy = new ClusterMap(context.map().getClusterId(), context.getSettings());
     Problem problem = ProblemFinder.createDirectoryProblem(context.rpc());
@@ -86,6 +88,7 @@ public final class StatusSurvey {
             Workers.Lane.COPY,
             () -> {
               mapCopy.learnFacts(nodes);
+              mapCopy.learnFacts(records);
               mapCopy.learnFacts(placements);
               return batch.prepareReplies(
                   new StatusBuilder(

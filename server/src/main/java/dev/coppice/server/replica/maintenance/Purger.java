@@ -75,7 +75,19 @@ public final class Purger {
   }
 
   /** Begins a purge if {@code purgeId} is new, and returns the progress. */
-  public PurgeReply handleRequest(long purgeId) {
+  public PurgeReply handleRequest(long purgeId, long minMapVersion) {
+    // The rows of a deleted collection's replica would count as live, and stay in the log.
+    if (context.map().getVersion() < minMapVersion
+        || replicas.getAll().stream()
+            .anyMatch(
+                replica ->
+                    !replica.isHalted()
+                        && context
+                            .map()
+                            .getCollections()
+                            .isDeleted(Ids.getCollectionId(replica.getGroupId())))) {
+      return new PurgeReply(false, "the removal of a deleted collection");
+    }
     if (purgeIds.add(purgeId)) {
       if (purgeIds.size() > MAX_REMEMBERED_ID_COUNT) {
         purgeIds.removeFirstLong();
