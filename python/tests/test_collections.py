@@ -47,7 +47,7 @@ def test_settings_and_errors(client: Client) -> None:
     with pytest.raises(InvalidArgumentError, match="dimension=3"):
         tiles.upsert(1, [1, 2])
     with pytest.raises(InvalidArgumentError, match="zero"):
-        tiles.upsert([1, 2], [[0, 0, 0], [-0.0, 0, 0]])
+        tiles.upsert([1, 2], [[0.0, 0.0, 0.0], [-0.0, 0.0, 0.0]])
     with pytest.raises(NotFoundError, match="absent"):
         client.get_collection("absent").get(1)
     with pytest.raises(NotFoundError, match="absent"):

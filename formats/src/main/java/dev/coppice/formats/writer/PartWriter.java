@@ -160,7 +160,7 @@ public final class PartWriter implements Closeable {
     }
     if (!existing.clusterId().equals(clusterId)) {
       throw new IllegalArgumentException(
-          "%s is an export of cluster_id=%s, but the seeds have cluster_id=%s"
+          "%s is an export of cluster_id=%s, but the seeds and --collection give cluster_id=%s"
               .formatted(directory, existing.clusterId(), clusterId));
     }
     ExportManifest verified =
