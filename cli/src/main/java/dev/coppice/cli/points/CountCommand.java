@@ -1,6 +1,6 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.payload.Filter;
 import java.io.IOException;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 public final class CountCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private final FilterOptions filterOptions = new FilterOptions();
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Option(names = "--json", description = "Print the count as JSON.")
   private boolean isJson;

@@ -2,7 +2,7 @@ package dev.coppice.cli.points;
 
 import static dev.coppice.formats.Counts.formatCount;
 
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.payload.Filter;
 import dev.coppice.protocol.message.Limits;
@@ -31,7 +31,7 @@ public final class DeleteCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Only count the points that would be deleted.")
   private boolean isDryRun;
 
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Option(names = "--json", description = "Print the summary as JSON.")
   private boolean isJson;

@@ -1,6 +1,6 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
 import java.io.IOException;
@@ -19,7 +19,7 @@ public final class GetCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private final IdArguments idArguments = new IdArguments();
   @Mixin private final PointPrinter printer = new PointPrinter();
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -1,6 +1,6 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointPage;
 import dev.coppice.client.lookup.Scroll;
@@ -36,7 +36,7 @@ public final class ScrollCommand implements Callable<Integer> {
   @Option(names = "--cursor", paramLabel = "TEXT", description = "Continue an earlier scroll.")
   private @Nullable String cursor;
 
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Override
   public Integer call() throws IOException {

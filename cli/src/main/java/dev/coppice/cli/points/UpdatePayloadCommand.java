@@ -2,7 +2,7 @@ package dev.coppice.cli.points;
 
 import static dev.coppice.formats.Counts.formatCount;
 
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.client.CoppiceClient;
 import java.io.IOException;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ public final class UpdatePayloadCommand implements Callable<Integer> {
       description = "The keys to set.")
   private String payload = "";
 
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Override
   public Integer call() throws IOException {
