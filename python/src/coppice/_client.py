@@ -171,7 +171,9 @@ class Client:
         missing_ids: list[str] = []
         sizes = measure_payloads(texts)
         self._writer.write(
-            Write("/v1/points/payload", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch, sizes, missing_ids)
+            Write(
+                "/v1/points/payload", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch, sizes, missing_ids
+            )
         )
         return np.unique(parse_ids(missing_ids))
 
@@ -223,7 +225,9 @@ class Client:
         Args:
             with_payload: Whether to return the payloads, or the keys to return.
         """
-        return _lookups.get_points(self._transport, convert_ids(ids), _lookups.create_projection(with_vector, with_payload))
+        return _lookups.get_points(
+            self._transport, convert_ids(ids), _lookups.create_projection(with_vector, with_payload)
+        )
 
     def count_points(self, filter: Mapping[str, Any] | None = None) -> int:
         """Returns the exact number of points, or of those that match `filter`."""
