@@ -141,7 +141,9 @@ public final class Columns {
     var idColumns = new ArrayList<Integer>();
     for (int column = 0; column < names.size(); column++) {
       String name = names.get(column);
-      if (column != declaredColumn && isNamedForPayload(name)) { continue; }
+      if (column != declaredColumn && isNamedForPayload(name)) {
+        continue;
+      }
       if (column == declaredColumn) {
         idColumns.add(column);
       } else if (options.isIgnored(name)
