@@ -29,16 +29,6 @@ import org.jspecify.annotations.Nullable;
  * routing tree only suggests whom to ask.
  */
 final class LeafCoverage {
-  /** Ordered by the bound, and then by the position at which the tree listed the leaf. */
-  private record Candidate(TreeNode leaf, double lowerBound, int position)
-      implements Comparable<Candidate> {
-    @Override
-    public int compareTo(Candidate other) {
-      int order = Double.compare(lowerBound, other.lowerBound);
-      return order != 0 ? order : Integer.compare(position, other.position);
-    }
-  }
-
   /** A departure, and the number of scans that had been sent when it became known. */
   private record SeenDeparture(Departure departure, int scanCount) {}
 
@@ -50,11 +40,11 @@ final class LeafCoverage {
   private final Long2ObjectMap<CellRead> reads = new Long2ObjectLinkedOpenHashMap<>(4);
   private final Map<DepartureKey, SeenDeparture> departures = new LinkedHashMap<>();
 
-  /** The nearest leaves that the ball met and that were not yet covered, by increasing bound. */
-  private final List<Candidate> candidates = new ArrayList<>();
+  /** The nearest cells with a leaf that the ball met and that was not yet covered, in order. */
+  private final List<CellCandidate> candidates = new ArrayList<>();
 
-  /** The farther leaves, some of which may be covered. They are examined only once. */
-  private final Queue<Candidate> laterCandidates = new PriorityQueue<>();
+  /** The farther cells, some of which may be covered. They are examined only once. */
+  private final Queue<CellCandidate> laterCandidates = new PriorityQueue<>();
 
   private long candidatesTreeChangeCount = -1;
   private double candidatesSquaredRadius;
@@ -123,7 +113,7 @@ final class LeafCoverage {
     CellRead read = reads.get(label);
     return read != null
         && read.scanNumber > 0
-        && candidates.stream().noneMatch(candidate -> candidate.leaf().owner() == label);
+        && candidates.stream().noneMatch(candidate -> candidate.label == label);
   }
 
   /**
@@ -139,17 +129,16 @@ final class LeafCoverage {
         || (squaredRadius < candidatesSquaredRadius && hasFailedRead())) {
       findCandidates(squaredRadius);
     }
-    candidates.removeIf(
-        candidate -> candidate.lowerBound() > radius || isCovered(candidate.leaf(), 0));
+    candidates.removeIf(candidate -> !candidate.retainUncoveredLeaves(reads.get(candidate.label), radius));
     if (candidates.isEmpty() && laterCandidates.isEmpty() && departures.isEmpty()) {
       return Long2DoubleMaps.EMPTY_MAP;
     }
-    var neededCells = new Long2DoubleLinkedOpenHashMap();
-    candidates.forEach(
-        candidate -> neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound()));
-    for (Candidate next;
+    candidates.sort(null);
+    var neededCells = new Long2DoubleLinkedOpenHashMap(candidates.size() + Math.min(laterCandidates.size(), maxCount));
+    candidates.forEach(candidate -> neededCells.putIfAbsent(candidate.label, candidate.getLowerBound()));
+    for (CellCandidate next;
         neededCells.size() < maxCount && (next = takeCandidate(radius)) != null; ) {
-      neededCells.putIfAbsent(next.leaf().owner(), next.lowerBound());
+      neededCells.putIfAbsent(next.label, next.getLowerBound());
     }
     if (!departures.isEmpty()) {
       addDestinations(neighbors, neededCells);
@@ -160,7 +149,7 @@ final class LeafCoverage {
   /** Adds the cells to which points have moved that the result lacks. */
   private void addDestinations(NeighborMerger neighbors, Long2DoubleMap neededCells) {
     var candidateLeafIds = new LongOpenHashSet(candidates.size());
-    candidates.forEach(candidate -> candidateLeafIds.add(candidate.leaf().id()));
+    candidates.forEach(candidate -> candidate.forEachLeafId(candidateLeafIds::add));
     for (SeenDeparture seen : departures.values()) {
       Departure departure = seen.departure();
       if (!neighbors.contains(departure.id())
@@ -172,7 +161,8 @@ final class LeafCoverage {
           neededCells.put(leaf.owner(), 0);
         }
         if (!isCovered(leaf, 0) && candidateLeafIds.add(leaf.id())) {
-          candidates.addFirst(new Candidate(leaf, 0, 0));
+          candidates.addFirst(new CellCandidate(leaf.owner(), 0));
+          candidates.getFirst().addLeaf(leaf.id(), 0);
         }
       }
     }
@@ -188,20 +178,20 @@ final class LeafCoverage {
       return cells;
     }
     double radius = Math.nextUp(Math.sqrt(neighbors.getSquaredRadius()));
-    for (Candidate next; cells.size() < maxCount && (next = takeCandidate(radius)) != null; ) {
-      if (!reads.containsKey(next.leaf().owner())) {
-        cells.putIfAbsent(next.leaf().owner(), next.lowerBound());
+    for (CellCandidate next; cells.size() < maxCount && (next = takeCandidate(radius)) != null; ) {
+      if (!reads.containsKey(next.label)) {
+        cells.putIfAbsent(next.label, next.getLowerBound());
       }
     }
     return cells;
   }
 
   /** Moves the nearest later candidate that is not covered to {@link #candidates}. */
-  private @Nullable Candidate takeCandidate(double radius) {
-    for (Candidate next; (next = laterCandidates.poll()) != null; ) {
-      if (next.lowerBound() > radius) {
+  private @Nullable CellCandidate takeCandidate(double radius) {
+    for (CellCandidate next; (next = laterCandidates.poll()) != null; ) {
+      if (next.getLowerBound() > radius) {
         laterCandidates.clear();
-      } else if (!isCovered(next.leaf(), 0)) {
+      } else if (next.retainUncoveredLeaves(reads.get(next.label), radius)) {
         candidates.add(next);
         return next;
       }
@@ -214,6 +204,7 @@ final class LeafCoverage {
     candidatesTreeChangeCount = map.getTreeChangeCount(collectionId);
     candidates.clear();
     laterCandidates.clear();
+    Long2ObjectMap<CellCandidate> candidatesByLabel = new Long2ObjectLinkedOpenHashMap<>(0);
     map.getTree(collectionId)
         .findLeaves(
             query,
@@ -221,9 +212,10 @@ final class LeafCoverage {
             homeLeafId,
             (leaf, lowerBound) -> {
               if (!isCovered(leaf, 0)) {
-                laterCandidates.add(new Candidate(leaf, lowerBound, laterCandidates.size()));
+                candidatesByLabel.computeIfAbsent(leaf.owner(), (long label) -> new CellCandidate(label, candidatesByLabel.size())).addLeaf(leaf.id(), lowerBound);
               }
             });
+    laterCandidates.addAll(candidatesByLabel.values());
   }
 
   boolean hasFailedRead() {
