@@ -30,7 +30,9 @@ final class CellCandidate implements Comparable<CellCandidate> {
     lowerBound = Math.min(lowerBound, leafLowerBound);
   }
 
-  /** Removes the leaves that {@code read} covers, and returns whether one within the ball is left. */
+  /**
+   * Removes the leaves that {@code read} covers, and returns whether one within the ball is left.
+   */
   boolean retainUncoveredLeaves(@Nullable CellRead read, double radius) {
     if (read != null && read.scanNumber > 0) {
       Leaf leaf = firstLeaf;

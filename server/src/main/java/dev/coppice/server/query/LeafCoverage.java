@@ -129,13 +129,17 @@ final class LeafCoverage {
         || (squaredRadius < candidatesSquaredRadius && hasFailedRead())) {
       findCandidates(squaredRadius);
     }
-    candidates.removeIf(candidate -> !candidate.retainUncoveredLeaves(reads.get(candidate.label), radius));
+    candidates.removeIf(
+        candidate -> !candidate.retainUncoveredLeaves(reads.get(candidate.label), radius));
     if (candidates.isEmpty() && laterCandidates.isEmpty() && departures.isEmpty()) {
       return Long2DoubleMaps.EMPTY_MAP;
     }
     candidates.sort(null);
-    var neededCells = new Long2DoubleLinkedOpenHashMap(candidates.size() + Math.min(laterCandidates.size(), maxCount));
-    candidates.forEach(candidate -> neededCells.putIfAbsent(candidate.label, candidate.getLowerBound()));
+    var neededCells =
+        new Long2DoubleLinkedOpenHashMap(
+            candidates.size() + Math.min(laterCandidates.size(), maxCount));
+    candidates.forEach(
+        candidate -> neededCells.putIfAbsent(candidate.label, candidate.getLowerBound()));
     for (CellCandidate next;
         neededCells.size() < maxCount && (next = takeCandidate(radius)) != null; ) {
       neededCells.putIfAbsent(next.label, next.getLowerBound());
@@ -212,7 +216,11 @@ final class LeafCoverage {
             homeLeafId,
             (leaf, lowerBound) -> {
               if (!isCovered(leaf, 0)) {
-                candidatesByLabel.computeIfAbsent(leaf.owner(), (long label) -> new CellCandidate(label, candidatesByLabel.size())).addLeaf(leaf.id(), lowerBound);
+                candidatesByLabel
+                    .computeIfAbsent(
+                        leaf.owner(),
+                        (long label) -> new CellCandidate(label, candidatesByLabel.size()))
+                    .addLeaf(leaf.id(), lowerBound);
               }
             });
     laterCandidates.addAll(candidatesByLabel.values());
