@@ -6,7 +6,6 @@ import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -150,15 +149,16 @@ final class SearchSender {
 
   /** Fetches a newer map at once if it routes this query differently, and otherwise rarely. */
   private void updateMap(long homeLabel, SearchReply reply, @Nullable String address) {
-    if (reply.mapVersion() <= map.getVersion()) {
-      return;
-    }
-    Placement placement = map.getPlacement(homeLabel);
     long nowNanos = scheduler.nanoTime();
-    if (reply.homeLabel() != homeLabel
-        || placement == null
-        || reply.homePlacementVersion() > placement.version()
-        || nowNanos >= nextBackgroundSyncNanos) {
+    // Nodes hear of a cache set before their map has the version that publishes it.
+    boolean hasNewerCopies =
+        reply.homeLabel() == homeLabel
+            && reply.homePlacementVersion() > map.getCopiesVersion(homeLabel);
+    if (hasNewerCopies
+        || (reply.mapVersion() > map.getVersion()
+            && (reply.homeLabel() != homeLabel
+                || map.getPlacement(homeLabel) == null
+                || nowNanos >= nextBackgroundSyncNanos))) {
       nextBackgroundSyncNanos = nowNanos + BACKGROUND_SYNC_INTERVAL_NANOS;
       synchronizer.refresh(address);
     }

@@ -1,9 +1,10 @@
 package dev.coppice.planner;
 
 import dev.coppice.geometry.RoutingTree;
-import dev.coppice.planner.message.Operation;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Invariants;
@@ -55,11 +56,6 @@ public final class PlannerRunner {
     } else {
       task.accept(planner);
     }
-  }
-
-  /** As {@link Planner#findUrgentOrders}, but empty during a round; a later report gets them. */
-  public List<Operation> findUrgentOrders(long nodeId) {
-    return isRoundRunning ? List.of() : planner.findUrgentOrders(nodeId);
   }
 
   /**
@@ -133,6 +129,16 @@ public final class PlannerRunner {
     @Override
     public long findStripedNodeId(long label) {
       return map.findStripedNodeId(label);
+    }
+
+    @Override
+    public Collection<CacheSet> getCacheSets() {
+      return map.getCacheSets();
+    }
+
+    @Override
+    public boolean areCachesEnabled() {
+      return map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
     }
 
     @Override

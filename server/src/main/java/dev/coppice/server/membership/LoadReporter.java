@@ -13,7 +13,6 @@ import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.message.DepartureCursor;
 import dev.coppice.server.message.MembershipMessage.NodeReport;
-import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.message.MembershipMessage.ReportReply;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.QueryCoordinator;
@@ -194,10 +193,6 @@ public final class LoadReporter {
                 if (reply.health() != null) {
                   health.updateClusterHealth(reply.health());
                 }
-                reply
-                    .orders()
-                    .forEach(
-                        order -> context.sendToNode(context.nodeId(), new OperationOrder(order)));
               }
               if (!(outcome.reply() instanceof ReportReply reply) || reply.needsCompleteReport()) {
                 filter.requireCompleteReport();
