@@ -20,6 +20,12 @@ import java.util.Arrays;
  * <p>An earlier release reads new data as long as each {@link Added} component has its default.
  */
 public final class RecordCodec<T> {
+  /** Growing a new buffer for each log entry costs more than encoding the entry. */
+  private static final ThreadLocal<ByteBuf> SCRATCH_BUFFER =
+      ThreadLocal.withInitial(Unpooled::buffer);
+
+  private static final int MAX_SCRATCH_BYTES = 256 << 10;
+
   private final Class<T> type;
   private final ValueCodec codec;
 
@@ -39,9 +45,15 @@ public final class RecordCodec<T> {
   }
 
   public byte[] encode(T value) {
-    ByteBuf output = Unpooled.buffer();
-    write(value, output);
-    return ByteBufUtil.getBytes(output);
+    ByteBuf output = SCRATCH_BUFFER.get().clear();
+    try {
+      write(value, output);
+      return ByteBufUtil.getBytes(output);
+    } finally {
+      if (output.capacity() > MAX_SCRATCH_BYTES) {
+        SCRATCH_BUFFER.remove();
+      }
+    }
   }
 
   /**

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class MovingPoints {
   private static final long CLASSIFICATION_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long MAX_CLASSIFICATION_DELAY_NANOS = MILLISECONDS.toNanos(500);
-  private static final long MAX_COMPACTION_DELAY_NANOS = MILLISECONDS.toNanos(3500);
+  private static final long MAX_COMPACTION_DELAY_NANOS = MILLISECONDS.toNanos(2000);
 
   private enum Stage {
     CLASSIFYING,
@@ -101,7 +101,7 @@ public final class MovingPoints {
     isSelectionInUse = true;
     // A merge from before the handoff replaces segments, which then need classifying again.
     boolean areSegmentsFinal = !store.isLargeRewriteRunning();
-    runTask(Workers.Lane.PLANNING, current::precomputeRows, () -> onClassified(areSegmentsFinal));
+    runTask(current::precomputeRows, () -> onClassified(areSegmentsFinal));
   }
 
   private void onClassified(boolean areSegmentsFinal) {
@@ -127,7 +127,6 @@ public final class MovingPoints {
     }
     stage = Stage.COMPACTING;
     runTask(
-        Workers.Lane.BACKGROUND,
         task,
         () -> {
           stage = Stage.PREPARED;
@@ -138,11 +137,11 @@ public final class MovingPoints {
   }
 
   /** Runs {@code onEnded} even if {@code task} fails. A full disk is left to later maintenance. */
-  private void runTask(Workers.Lane lane, Runnable task, Runnable onEnded) {
+  private void runTask(Runnable task, Runnable onEnded) {
     context
         .workers()
         .submit(
-            lane,
+            Workers.Lane.HANDOFF,
             () -> {
               try {
                 task.run();

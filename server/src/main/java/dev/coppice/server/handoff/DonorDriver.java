@@ -68,7 +68,7 @@ final class DonorDriver {
   private static final long PACED_CHUNK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   /** The interval shrinks so that a copy of the whole donor would take at most this long. */
-  private static final long MAX_PACED_COPY_NANOS = SECONDS.toNanos(6);
+  private static final long MAX_PACED_COPY_NANOS = SECONDS.toNanos(4);
 
   /** The chunks by which a ready replica of the recipient may lag. */
   private static final int MAX_READY_LAG_CHUNK_COUNT = 3;
@@ -102,6 +102,7 @@ final class DonorDriver {
   /** The size of the payloads in the last chunk of the tail. */
   private long tailPayloadBytes;
 
+  private long copyEndNanos;
   private long freezeStartNanos;
   private boolean isFreezeProposed;
   private boolean isFrozen;
@@ -118,6 +119,7 @@ final class DonorDriver {
     chunkBytes = Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes());
     maxChangeCount = PointChanges.getMaxCount(chunkBytes, cell.getCollection().dimension());
     startNanos = context.nanoTime();
+    copyEndNanos = startNanos;
     freezeStartNanos = startNanos;
   }
 
@@ -251,6 +253,7 @@ final class DonorDriver {
             chunkBytes,
             chunks -> {
               if (chunks.isEmpty()) {
+                copyEndNanos = context.nanoTime();
                 pipeline.whenPendingBelow(1, this::waitForWarmUp);
               } else {
                 sendChunks(chunks, MAX_PENDING_CHUNK_COUNT, continueCopy);
@@ -412,13 +415,14 @@ final class DonorDriver {
   private void endHandoff(CellCommand command) {
     stop();
     LOGGER.info(
-        "Handoff from cell {} to cell {}: {} after {} chunks and {} ms, {} ms of them since the"
-            + " freeze",
+        "Handoff from cell {} to cell {}: {} after {} chunks and {} ms, {} ms of them for the"
+            + " copy and {} ms since the freeze",
         cell.getLabel(),
         recipientLabel,
         command.getClass().getSimpleName(),
         chunkCount,
         NANOSECONDS.toMillis(context.nanoTime() - startNanos),
+        NANOSECONDS.toMillis(copyEndNanos - startNanos),
         isFrozen ? NANOSECONDS.toMillis(context.nanoTime() - freezeStartNanos) : 0);
     replica.propose(command.encode(), _ -> onEnded.run());
   }

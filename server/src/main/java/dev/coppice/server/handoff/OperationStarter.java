@@ -160,7 +160,7 @@ final class OperationStarter {
       int maxCellSize = context.getSettings().maxCellSize();
       long pointCount = cell.getPoints().getRowCount();
       planInBackground(
-          Workers.Lane.PLANNING,
+          Workers.Lane.HANDOFF,
           (sample, random) ->
               SplitPlanner.planSizeSplit(
                   sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
@@ -191,7 +191,6 @@ final class OperationStarter {
                 this::endOperation));
   }
 
-  /** Only a split for size is urgent enough to compete with queries at their priority. */
   private <T> void planInBackground(
       Workers.Lane lane,
       BiFunction<CellSample, RandomGenerator, Optional<T>> plan,

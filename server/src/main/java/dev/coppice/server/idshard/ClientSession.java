@@ -19,7 +19,10 @@ public final class ClientSession {
   public long minOpenSequence;
   long lastUseMillis;
 
-  /** The node's shards share the client id, and this session is the one that is charged for it. */
+  /** The interned client id, which the node's shards share. */
+  String sharedClientId = "";
+
+  /** This session is the one that is charged for {@link #sharedClientId}. */
   boolean ownsClientId;
 
   /** The sequence and the content hash of each request. */

@@ -196,9 +196,11 @@ public final class SessionTable {
 
   @SuppressWarnings("ReferenceEquality") // It tells whether another table holds the string.
   private void putSession(String clientId, ClientSession session, boolean isNew) {
-    String sharedId = clientId.intern();
-    session.ownsClientId |= isNew && sharedId == clientId;
-    sessions.put(sharedId, session);
+    if (isNew) {
+      session.sharedClientId = clientId.intern();
+      session.ownsClientId = session.sharedClientId == clientId;
+    }
+    sessions.put(session.sharedClientId, session);
     heapBytes += session.estimateHeapBytes(clientId);
   }
 

@@ -12,7 +12,10 @@ public final class ProcessPriority {
    * Against a busy thread of normal priority this gets about 10% of a core. A larger share lets two
    * segment builds saturate a node at 70% load (journal/jit-and-gc.md).
    */
-  private static final int LOW_PRIORITY_NICE_VALUE = 10;
+  static final int LOW_PRIORITY_NICE_VALUE = 10;
+
+  /** Against a busy thread of normal priority this gets about 25% of a core. */
+  static final int HANDOFF_NICE_VALUE = 5;
 
   /**
    * With both compilers running, the event loop keeps 70% of a core. A failure, like any other rare
@@ -42,7 +45,7 @@ public final class ProcessPriority {
     }
   }
 
-  static void lowerCurrentThread() {
-    Linux.setNiceValue(Linux.CURRENT_THREAD, LOW_PRIORITY_NICE_VALUE);
+  static void lowerCurrentThread(int niceValue) {
+    Linux.setNiceValue(Linux.CURRENT_THREAD, niceValue);
   }
 }

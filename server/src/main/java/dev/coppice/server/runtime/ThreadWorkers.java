@@ -27,6 +27,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService backgroundPool;
   private final ExecutorService copyPool;
   private final ExecutorService planningPool;
+  private final ExecutorService handoffPool;
   private final ExecutorService prefetchPool;
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -51,18 +52,19 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     prefetchPool =
         Executors.newFixedThreadPool(
             getParallelism(Lane.PREFETCH), createThreadFactory("prefetch-"));
-    backgroundPool = createLowPriorityPool(getParallelism(Lane.BACKGROUND), "background-");
-    planningPool = createLowPriorityPool(getParallelism(Lane.PLANNING), "planning-");
+    backgroundPool = createLowPriorityPool(getParallelism(Lane.BACKGROUND), "background-", ProcessPriority.LOW_PRIORITY_NICE_VALUE);
+    planningPool = createLowPriorityPool(getParallelism(Lane.PLANNING), "planning-", ProcessPriority.LOW_PRIORITY_NICE_VALUE);
+    handoffPool = createLowPriorityPool(getParallelism(Lane.HANDOFF), "handoff-", ProcessPriority.HANDOFF_NICE_VALUE);
   }
 
-  private static ExecutorService createLowPriorityPool(int threadCount, String namePrefix) {
+  private static ExecutorService createLowPriorityPool(int threadCount, String namePrefix, int niceValue) {
     ThreadFactory threads = createThreadFactory(namePrefix);
     return Executors.newFixedThreadPool(
         threadCount,
         task ->
             threads.newThread(
                 () -> {
-                  ProcessPriority.lowerCurrentThread();
+                  ProcessPriority.lowerCurrentThread(niceValue);
                   task.run();
                 }));
   }
@@ -87,6 +89,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
           case PLANNING -> planningPool;
+          case HANDOFF -> handoffPool;
           case PREFETCH -> prefetchPool;
         };
     executeUnlessClosed(
@@ -121,7 +124,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public int getParallelism(Lane lane) {
     return switch (lane) {
-      case SCAN -> coreCount;
+      case SCAN, HANDOFF -> coreCount;
       case LOG -> 1;
       case COPY, PLANNING -> 4;
       case PREFETCH -> 16;
@@ -159,7 +162,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    List.of(scanPool, logThread, backgroundPool, copyPool, planningPool, prefetchPool)
+    List.of(scanPool, logThread, backgroundPool, copyPool, planningPool, handoffPool, prefetchPool)
         .forEach(ExecutorService::close);
   }
 }

@@ -166,7 +166,7 @@ public final class StoreMaintainer {
     context
         .workers()
         .submit(
-            Workers.Lane.BACKGROUND,
+            copy.getMachine().isStaging() ? Workers.Lane.HANDOFF : Workers.Lane.BACKGROUND,
             () -> tryRun(task),
             failure -> {
               runningCount--;
