@@ -52,12 +52,21 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     prefetchPool =
         Executors.newFixedThreadPool(
             getParallelism(Lane.PREFETCH), createThreadFactory("prefetch-"));
-    backgroundPool = createLowPriorityPool(getParallelism(Lane.BACKGROUND), "background-", ProcessPriority.LOW_PRIORITY_NICE_VALUE);
-    planningPool = createLowPriorityPool(getParallelism(Lane.PLANNING), "planning-", ProcessPriority.LOW_PRIORITY_NICE_VALUE);
-    handoffPool = createLowPriorityPool(getParallelism(Lane.HANDOFF), "handoff-", ProcessPriority.HANDOFF_NICE_VALUE);
+    backgroundPool =
+        createLowPriorityPool(
+            getParallelism(Lane.BACKGROUND),
+            "background-",
+            ProcessPriority.LOW_PRIORITY_NICE_VALUE);
+    planningPool =
+        createLowPriorityPool(
+            getParallelism(Lane.PLANNING), "planning-", ProcessPriority.LOW_PRIORITY_NICE_VALUE);
+    handoffPool =
+        createLowPriorityPool(
+            getParallelism(Lane.HANDOFF), "handoff-", ProcessPriority.HANDOFF_NICE_VALUE);
   }
 
-  private static ExecutorService createLowPriorityPool(int threadCount, String namePrefix, int niceValue) {
+  private static ExecutorService createLowPriorityPool(
+      int threadCount, String namePrefix, int niceValue) {
     ThreadFactory threads = createThreadFactory(namePrefix);
     return Executors.newFixedThreadPool(
         threadCount,
