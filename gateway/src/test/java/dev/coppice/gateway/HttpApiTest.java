@@ -450,14 +450,29 @@ class HttpApiTest {
   @Test
   void describesExactlyItsRoutesInOpenApi() throws IOException {
     JsonNode paths = call("GET /openapi.json", "").getJson().get("paths");
-    assertThat(paths.size()).isEqualTo(Route.values().length);
+    var expected = new ArrayList<String>();
     for (Route route : Route.values()) {
       String method = route.getMethodName().toLowerCase(Locale.ROOT);
-      JsonNode path = paths.path(route.getPathTemplate());
-      assertThat(path.propertyNames()).as(route.name()).containsExactly(method);
+      String path = route.getPathTemplate();
+      expected.add(method + " " + path);
+      if (route.isDataRequest()) {
+        expected.add(method + " " + path.replace("/v1", "/v1/collections/{name}"));
+      }
       // Only an operation that needs no token overrides the global security requirement.
-      assertThat(path.get(method).has("security")).isEqualTo(route.getRequiredRole() == null);
+      assertThat(paths.path(path).get(method).has("security"))
+          .isEqualTo(route.getRequiredRole() == null);
     }
+    assertThat(
+            paths.propertyNames().stream()
+                .flatMap(
+                    path ->
+                        paths.get(path).propertyNames().stream()
+                            .filter(key -> !key.equals("parameters"))
+                            .map(method -> method + " " + path)))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(paths.findValuesAsString("operationId"))
+        .hasSameSizeAs(expected)
+        .doesNotHaveDuplicates();
   }
 
   /** Sends {@code body} with its single quotes replaced by double quotes. */

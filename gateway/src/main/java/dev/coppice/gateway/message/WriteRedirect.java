@@ -25,10 +25,6 @@ public record WriteRedirect(String token, int attempt, String path) {
   private static final String ATTEMPT_PARAMETER = "attempt";
   private static final String PATH_PARAMETER = "path";
 
-  public static WriteRedirect create(String token, int attempt, Route route) {
-    return new WriteRedirect(token, attempt, route.getPathTemplate());
-  }
-
   /** Returns null unless the query of {@code target} is one that {@link #formatLocation} gives. */
   static @Nullable WriteRedirect parse(QueryStringDecoder target) {
     try {

@@ -2,6 +2,7 @@ package dev.coppice.server.lookup;
 
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage;
@@ -128,7 +129,7 @@ final class PointGetter {
         .rpc()
         .call(
             address,
-            request.getMessage(),
+            request.addRoute((ClientMessage) request.getMessage()),
             IntentBarrier.TIMEOUT_NANOS,
             reply -> {
               boolean isFinal =
