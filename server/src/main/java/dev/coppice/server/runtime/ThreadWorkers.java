@@ -63,7 +63,10 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   private ExecutorService createLowPriorityPool(Lane lane, String namePrefix) {
-    int niceValue = lane == Lane.HANDOFF ? ProcessPriority.HANDOFF_NICE_VALUE : ProcessPriority.LOW_PRIORITY_NICE_VALUE;
+    int niceValue =
+        lane == Lane.HANDOFF
+            ? ProcessPriority.HANDOFF_NICE_VALUE
+            : ProcessPriority.LOW_PRIORITY_NICE_VALUE;
     ThreadFactory threads = createThreadFactory(namePrefix);
     return Executors.newFixedThreadPool(
         getParallelism(lane),
@@ -169,7 +172,15 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    List.of(scanPool, longScanPool, logThread, backgroundPool, copyPool, planningPool, handoffPool, prefetchPool)
+    List.of(
+            scanPool,
+            longScanPool,
+            logThread,
+            backgroundPool,
+            copyPool,
+            planningPool,
+            handoffPool,
+            prefetchPool)
         .forEach(ExecutorService::close);
   }
 }
