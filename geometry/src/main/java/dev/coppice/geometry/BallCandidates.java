@@ -13,7 +13,7 @@ final class BallCandidates {
   private static final int BISECTOR_COUNT = 4;
 
   /** One estimate by row costs about as much as this many in a block. */
-  private static final int ROW_COST = 3;
+  static final int ROW_COST = 3;
 
   private int[] balls = new int[16];
   private double[] estimates = new double[16];
@@ -44,6 +44,13 @@ final class BallCandidates {
    */
   int getEndBall() {
     return endBall;
+  }
+
+  /** Returns a squared distance beyond which this list accepts no ball of {@code block}. */
+  double computeMaxSquaredDistance(BallChain chain, int block, double radius) {
+    double reach = chain.getMaxRadius(block) + radius;
+    double limit = chain.computeUpperBound(reach * reach);
+    return block * BallChain.BLOCK_SIZE < firstLimitedBall ? limit : Math.min(limit, maxEstimate);
   }
 
   /** Offers {@code blockSize} balls from {@code start} on. */

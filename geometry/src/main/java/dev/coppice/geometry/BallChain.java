@@ -1,5 +1,7 @@
 package dev.coppice.geometry;
 
+import static java.util.Objects.requireNonNull;
+import java.util.ServiceLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,10 +23,24 @@ final class BallChain {
   /** A shorter block is scanned by row, which saves the entry and exit of a loop per column. */
   static final int MIN_TABLE_SIZE = DistanceEstimator.IS_VECTORIZED ? 64 : 24;
 
+  private static final CenterFilter.@Nullable Factory FILTER_FACTORY =
+      DistanceEstimator.IS_VECTORIZED
+          ? ServiceLoader.load(CenterFilter.Factory.class, BallChain.class.getClassLoader()).findFirst().orElse(null)
+          : null;
+
+  static final boolean HAS_FILTERS = FILTER_FACTORY != null;
+
+  /** The structures of one block of balls. Each is built when a scan first needs it. */
+  private static final class Block {
+    double maxRadius;
+    @Nullable DistanceEstimator table;
+    @Nullable CenterFilter filter;
+  }
+
   private final int dimension;
   private final double relativeError;
   private final List<TreeEntry> children = new ArrayList<>();
-  private final List<DistanceEstimator> tables = new ArrayList<>();
+  private final List<Block> blocks = new ArrayList<>();
   private float[][] centerRows = {};
   private int[] centerOffsets = {};
   private int[] groupStarts = {};
@@ -58,8 +74,14 @@ final class BallChain {
     if (getBallCount() == oldCount) {
       return false;
     }
-    if (tables.size() > oldCount / BLOCK_SIZE) {
-      tables.removeLast();
+    if (blocks.size() > oldCount / BLOCK_SIZE) {
+      blocks.removeLast();
+    }
+    for (int ball = blocks.size() * BLOCK_SIZE; ball < getBallCount(); ball++) {
+      if (ball % BLOCK_SIZE == 0) {
+        blocks.add(new Block());
+      }
+      blocks.getLast().maxRadius = Math.max(blocks.getLast().maxRadius, radii[ball]);
     }
     return true;
   }
@@ -133,20 +155,24 @@ final class BallChain {
 
   /** Returns the estimator for the centers from {@code block * BLOCK_SIZE} on. */
   DistanceEstimator getTable(int block) {
-    while (tables.size() <= block) {
-      tables.add(createTable(tables.size() * BLOCK_SIZE));
+    Block state = blocks.get(block);
+    if (state.table == null) {
+      state.table = new CenterTable(dimension, copyCenters(block)).createEstimator();
     }
-    return tables.get(block);
+    return state.table;
   }
 
-  double findMaxRadius(int startBall, int endBall) {
-    double maxRadius = 0;
-    for (int ball = startBall; ball < endBall; ball++) {
-      if (radii[ball] > maxRadius) {
-        maxRadius = radii[ball];
-      }
+  /** Requires {@link #HAS_FILTERS}. */
+  CenterFilter getFilter(int block) {
+    Block state = blocks.get(block);
+    if (state.filter == null) {
+      state.filter = requireNonNull(FILTER_FACTORY).createFilter(copyCenters(block), dimension);
     }
-    return maxRadius;
+    return state.filter;
+  }
+
+  double getMaxRadius(int block) {
+    return blocks.get(block).maxRadius;
   }
 
   /** Returns false only if the ball is farther than {@code distance} from the estimate's vector. */
@@ -180,12 +206,13 @@ final class BallChain {
     return estimate * (1 + relativeError);
   }
 
-  private DistanceEstimator createTable(int start) {
+  private float[] copyCenters(int block) {
+    int start = block * BLOCK_SIZE;
     float[] rows = new float[Math.min(BLOCK_SIZE, getBallCount() - start) * dimension];
     for (int ball = start, offset = 0; offset < rows.length; ball++, offset += dimension) {
       System.arraycopy(centerRows[ball], centerOffsets[ball], rows, offset, dimension);
     }
-    return new CenterTable(dimension, rows).createEstimator();
+    return rows;
   }
 
   private void ensureCapacity(int ballCount) {

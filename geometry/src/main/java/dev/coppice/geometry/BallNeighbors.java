@@ -23,7 +23,7 @@ final class BallNeighbors {
   /**
    * A list has at most one in this many balls of the chain; a scan evaluates more of them faster.
    */
-  private static final int MIN_BALLS_PER_ENTRY = 4;
+  private static final int MIN_BALLS_PER_ENTRY = BallChain.HAS_FILTERS ? 16 : 4;
 
   /**
    * The lists that one scan of the chain creates. Memory bandwidth limits a scan for one list, and
@@ -121,8 +121,7 @@ final class BallNeighbors {
   }
 
   private void scanBlock(List<ListBuilder> builders, float[][] centers, int start) {
-    double maxRadius =
-        chain.findMaxRadius(start, Math.min(start + BallChain.BLOCK_SIZE, chain.getBallCount()));
+    double maxRadius = chain.getMaxRadius(start / BallChain.BLOCK_SIZE);
     double[] limits = new double[builders.size()];
     Arrays.setAll(limits, index -> builders.get(index).computeMaxSquaredDistance(start, maxRadius));
     chain
@@ -134,7 +133,8 @@ final class BallNeighbors {
   private final class ListBuilder {
     final int anchor;
     final int groupEnd;
-    private final double minReach;
+    private double minReach;
+    private boolean isTruncated;
     final float[] center;
     private final LongArrayList entries = new LongArrayList();
 
@@ -169,7 +169,7 @@ final class BallNeighbors {
       if (gap <= reach) {
         int gapBits = Float.floatToRawIntBits(Math.max(0, Math.nextDown((float) gap)));
         entries.add((long) gapBits << Integer.SIZE | ball);
-        if (entries.size() >= trimLength && reach > minReach) {
+        if (entries.size() >= trimLength && (reach > minReach || entries.size() > getMaxLength())) {
           trimEntries();
           trimLength = 2 * entries.size();
         }
@@ -178,6 +178,12 @@ final class BallNeighbors {
 
     private void trimEntries() {
       Arrays.sort(entries.elements(), 0, entries.size());
+      if (entries.size() > getMaxLength()) {
+        // The scan of the remaining balls then collects only those that can stay in the list.
+        double maxReach = getGap(entries.getLong(getMaxLength()));
+        isTruncated |= maxReach < minReach;
+        minReach = Math.min(minReach, maxReach);
+      }
       if (entries.size() > MIN_LIST_LENGTH) {
         reach = Math.max(minReach, getGap(entries.getLong(MIN_LIST_LENGTH - 1)));
         while (getGap(entries.topLong()) > reach) {
@@ -189,11 +195,15 @@ final class BallNeighbors {
     NeighborList build() {
       trimEntries();
       long[] sorted = entries.toLongArray();
-      int maxLength = chain.getBallCount() / MIN_BALLS_PER_ENTRY;
+      int maxLength = getMaxLength();
       return sorted.length <= maxLength
-          ? new NeighborList(reach, false, sorted)
+          ? new NeighborList(reach, isTruncated, sorted)
           : new NeighborList(getGap(sorted[maxLength]), true, Arrays.copyOf(sorted, maxLength));
     }
+  }
+
+  private int getMaxLength() {
+    return chain.getBallCount() / MIN_BALLS_PER_ENTRY;
   }
 
   private static float getGap(long entry) {

@@ -1,5 +1,6 @@
 package dev.coppice.geometry;
 
+import java.util.BitSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,11 @@ final class BallRouter implements Router {
   private @Nullable BallSketches sketches;
   private @Nullable BallNeighbors neighbors;
 
-  /** The estimates for each block; those before {@link #estimatedBlockCount} are current. */
+  /** The estimates for each block; those in {@link #estimatedBlocks} are current. */
   private double[][] estimates = {};
 
-  private int estimatedBlockCount;
+  private final BitSet estimatedBlocks = new BitSet();
+  private int[] filteredIndexes = {};
   private long queryNumber;
   private int anchor;
   private double anchorEstimate;
@@ -55,7 +57,7 @@ final class BallRouter implements Router {
   private BallCandidates findCandidates(Traversal traversal, double radius) {
     startQuery(traversal);
     if (anchor != BallSketches.NOT_FOUND
-        && estimatedBlockCount == 0
+        && estimatedBlocks.isEmpty()
         && chain.getBallCount() >= MIN_INDEXED_BALL_COUNT
         && chain.computeDistanceToExterior(anchor, anchorEstimate) > radius) {
       neighbors = neighbors == null ? new BallNeighbors(chain) : neighbors;
@@ -74,23 +76,45 @@ final class BallRouter implements Router {
     }
     for (int start = 0; start < candidates.getEndBall(); start += BallChain.BLOCK_SIZE) {
       int blockSize = Math.min(BallChain.BLOCK_SIZE, chain.getBallCount() - start);
-      double[] blockEstimates =
-          getEstimates(traversal.getQuery(), start / BallChain.BLOCK_SIZE, blockSize);
-      candidates.offerBlock(chain, start, blockEstimates, blockSize, radius);
+      int block = start / BallChain.BLOCK_SIZE;
+      if (!tryFilterBlock(traversal, block, blockSize, radius)) {
+        candidates.offerBlock(chain, start, getEstimates(traversal.getQuery(), block, blockSize), blockSize, radius);
+      }
     }
     return candidates;
   }
 
+  /** Offers the balls that the block's filter leaves, or returns false if its table is faster. */
+  private boolean tryFilterBlock(Traversal traversal, int block, int blockSize, double radius) {
+    if (!BallChain.HAS_FILTERS || chain.getBallCount() < MIN_INDEXED_BALL_COUNT || blockSize < BallChain.MIN_TABLE_SIZE || estimatedBlocks.get(block)) {
+      return false;
+    }
+    if (filteredIndexes.length == 0) {
+      filteredIndexes = new int[BallChain.BLOCK_SIZE];
+    }
+    BallCandidates candidates = traversal.getCandidates();
+    float[] query = traversal.getQuery();
+    int count = chain.getFilter(block).findCenters(query, candidates.computeMaxSquaredDistance(chain, block, radius), filteredIndexes);
+    if (BallCandidates.ROW_COST * count > blockSize) {
+      return false;
+    }
+    for (int index = 0; index < count; index++) {
+      int ball = block * BallChain.BLOCK_SIZE + filteredIndexes[index];
+      candidates.offer(chain, ball, chain.estimateSquaredDistance(ball, query), radius);
+    }
+    return true;
+  }
+
   private double[] getEstimates(float[] query, int block, int blockSize) {
-    if (block == estimatedBlockCount) {
-      if (block == estimates.length) {
+    if (!estimatedBlocks.get(block)) {
+      if (block >= estimates.length) {
         estimates = Arrays.copyOf(estimates, block + 1);
-        estimates[block] = new double[blockSize];
-      } else if (estimates[block].length < blockSize) {
+      }
+      if (estimates[block] == null || estimates[block].length < blockSize) {
         estimates[block] = new double[blockSize];
       }
       chain.estimateBlock(block, query, estimates[block]);
-      estimatedBlockCount++;
+      estimatedBlocks.set(block);
     }
     return estimates[block];
   }
@@ -101,7 +125,7 @@ final class BallRouter implements Router {
       return;
     }
     queryNumber = traversal.getQueryNumber();
-    estimatedBlockCount = 0;
+    estimatedBlocks.clear();
     anchor = BallSketches.NOT_FOUND;
     int likelyBall = chain.findBallAbove(traversal.getLikelyLeaf());
     if (likelyBall >= 0) {

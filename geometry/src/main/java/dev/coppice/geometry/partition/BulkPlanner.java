@@ -27,6 +27,12 @@ public final class BulkPlanner {
   /** Resolves a few thousand clusters, however few cells there are. */
   private static final int MIN_SAMPLE_SIZE = 100_000;
 
+  /** Above that, one row in this many gives a cluster of a few hundred points its own ball. */
+  private static final int ROWS_PER_SAMPLED_ROW = 20;
+
+  /** Where that rule ends, because planning takes minutes. */
+  private static final int MAX_PROPORTIONAL_SAMPLE_SIZE = 500_000;
+
   /** Resolves 60,000 clusters of unequal sizes. */
   private static final int MAX_SAMPLE_SIZE = 4_000_000;
 
@@ -47,7 +53,7 @@ public final class BulkPlanner {
   /** Returns the number of rows to sample, which is at most {@code totalCount}. */
   public static int getSampleSize(long totalCount, int targetCellSize) {
     checkTargetCellSize(targetCellSize);
-    double size = (double) totalCount / targetCellSize * SAMPLE_SIZE_PER_CELL;
+    double size = Math.max((double) totalCount / targetCellSize * SAMPLE_SIZE_PER_CELL, Math.min((double) totalCount / ROWS_PER_SAMPLED_ROW, MAX_PROPORTIONAL_SAMPLE_SIZE));
     return (int) Math.min(totalCount, Math.clamp((long) size, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE));
   }
 
