@@ -1,10 +1,11 @@
 package dev.coppice.geometry;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ServiceLoader;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,9 @@ final class BallChain {
 
   private static final CenterFilter.@Nullable Factory FILTER_FACTORY =
       DistanceEstimator.IS_VECTORIZED
-          ? ServiceLoader.load(CenterFilter.Factory.class, BallChain.class.getClassLoader()).findFirst().orElse(null)
+          ? ServiceLoader.load(CenterFilter.Factory.class, BallChain.class.getClassLoader())
+              .findFirst()
+              .orElse(null)
           : null;
 
   static final boolean HAS_FILTERS = FILTER_FACTORY != null;

@@ -1,7 +1,7 @@
 package dev.coppice.geometry;
 
-import java.util.BitSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +78,8 @@ final class BallRouter implements Router {
       int blockSize = Math.min(BallChain.BLOCK_SIZE, chain.getBallCount() - start);
       int block = start / BallChain.BLOCK_SIZE;
       if (!tryFilterBlock(traversal, block, blockSize, radius)) {
-        candidates.offerBlock(chain, start, getEstimates(traversal.getQuery(), block, blockSize), blockSize, radius);
+        candidates.offerBlock(
+            chain, start, getEstimates(traversal.getQuery(), block, blockSize), blockSize, radius);
       }
     }
     return candidates;
@@ -86,7 +87,10 @@ final class BallRouter implements Router {
 
   /** Offers the balls that the block's filter leaves, or returns false if its table is faster. */
   private boolean tryFilterBlock(Traversal traversal, int block, int blockSize, double radius) {
-    if (!BallChain.HAS_FILTERS || chain.getBallCount() < MIN_INDEXED_BALL_COUNT || blockSize < BallChain.MIN_TABLE_SIZE || estimatedBlocks.get(block)) {
+    if (!BallChain.HAS_FILTERS
+        || chain.getBallCount() < MIN_INDEXED_BALL_COUNT
+        || blockSize < BallChain.MIN_TABLE_SIZE
+        || estimatedBlocks.get(block)) {
       return false;
     }
     if (filteredIndexes.length == 0) {
@@ -94,7 +98,11 @@ final class BallRouter implements Router {
     }
     BallCandidates candidates = traversal.getCandidates();
     float[] query = traversal.getQuery();
-    int count = chain.getFilter(block).findCenters(query, candidates.computeMaxSquaredDistance(chain, block, radius), filteredIndexes);
+    int count =
+        chain
+            .getFilter(block)
+            .findCenters(
+                query, candidates.computeMaxSquaredDistance(chain, block, radius), filteredIndexes);
     if (BallCandidates.ROW_COST * count > blockSize) {
       return false;
     }

@@ -1,6 +1,5 @@
 package dev.coppice.bench.data;
 
-import java.util.IdentityHashMap;
 import dev.coppice.geometry.DistanceEstimator;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -169,7 +169,11 @@ final class TreeBenchmark {
                 / (double) queries.size(),
             measureMicroseconds(
                 query -> {
-                  tree.findLeaves(query.center(), query.radius() * query.radius(), homeLeafIds.getOrDefault(query, TreeNode.ROOT_ID), (_, _) -> {});
+                  tree.findLeaves(
+                      query.center(),
+                      query.radius() * query.radius(),
+                      homeLeafIds.getOrDefault(query, TreeNode.ROOT_ID),
+                      (_, _) -> {});
                 }),
             measureMicroseconds(query -> tree.findLikelyLeaf(query.center())),
             measureWrites(tree));

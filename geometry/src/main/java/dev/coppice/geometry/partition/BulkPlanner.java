@@ -53,7 +53,10 @@ public final class BulkPlanner {
   /** Returns the number of rows to sample, which is at most {@code totalCount}. */
   public static int getSampleSize(long totalCount, int targetCellSize) {
     checkTargetCellSize(targetCellSize);
-    double size = Math.max((double) totalCount / targetCellSize * SAMPLE_SIZE_PER_CELL, Math.min((double) totalCount / ROWS_PER_SAMPLED_ROW, MAX_PROPORTIONAL_SAMPLE_SIZE));
+    double size =
+        Math.max(
+            (double) totalCount / targetCellSize * SAMPLE_SIZE_PER_CELL,
+            Math.min((double) totalCount / ROWS_PER_SAMPLED_ROW, MAX_PROPORTIONAL_SAMPLE_SIZE));
     return (int) Math.min(totalCount, Math.clamp((long) size, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE));
   }
 

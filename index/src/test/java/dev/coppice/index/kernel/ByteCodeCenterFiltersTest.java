@@ -20,11 +20,19 @@ class ByteCodeCenterFiltersTest {
 
   @Test
   void isTheServiceOfTheRoutingTree() {
-    assertThat(ServiceLoader.load(CenterFilter.Factory.class)).singleElement().isInstanceOf(ByteCodeCenterFilters.class);
+    assertThat(ServiceLoader.load(CenterFilter.Factory.class))
+        .singleElement()
+        .isInstanceOf(ByteCodeCenterFilters.class);
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 1, 0, true", "20, 1e-30, 0, true", "20, 1e30, 0, true", "20, 1, 1e5, true", "20, 1, 0, false"})
+  @CsvSource({
+    "3, 1, 0, true",
+    "20, 1e-30, 0, true",
+    "20, 1e30, 0, true",
+    "20, 1, 1e5, true",
+    "20, 1, 0, false"
+  })
   void routingMissesNoLeaf(int dimension, double scale, double offset, boolean isCover) {
     var random = new SplittableRandom(dimension);
     float[] centers = new float[BALL_COUNT * dimension];
@@ -33,7 +41,9 @@ class ByteCodeCenterFiltersTest {
     }
     double deviation = 0.1 * scale;
     double spread = deviation * Math.sqrt(dimension);
-    var balls = new Division.Balls(centers, random.doubles(BALL_COUNT, spread, 8 * spread).toArray(), isCover);
+    var balls =
+        new Division.Balls(
+            centers, random.doubles(BALL_COUNT, spread, 8 * spread).toArray(), isCover);
     RoutingTree tree = RoutingTree.create(dimension, List.of(new TreeNode(0, 1, 1, balls, 1)));
     for (int trial = 0; trial < 500; trial++) {
       float[] query = balls.copyCenter(random.nextInt(BALL_COUNT));
@@ -45,7 +55,11 @@ class ByteCodeCenterFiltersTest {
       }
       var leafIds = new LongOpenHashSet();
 
-      tree.findLeaves(query, Distance.computeSquaredDistance(query, point), findLeafId(balls, query), (leaf, _) -> leafIds.add(leaf.id()));
+      tree.findLeaves(
+          query,
+          Distance.computeSquaredDistance(query, point),
+          findLeafId(balls, query),
+          (leaf, _) -> leafIds.add(leaf.id()));
 
       assertThat(leafIds.contains(findLeafId(balls, point))).isTrue();
       assertThat(tree.findLeaf(point).id()).isEqualTo(findLeafId(balls, point));
@@ -56,7 +70,8 @@ class ByteCodeCenterFiltersTest {
     int chosenBall = BALL_COUNT;
     double minimum = Double.POSITIVE_INFINITY;
     for (int ball = 0; ball < BALL_COUNT && (balls.isCover() || chosenBall == BALL_COUNT); ball++) {
-      double distance = Distance.computeSquaredDistance(vector, balls.centers(), ball * vector.length);
+      double distance =
+          Distance.computeSquaredDistance(vector, balls.centers(), ball * vector.length);
       if (distance < minimum && distance <= balls.radii()[ball] * balls.radii()[ball]) {
         chosenBall = ball;
         minimum = distance;
