@@ -45,46 +45,7 @@ public final class ConditionEvaluator {
   }
 
   private static LongPredicate compileField(Condition.OnField condition, FieldValues values) {
-    return switch (condition) {
-      case Condition.IsEmpty _ -> _ -> values.isEmpty();
-      case Condition.InRange range ->
-          compileKeys(values, key -> key >= range.minKey() && key <= range.maxKey());
-      case Condition.InKeys set ->
-          compileKeys(values, key -> Arrays.binarySearch(set.keys(), key) >= 0);
-      case Condition.InKeywords set ->
-          _ ->
-              values.getKeywords().stream()
-                  .anyMatch(keyword -> Collections.binarySearch(set.keywords(), keyword) >= 0);
-      case Condition.InCircle circle ->
-          compileLocations(values, new GeoCircle(circle.center(), circle.radiusMeters())::contains);
-      case Condition.InBox box -> compileLocations(values, box.box()::contains);
-    };
-  }
-
-  private static LongPredicate compileKeys(FieldValues values, LongPredicate keyPredicate) {
-    return _ -> {
-      for (int i = 0; i < values.getKeyCount(); i++) {
-        if (keyPredicate.test(values.getKey(i))) {
-          return true;
-        }
-      }
-      return false;
-    };
-  }
-
-  private static LongPredicate compileLocations(FieldValues values, Region region) {
-    return _ -> {
-      for (int i = 0; i + 1 < values.getKeyCount(); i += 2) {
-        if (region.contains(
-            SortKey.toDouble(values.getKey(i)), SortKey.toDouble(values.getKey(i + 1)))) {
-          return true;
-        }
-      }
-      return false;
-    };
-  }
-
-  private interface Region {
-    boolean contains(double latitude, double longitude);
+    ValueTest test = ValueTest.compile(condition);
+    return _ -> test.matches(values, 0, values.getEntryCount());
   }
 }

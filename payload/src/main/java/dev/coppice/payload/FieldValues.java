@@ -4,30 +4,47 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The values of one field in one payload. A {@link FieldReader} reuses the instance. */
+/**
+ * A list of values of one field. Its <em>entries</em> are keywords or {@link SortKey}s. A location
+ * takes two: latitude, then longitude.
+ */
 public final class FieldValues {
   private final List<String> keywords = new ArrayList<>();
   private long[] keys = new long[4];
   private int keyCount;
 
-  FieldValues() {}
-
   public boolean isEmpty() {
-    return keyCount == 0 && keywords.isEmpty();
+    return getEntryCount() == 0;
   }
 
-  /** Returns the values of a keyword field. */
+  public int getEntryCount() {
+    return keyCount + keywords.size();
+  }
+
+  /** Returns the entries of a keyword field. */
   public List<String> getKeywords() {
     return keywords;
   }
 
-  /** Returns the number of {@link SortKey}s. A location has two: latitude, then longitude. */
+  /** Returns the number of entries, unless they are keywords. */
   public int getKeyCount() {
     return keyCount;
   }
 
   public long getKey(int index) {
     return keys[index];
+  }
+
+  /** Returns a float or a coordinate. */
+  public double getDouble(int index) {
+    return SortKey.toDouble(keys[index]);
+  }
+
+  public void addAll(FieldValues other) {
+    keywords.addAll(other.keywords);
+    for (int index = 0; index < other.keyCount; index++) {
+      addKey(other.keys[index]);
+    }
   }
 
   void addKey(long key) {

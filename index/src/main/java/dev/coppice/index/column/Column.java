@@ -1,0 +1,59 @@
+package dev.coppice.index.column;
+
+import dev.coppice.payload.Field;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The values of one field in one segment, in two orders. The <em>leaves</em> list the rows by
+ * value, so a selective condition reads only its matches. The <em>codes</em> list the values by
+ * row, so a broad condition reads only the rows that a scan reaches. The bounds of each leaf and of
+ * each 64 rows are on the heap. Immutable; methods that read chunks take their buffers as
+ * arguments, and may throw {@link DamagedDataException}.
+ */
+public abstract sealed class Column permits SortedColumn, GeoColumn {
+  static final int LEAVES_PER_GROUP = 32;
+
+  final Chunks chunks;
+  final ColumnLayout layout;
+
+  Column(Chunks chunks, ColumnLayout layout) {
+    this.chunks = chunks;
+    this.layout = layout;
+  }
+
+  /** Opens the columns that follow each other in {@code chunks}. */
+  public static List<Column> openAll(Chunks chunks, int rowCount) {
+    var columns = new ArrayList<Column>();
+    for (int chunk = 0; chunk < chunks.getCount(); ) {
+      ColumnLayout layout = ColumnLayout.read(chunks, chunk, rowCount);
+      columns.add(layout.isGeo() ? new GeoColumn(chunks, layout) : new SortedColumn(chunks, layout));
+      chunk = layout.getEndChunk();
+    }
+    return columns;
+  }
+
+  public Field getField() {
+    return layout.field();
+  }
+
+  public int getEntryCount() {
+    return layout.entryCount();
+  }
+
+  /** Returns whether the column has codes, in which case no row has several entries. */
+  public boolean hasCodes() {
+    return layout.hasCodes();
+  }
+
+  /** Returns the rows of the entries from position {@code 64 * leaf}. */
+  public int[] readRows(int leaf, int[] target) {
+    return chunks.read(layout.getLeafChunk(leaf) + 2, target);
+  }
+
+  /** Reads the words of the keys of the entries from position {@code 64 * leaf}. */
+  public void readKeys(int leaf, int[] highWords, int[] lowWords) {
+    chunks.read(layout.getLeafChunk(leaf), highWords);
+    chunks.read(layout.getLeafChunk(leaf) + 1, lowWords);
+  }
+}

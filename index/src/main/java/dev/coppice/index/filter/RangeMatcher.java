@@ -1,0 +1,115 @@
+package dev.coppice.index.filter;
+
+import dev.coppice.index.column.Chunks;
+import dev.coppice.index.column.SortedColumn;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Matches the rows that have an entry in some ranges of positions of a sorted column. */
+final class RangeMatcher extends ColumnMatcher {
+  /** Up to this many comparisons of a chunk cost less than looking up each of its codes. */
+  private static final int MAX_COMPARED_RANGE_COUNT = 8;
+
+  private final SortedColumn column;
+
+  /** The start and the end of each range, ascending. */
+  private final int[] ranges;
+
+  private @Nullable BitSet positions;
+
+  /** Collects ranges of keys, which must ascend and may repeat. */
+  static final class Builder {
+    private final MatchContext context;
+    private final SortedColumn column;
+    private final IntArrayList ranges = new IntArrayList(2);
+    private int entryCount;
+
+    Builder(MatchContext context, SortedColumn column) {
+      this.context = context;
+      this.column = column;
+    }
+
+    Builder addKeys(long minKey, long maxKey) {
+      FilterBuffers buffers = context.buffers();
+      int lastEnd = ranges.isEmpty() ? 0 : ranges.topInt();
+      int start = Math.max(lastEnd, column.countKeysBelow(minKey, buffers.highWords, buffers.lowWords));
+      int end = column.countKeysUpTo(maxKey, buffers.highWords, buffers.lowWords);
+      if (start < end) {
+        if (start == lastEnd && !ranges.isEmpty()) {
+          ranges.popInt();
+        } else {
+          ranges.add(start);
+        }
+        ranges.add(end);
+        entryCount += end - start;
+      }
+      return this;
+    }
+
+    Matcher build() {
+      if (entryCount == 0) {
+        return Constant.NONE;
+      }
+      return column.hasCodes() && entryCount == context.view().rowCount() ? Constant.ALL : new RangeMatcher(this);
+    }
+  }
+
+  private RangeMatcher(Builder builder) {
+    super(builder.context, builder.column, builder.entryCount);
+    column = builder.column;
+    ranges = builder.ranges.toIntArray();
+  }
+
+  @Override
+  long testCodes(int word, long candidates) {
+    int minCode = column.getMinCode(word);
+    int maxCode = column.getMaxCode(word);
+    if (maxCode < ranges[0] || minCode >= ranges[ranges.length - 1]) {
+      return 0;
+    }
+    if (minCode >= ranges[0] && maxCode < ranges[1]) {
+      return candidates;
+    }
+    chargeChunks(1);
+    int[] codes = column.readCodes(word, buffers.lowWords);
+    if (ranges.length > 2 * MAX_COMPARED_RANGE_COUNT) {
+      return lookUpCodes(codes, candidates);
+    }
+    long matches = 0;
+    for (int index = 0; index < ranges.length; index += 2) {
+      matches |= Chunks.findInRange(codes, ranges[index], ranges[index + 1] - 1);
+    }
+    return matches & candidates;
+  }
+
+  private long lookUpCodes(int[] codes, long candidates) {
+    if (positions == null) {
+      positions = new BitSet(ranges[ranges.length - 1]);
+      for (int index = 0; index < ranges.length; index += 2) {
+        positions.set(ranges[index], ranges[index + 1]);
+      }
+    }
+    long matches = 0;
+    for (long bits = candidates; bits != 0; bits &= bits - 1) {
+      int index = Long.numberOfTrailingZeros(bits);
+      matches |= codes[index] >= 0 && positions.get(codes[index]) ? 1L << index : 0;
+    }
+    return matches;
+  }
+
+  @Override
+  void listMatches(long[] words) {
+    for (int index = 0; index < ranges.length; index += 2) {
+      int end = ranges[index + 1];
+      for (int start = ranges[index]; start < end; start = (start | (Chunks.SIZE - 1)) + 1) {
+        int leaf = start / Chunks.SIZE;
+        int[] rows = column.readRows(leaf, buffers.rows);
+        int endSlot = Math.min(Chunks.SIZE, end - leaf * Chunks.SIZE);
+        for (int slot = start % Chunks.SIZE; slot < endSlot; slot++) {
+          words[rows[slot] >>> 6] |= 1L << rows[slot];
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.coppice.index.filter;
+
+import dev.coppice.index.column.QuantizedBox;
+import dev.coppice.payload.GeoBox;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of locations, as far as their quantized coordinates tell.
+ *
+ * @param outer has every location of the set
+ * @param inner has only locations of the set
+ * @param circle decides most locations between the two boxes; null for a box
+ */
+record Region(QuantizedBox outer, QuantizedBox inner, @Nullable CircleBounds circle) {
+  static Region ofBox(GeoBox box) {
+    return new Region(QuantizedBox.enclose(box), QuantizedBox.inscribe(box), null);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.coppice.index.filter;
+
+import dev.coppice.index.column.Chunks;
+import dev.coppice.index.column.GeoColumn;
+import dev.coppice.index.filter.CircleBounds.Side;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+
+/** Matches the rows that have a location in a region. */
+final class RegionMatcher extends ColumnMatcher {
+  private static final int MAX_INSPECTED_LEAF_COUNT = 4;
+
+  private final GeoColumn column;
+  private final Region region;
+  private final IntArrayList leaves;
+  private final IntPredicate matchesPayload;
+
+  private RegionMatcher(MatchContext context, GeoColumn column, Region region, IntArrayList leaves, IntPredicate matchesPayload) {
+    super(context, column, (long) leaves.size() * Chunks.SIZE);
+    this.column = column;
+    this.region = region;
+    this.leaves = leaves;
+    this.matchesPayload = matchesPayload;
+  }
+
+  /** {@code matchesPayload} decides for a row whose location is too near the boundary. */
+  static Matcher create(MatchContext context, GeoColumn column, Region region, IntPredicate matchesPayload) {
+    IntArrayList leaves = column.findLeaves(region.outer());
+    // Most leaves that span the space between clusters of locations have none in the region.
+    if (leaves.size() <= MAX_INSPECTED_LEAF_COUNT) {
+      FilterBuffers buffers = context.buffers();
+      leaves.removeIf((int leaf) -> {
+        column.readKeys(leaf, buffers.highWords, buffers.lowWords);
+        return region.outer().findLocations(buffers.highWords, buffers.lowWords) == 0;
+      });
+    }
+    return leaves.isEmpty() ? Constant.NONE : new RegionMatcher(context, column, region, leaves, matchesPayload);
+  }
+
+  @Override
+  long testCodes(int word, long candidates) {
+    if (!column.getWordBoxes().intersects(word, region.outer())) {
+      return 0;
+    }
+    if (column.getWordBoxes().isWithin(word, region.inner())) {
+      return candidates;
+    }
+    chargeChunks(1); // Listing reads both coordinates too, so this counts as one chunk.
+    column.readCodes(word, buffers.highWords, buffers.lowWords);
+    return testLocations(candidates, index -> word * Long.SIZE + index);
+  }
+
+  @Override
+  void listMatches(long[] words) {
+    for (int index = 0; index < leaves.size(); index++) {
+      int leaf = leaves.getInt(index);
+      int[] rows = column.readRows(leaf, buffers.rows);
+      long slots = -1;
+      if (!column.getLeafBoxes().isWithin(leaf, region.inner())) {
+        column.readKeys(leaf, buffers.highWords, buffers.lowWords);
+        slots = testLocations(slots, slot -> rows[slot]);
+      }
+      for (; slots != 0; slots &= slots - 1) {
+        int row = rows[Long.numberOfTrailingZeros(slots)];
+        words[row >>> 6] |= 1L << row;
+      }
+    }
+  }
+
+  /** Returns those of the {@code candidates} among the locations in the buffers that match. */
+  private long testLocations(long candidates, IntUnaryOperator getRow) {
+    int[] latitudes = buffers.highWords;
+    int[] longitudes = buffers.lowWords;
+    long matches = candidates & region.outer().findLocations(latitudes, longitudes);
+    long undecided = matches == 0 ? 0 : matches & ~region.inner().findLocations(latitudes, longitudes);
+    CircleBounds circle = region.circle();
+    for (; undecided != 0; undecided &= undecided - 1) {
+      int index = Long.numberOfTrailingZeros(undecided);
+      Side side = circle == null ? Side.UNKNOWN : circle.findSide(latitudes[index], longitudes[index]);
+      if (side == Side.OUTSIDE || (side == Side.UNKNOWN && !matchesPayload.test(getRow.applyAsInt(index)))) {
+        matches &= ~(1L << index);
+      }
+    }
+    return matches;
+  }
+}
