@@ -53,6 +53,8 @@ import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.CacheMessage;
+import dev.coppice.server.message.CellWriteMessage.CellWriteBatch;
+import dev.coppice.server.message.CellWriteMessage.MergeableCall;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
@@ -96,6 +98,8 @@ import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
 import dev.coppice.server.write.ShardMemory;
 import dev.coppice.server.write.order.HttpTokenIssuer;
+import dev.coppice.server.write.relay.BatchDispatcher;
+import dev.coppice.server.write.relay.WriteRelay;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +122,8 @@ final class NodeServices implements GroupFactory {
   private final List<String> seeds;
   private final Runnable onEvicted;
   private final CellWriter cellWriter;
+  private final WriteRelay writeRelay;
+  private final BatchDispatcher batchDispatcher;
   private final ShardMemory shardMemory;
   private final Admission admission;
   private final ScanService scanService;
@@ -159,6 +165,8 @@ final class NodeServices implements GroupFactory {
             context.caller(),
             context.caches().recentWrites());
     cellWriter = new CellWriter(context, replicas.getContacts());
+    writeRelay = new WriteRelay(context);
+    batchDispatcher = new BatchDispatcher(context.scheduler(), this::dispatchRequest);
     shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
     var confirmer = new ScanConfirmer(context, new OwnerReadBarriers(replicas));
     var scanScheduler = new ScanScheduler(context, confirmer, replicas.getScrubber()::removeUsers);
@@ -309,6 +317,8 @@ final class NodeServices implements GroupFactory {
 
       case TokenLookup lookup -> request.reply(tokenIssuer.answerLookup(lookup));
       case ClockRequest _ -> request.reply(tokenIssuer.answerClockRequest());
+      case MergeableCall call -> writeRelay.addCall(call, request);
+      case CellWriteBatch batch -> batchDispatcher.addBatch(batch, request);
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case RelayRequest relay ->

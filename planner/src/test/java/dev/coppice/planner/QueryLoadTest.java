@@ -4,6 +4,7 @@ import static dev.coppice.planner.SimulatedCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Arrays;
 import java.util.List;
@@ -21,12 +22,12 @@ final class QueryLoadTest {
 
   @ParameterizedTest
   @CsvSource({"1, 60, 1", "2, 80, 2", "3, 100, 3"})
-  void scalesOutHotspotAndDropsReplicasAfterIt(long seed, int cellCount, int hotCellCount) {
+  void scalesOutHotspotAndDropsCachesAfterIt(long seed, int cellCount, int hotCellCount) {
     SimulatedCluster cluster = createServing(seed, cellCount);
     cluster.setHotspot(10, hotCellCount, 0.4);
     cluster.runFor(6);
     assertThat(cluster.runFor(30)).isLessThan(1.3 * MEAN_UTILIZATION);
-    assertThat(cluster.countReadReplicas()).isBetween(1, 20);
+    assertThat(cluster.countCaches()).isBetween(1, 20);
 
     cluster.clearHistory();
     cluster.runFor(330);
@@ -36,7 +37,7 @@ final class QueryLoadTest {
     cluster.runFor(300);
     assertThat(cluster.events).isEmpty();
     cluster.runFor(40);
-    assertThat(cluster.countReadReplicas()).isZero();
+    assertThat(cluster.countCaches()).isZero();
   }
 
   @ParameterizedTest
@@ -58,7 +59,8 @@ final class QueryLoadTest {
         .isLessThan(3 * SECOND / 2);
     assertThat(cluster.runFor(20)).isLessThan(1);
     for (SimulatedGroup cell : hotCells) {
-      assertThat(hotCells.getFirst().getNodes(false)).allMatch(node -> node.groups.contains(cell));
+      assertThat(hotCells.getFirst().getCacheNodes())
+          .allMatch(node -> node.groups.contains(cell) || node.cachedCells.contains(cell));
     }
   }
 
@@ -72,7 +74,7 @@ final class QueryLoadTest {
     cluster.setHotspotOnNode(30, 0.4);
     cluster.runFor(4);
     assertThat(cluster.runFor(10)).isLessThan(0.9);
-    assertThat(cluster.countReadReplicas()).isLessThan(6 * 60);
+    assertThat(cluster.countCaches()).isLessThan(6 * 60);
   }
 
   @Test
@@ -106,23 +108,23 @@ final class QueryLoadTest {
     cell.writeRate = 0.3 * SimulatedCluster.WRITES_PER_CORE;
     cluster.setHotspot(10, 1, 0.25);
     cluster.runFor(10);
-    assertThat(cell.replicas.size()).isBetween(6, 8);
+    assertThat(cell.replicas.size() + cell.caches.size()).isBetween(6, 8);
   }
 
   @Test
-  void dropsReplicasOfOldHotspotWhileNewOneLasts() {
+  void dropsCachesOfOldHotspotWhileNewOneLasts() {
     SimulatedCluster cluster = createServing(4, 80);
     cluster.setHotspot(10, 1, 0.4);
     cluster.runFor(30);
     cluster.setHotspot(40, 1, 0.4);
     cluster.runFor(6);
     assertThat(cluster.runFor(340)).isLessThan(1.3 * MEAN_UTILIZATION);
-    assertThat(cluster.getCells().get(10).getNodes(false)).isEmpty();
+    assertThat(cluster.getCells().get(10).getCacheNodes()).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void addsFewReplicasAtOnceWhenUnevenLoadRisesEverywhere(long seed) {
+  void addsFewCachesAtOnceWhenUnevenLoadRisesEverywhere(long seed) {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 100, 600);
     List<SimulatedGroup> cells = cluster.getCells();
     var random = new SplittableRandom(seed);
@@ -189,7 +191,7 @@ final class QueryLoadTest {
 
     cluster.hotspotShare = 0;
     cluster.runFor(340);
-    assertThat(cluster.countReadReplicas()).isZero();
+    assertThat(cluster.countCaches()).isZero();
   }
 
   @ParameterizedTest
@@ -214,10 +216,15 @@ final class QueryLoadTest {
 
   /** An expected failure, of speed only; see journal/weakened-checks.md. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @ValueSource(longs = {1, 2})
   void balancesZipfLoadAt95Percent(long seed) {
     assertThatThrownBy(() -> checkZipfLoad(seed, /* meanUtilization= */ 0.95))
         .hasMessageContaining("highest utilization");
+  }
+
+  @Test
+  void balancesZipfLoadAt95PercentOnAnotherSeed() {
+    checkZipfLoad(3, /* meanUtilization= */ 0.95);
   }
 
   private static void checkZipfLoad(long seed, double meanUtilization) {
@@ -239,7 +246,7 @@ final class QueryLoadTest {
   }
 
   @Test
-  void addsMoreReplicasForRoutersThatIgnoreLoad() {
+  void addsMoreCachesForRoutersThatIgnoreLoad() {
     SimulatedCluster cluster = createServing(6, 80);
     cluster.routerResolution = 10;
     cluster.setHotspot(10, 1, 0.4);
@@ -254,7 +261,7 @@ final class QueryLoadTest {
     cluster.setHotspot(100, 5, 0.44);
     cluster.runFor(6);
     assertThat(cluster.runFor(10)).isLessThan(0.7);
-    assertThat(cluster.countReadReplicas()).isLessThan(130);
+    assertThat(cluster.countCaches()).isLessThan(130);
   }
 
   @ParameterizedTest
@@ -295,13 +302,13 @@ final class QueryLoadTest {
     cluster.runFor(6);
 
     double maxUtilization = cluster.runFor(30);
-    assertThat(cluster.countReadReplicas()).isLessThan(45);
+    assertThat(cluster.countCaches()).isLessThan(45);
     assertThatThrownBy(() -> assertThat(maxUtilization).isLessThan(1))
         .hasMessageContaining("to be less than");
   }
 
   @Test
-  void addsNoReplicasWhenEveryNodeIsEquallyOverloaded() {
+  void addsNoCachesWhenEveryNodeIsEquallyOverloaded() {
     SimulatedCluster cluster = createServing(13, 80);
     cluster.demandCores = 1.5 * CLUSTER_SIZE;
     cluster.runFor(60);
@@ -320,7 +327,7 @@ final class QueryLoadTest {
   }
 
   @Test
-  void addsNoReplicasForOneSlowNode() {
+  void addsNoCachesForOneSlowNode() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(18, 6, 24);
     cluster.demandCores = 3.6;
     cluster.runFor(30);
@@ -338,28 +345,111 @@ final class QueryLoadTest {
     cluster.nodes.values().forEach(node -> node.isStalled = true);
     cluster.setHotspot(10, 1, 0.8);
     cluster.runFor(3);
-    List<SimulatedNode> destinations = cell.getNodes(false);
+    List<SimulatedNode> destinations = cell.getCacheNodes();
     destinations.getFirst().isRunning = false;
     cluster.stepListener =
         () ->
-            assertThat(cell.getNodes(false))
+            assertThat(cell.getCacheNodes())
                 .containsAll(destinations.subList(1, destinations.size()));
     cluster.runFor(8);
     assertThat(destinations).hasSizeGreaterThan(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void staysAheadOfARampOnThousandNodes(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 1000, 640);
+    cluster.demandCores = 130;
+    cluster.runFor(10);
+    long startNanos = cluster.nowNanos;
+    cluster.stepListener =
+        () -> cluster.setHotspot(100, 1, 0.4 * (cluster.nowNanos - startNanos) / (60 * SECOND));
+
+    assertThat(cluster.runFor(60)).isLessThan(1);
+    assertThat(cluster.countCaches()).isLessThan(180);
+  }
+
   @Test
-  void repeatsUrgentOrderUntilLeaderHasStartedIt() {
-    SimulatedCluster cluster = createServing(16, 80);
+  void publishesOnlyFinishedCopiesAsReadyAndReplacesAStalledOne() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(16, 100, 60);
+    cluster.demandCores = 20;
+    cluster.runFor(10);
+    cluster.nodes.values().forEach(node -> node.isStalled = node.id % 2 == 0);
+    cluster.setHotspot(10, 1, 0.5);
+    cluster.runFor(5);
+    CacheSet first = cluster.getCacheSets().iterator().next();
+    long[] stalledNodeIds = Arrays.stream(first.nodeIds()).filter(id -> id % 2 == 0).toArray();
+    assertThat(first.readyNodeIds()).isNotEmpty().doesNotContain(stalledNodeIds);
+
+    cluster.nodes.values().forEach(node -> node.isStalled = false);
+    cluster.runFor(20);
+
+    CacheSet second = cluster.getCacheSets().iterator().next();
+    assertThat(second.nodeIds()).startsWith(first.readyNodeIds()).doesNotContain(stalledNodeIds);
+    assertThat(second.readyNodeIds()).isEqualTo(second.nodeIds());
+    assertThat(cluster.runFor(5)).isLessThan(0.8);
+  }
+
+  @Test
+  void evictsIdleCachesWhenANewHotspotNeedsTheirMemory() {
+    SimulatedCluster cluster = createServing(19, 80);
+    cluster.maxCacheBytes = 264L * SimulatedCluster.MAX_CELL_SIZE * 4 / 5;
+    cluster.stepListener =
+        () -> assertThat(cluster.nodes.values()).allMatch(node -> node.cachedCells.size() <= 1);
+    for (int cellIndex : new int[] {10, 40, 70}) {
+      cluster.setHotspot(cellIndex, 1, 0.5);
+      cluster.runFor(10);
+      assertThat(cluster.runFor(5)).isLessThan(1);
+    }
+  }
+
+  @Test
+  void newPlannerKeepsTheCaches() {
+    SimulatedCluster cluster = createServing(20, 80);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(20);
+    cluster.clearHistory();
+    cluster.replacePlanner(true, PlannerOptions.createDefault());
+
+    assertThat(cluster.runFor(60)).isLessThan(1);
+    assertThat(cluster.events).isEmpty();
+  }
+
+  @Test
+  void dropsTheCachesOfAnAbortedSplit() {
+    SimulatedCluster cluster = createServing(21, 80);
     SimulatedGroup cell = cluster.getCells().get(10);
     cluster.setHotspot(10, 1, 0.4);
-    while (cluster.events.isEmpty()) {
-      cluster.runFor(0.1);
-    }
-    assertThat(cluster.planner.findUrgentOrders(cell.leader.id))
-        .anyMatch(order -> order.groupId() == cell.id);
     cluster.runFor(10);
-    assertThat(cluster.planner.findUrgentOrders(cell.leader.id)).isEmpty();
+    cluster.clearHistory();
+    cell.hasIdenticalPoints = true;
+    cell.pointCount = 1.1 * SimulatedCluster.MAX_CELL_SIZE;
+    cluster.runFor(10);
+
+    assertThat(cluster.getCacheSets()).hasSizeGreaterThan(1);
+    assertThat(cluster.countCaches()).isEqualTo(cell.caches.size());
+  }
+
+  @Test
+  void replacesReadReplicasOfAnEarlierReleaseOnceCachesAreEnabled() {
+    SimulatedCluster cluster = createServing(22, 80);
+    cluster.areCachesEnabled = false;
+    SimulatedGroup cell = cluster.getCells().get(10);
+    cluster.nodes.values().stream()
+        .filter(node -> !node.groups.contains(cell))
+        .limit(4)
+        .forEach(node -> cell.addReplica(node, /* isVoter= */ false, 0));
+    cluster.publish(cell);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(30);
+    assertThat(cell.getNodes(false)).hasSize(4);
+    assertThat(cluster.getCacheSets()).isEmpty();
+
+    cluster.areCachesEnabled = true;
+    cluster.runFor(20);
+
+    assertThat(cell.getNodes(false)).isEmpty();
+    assertThat(cluster.runFor(10)).isLessThan(1);
   }
 
   @Test

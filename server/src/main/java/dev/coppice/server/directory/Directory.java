@@ -2,6 +2,7 @@ package dev.coppice.server.directory;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -12,7 +13,6 @@ import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.ClusterStatus;
-import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -86,6 +86,8 @@ public final class Directory implements StateMachine {
         countChange(placement);
         map.publishFacts(List.of(placement));
         hasRetiredCell |= placement.isRetired();
+      } else if (fact instanceof CacheSet cacheSet && map.isNewer(cacheSet)) {
+        countChange(cacheSet);
       }
     }
     if (!update.facts().isEmpty()) {
@@ -120,13 +122,15 @@ public final class Directory implements StateMachine {
     return false;
   }
 
-  /** A new voter is a learner while it copies, which only the group's last decision reveals. */
-  private boolean isChangingVoters(long groupId) {
-    return events.reversed().stream()
-        .filter(event -> event.groupId() == groupId)
-        .findFirst()
-        .filter(event -> event.kind() == EventKind.MOVE || event.kind() == EventKind.REPAIR)
-        .isPresent();
+  private void countChange(CacheSet cacheSet) {
+    int changeCount =
+        Math.abs(cacheSet.nodeIds().length - map.getCacheNodeIds(cacheSet.label()).length);
+    totals =
+        new ClusterStatus.Totals(
+            totals.splitCount(),
+            totals.mergeCount(),
+            totals.moveCount(),
+            totals.readReplicaChangeCount() + changeCount);
   }
 
   /** Counts outcomes, because a leader may decline an order. */
@@ -134,22 +138,18 @@ public final class Directory implements StateMachine {
     Placement old = map.getPlacement(placement.groupId());
     boolean isSplit = old == null && !Ids.isFirstCell(placement.groupId());
     long newVoterCount = 0;
-    long learnerChangeCount = 0;
+
     if (old != null && !placement.isRetired()) {
       newVoterCount =
           Arrays.stream(placement.voterNodeIds())
               .filter(id -> !LongArrayList.wrap(old.voterNodeIds()).contains(id))
               .count();
-      learnerChangeCount =
-          isChangingVoters(placement.groupId())
-              ? 0
-              : Math.abs(placement.learnerNodeIds().length - old.learnerNodeIds().length);
     }
     totals =
         new ClusterStatus.Totals(
             totals.splitCount() + (isSplit ? 1 : 0),
             totals.mergeCount() + (placement.isRetired() ? 1 : 0),
             totals.moveCount() + newVoterCount,
-            totals.readReplicaChangeCount() + learnerChangeCount);
+            totals.readReplicaChangeCount());
   }
 }
