@@ -9,6 +9,7 @@
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-geometry</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-payload</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
+    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-payload</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
   </dependencies>
 
   <build>

@@ -8,6 +8,7 @@
   <dependencies>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-bench</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-payload</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
   </dependencies>
 
   <profiles>

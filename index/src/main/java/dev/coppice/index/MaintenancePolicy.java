@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.payload.Fields;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -99,7 +100,7 @@ final class MaintenancePolicy {
   }
 
   /** Returns the next merge or compaction, or null. Every member must have a live row. */
-  @Nullable Plan planRewrite(List<StoreMember> members, boolean isIdle, boolean canRewriteLarge) {
+  @Nullable Plan planRewrite(List<StoreMember> members, Fields fields, boolean isIdle, boolean canRewriteLarge) {
     Mode mode = getMode(isIdle);
     List<StoreMember> merged = chooseSegments(members, 0, mode, canRewriteLarge);
     if (merged.size() > 1) {
@@ -107,9 +108,9 @@ final class MaintenancePolicy {
     }
     for (StoreMember member : members) {
       boolean isWasteful =
-          member.deletions.getCount()
+          (member.deletions.getCount()
                   >= Math.max(
-                      getMinFlushRowCount(), mode.maxDeletedFraction * member.source.getRowCount())
+                      getMinFlushRowCount(), mode.maxDeletedFraction * member.source.getRowCount()) || member.lacksColumns(fields))
               && (canRewriteLarge || !isLarge(member.getLiveRowCount()));
       if (!member.isBuffer() && (isWasteful || (isSearchable && !member.hasCodes()))) {
         return new Plan(List.of(member), isSearchable);

@@ -1,5 +1,8 @@
 package dev.coppice.index;
 
+import java.util.TreeMap;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Field;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -22,15 +25,13 @@ public final class MaintenanceTask implements Runnable {
   private final MaintenancePolicy.Plan plan;
   private final List<RowView> views;
   private final boolean hasSectionTable;
+  private final List<Field> columnFields;
   private volatile @Nullable Result result;
   private volatile boolean isCancelled;
 
   MaintenanceTask(
-      int dimension, boolean isSearchable, SegmentCatalog catalog, MaintenancePolicy.Plan plan) {
-    this(
-        dimension,
-        isSearchable,
-        catalog,
+      int dimension, boolean isSearchable, SegmentCatalog catalog, Fields fields, MaintenancePolicy.Plan plan) {
+    this(dimension, isSearchable, catalog, fields,
         plan,
         plan.inputs().stream().map(StoreMember::getView).toList());
   }
@@ -39,7 +40,7 @@ public final class MaintenanceTask implements Runnable {
   MaintenanceTask(
       int dimension,
       boolean isSearchable,
-      SegmentCatalog catalog,
+      SegmentCatalog catalog, Fields fields,
       MaintenancePolicy.Plan plan,
       List<RowView> views) {
     this.dimension = dimension;
@@ -51,7 +52,20 @@ public final class MaintenanceTask implements Runnable {
     hasSectionTable =
         catalog.allowsSectionTable()
             || views.stream().anyMatch(view -> view.source().getPayloadBytes() > 0);
+    columnFields = listColumnFields(fields, views);
     catalog.retainAll(views);
+  }
+
+  /** Keeps the columns of the inputs too, because this node's list of fields may be stale. */
+  private static List<Field> listColumnFields(Fields fields, List<RowView> views) {
+    var fieldsByKey = new TreeMap<String, Field>();
+    for (RowView view : views) {
+      if (view.source() instanceof Segment segment) {
+        segment.getColumns().getStoredFields().forEach(field -> fieldsByKey.put(field.key(), field));
+      }
+    }
+    fields.list().forEach(field -> fieldsByKey.put(field.key(), field));
+    return List.copyOf(fieldsByKey.values());
   }
 
   /** Returns the number of rows that the task writes. */
@@ -76,7 +90,7 @@ public final class MaintenanceTask implements Runnable {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment contents;
       try {
-        contents = writer.buildFile(plan.hasCodes(), hasSectionTable, arena);
+        contents = writer.buildFile(plan.hasCodes(), hasSectionTable, columnFields, arena);
       } finally {
         verifyInputs();
       }

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.payload.Fields;
 import static dev.coppice.index.segment.RowSource.NO_ROW;
 
 import dev.coppice.index.segment.DeletionBitmap;
@@ -63,6 +64,7 @@ public final class PointStore {
 
   private final Set<MaintenanceTask> unpurgedTasks = new LinkedHashSet<>();
 
+  private Fields fields = Fields.NONE;
   private boolean defersLargeRewrites;
   private long rowCount;
 
@@ -283,6 +285,11 @@ public final class PointStore {
     this.defersLargeRewrites = defersLargeRewrites;
   }
 
+  /** Sets the fields that get columns. They affect the cost of filters, never their results. */
+  public void setFields(Fields fields) {
+    this.fields = fields;
+  }
+
   /**
    * Returns the next flush, merge or compaction; null if there is none or it must wait for an
    * outstanding one. A large rewrite runs beside the others. Call it after writes, after {@link
@@ -301,7 +308,7 @@ public final class PointStore {
         return createTask(TaskKind.FLUSH_OR_SMALL_REWRITE, flush);
       }
     }
-    MaintenancePolicy.Plan plan = policy.planRewrite(candidates, isIdle, canRewriteLarge);
+    MaintenancePolicy.Plan plan = policy.planRewrite(candidates, fields, isIdle, canRewriteLarge);
     if (plan == null) {
       return null;
     }
@@ -381,7 +388,7 @@ public final class PointStore {
     if (plan.inputs().stream().anyMatch(this::isActive)) {
       activeBuffer = null;
     }
-    var task = new MaintenanceTask(dimension, isSearchable, catalog, plan);
+    var task = new MaintenanceTask(dimension, isSearchable, catalog, fields, plan);
     tasks.put(kind, task);
     return task;
   }
@@ -453,7 +460,7 @@ public final class PointStore {
     return inputs.isEmpty()
         ? null
         : new MaintenanceTask(
-            dimension, isSearchable, catalog, new MaintenancePolicy.Plan(inputs, true), views);
+            dimension, isSearchable, catalog, fields, new MaintenancePolicy.Plan(inputs, true), views);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.Segment;
+import dev.coppice.payload.Fields;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
@@ -26,6 +28,11 @@ final class StoreMember {
 
   boolean hasCodes() {
     return source.getPartCount() > 0;
+  }
+
+  /** Returns whether this is a segment with payloads whose file has no column for some field. */
+  boolean lacksColumns(Fields fields) {
+    return source instanceof Segment segment && segment.getPayloadBytes() > 0 && !segment.getColumns().getStoredFields().containsAll(fields.list());
   }
 
   int getLiveRowCount() {

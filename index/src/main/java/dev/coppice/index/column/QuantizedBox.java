@@ -14,6 +14,8 @@ public record QuantizedBox(int south, int north, int west, int east) {
   private static final int MIN_LONGITUDE = quantizeDegrees(-180);
   private static final int MAX_LONGITUDE = quantizeDegrees(180);
 
+  public static final QuantizedBox WORLD = enclose(new GeoBox(-90, 90, -180, 180));
+
   /** Returns a box that has every location of {@code box}. */
   public static QuantizedBox enclose(GeoBox box) {
     // Longitudes 180 and -180 coincide, so a box with an edge there gets the other one too.

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param circle decides most locations between the two boxes; null for a box
  */
 record Region(QuantizedBox outer, QuantizedBox inner, @Nullable CircleBounds circle) {
+  static final Region EVERYWHERE = new Region(QuantizedBox.WORLD, QuantizedBox.WORLD, null);
+
   static Region ofBox(GeoBox box) {
     return new Region(QuantizedBox.enclose(box), QuantizedBox.inscribe(box), null);
   }

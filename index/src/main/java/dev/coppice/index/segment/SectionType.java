@@ -19,7 +19,9 @@ enum SectionType {
   /** The int32 words of a {@link dev.coppice.index.part.SupportTable}. */
   SUPPORTS(8, false),
   /** See {@link PayloadSection}. */
-  PAYLOADS(16, true);
+  PAYLOADS(16, true),
+  /** See {@link SegmentColumns}. */
+  COLUMNS(17, false);
 
   final int code;
 

@@ -22,6 +22,7 @@ public final class Segment implements RowSource {
   private final VectorSection vectors;
   private final KeySection keys;
   private final @Nullable PayloadSection payloads;
+  private final SegmentColumns columns;
   private final IdIndex idIndex;
   private final List<Part> parts;
   private final PartBounds partBounds;
@@ -47,6 +48,7 @@ public final class Segment implements RowSource {
             : new KeySection(table, vectors, rowCount);
     payloads =
         table.hasSection(SectionType.PAYLOADS) ? new PayloadSection(table, keys, rowCount) : null;
+    columns = new SegmentColumns(payloads, table, rowCount);
     idIndex = new IdIndex(table, header.ids(), rowCount);
     parts = (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
     int[] supports =
@@ -149,6 +151,10 @@ public final class Segment implements RowSource {
   @Override
   public byte @Nullable [] readPayload(int row) {
     return payloads == null ? ByteArrays.EMPTY_ARRAY : payloads.readPayload(row);
+  }
+
+  public SegmentColumns getColumns() {
+    return columns;
   }
 
   /** Returns whether a row matches its checksum. */

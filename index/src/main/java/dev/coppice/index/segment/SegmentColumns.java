@@ -1,5 +1,7 @@
 package dev.coppice.index.segment;
 
+import dev.coppice.payload.Payloads;
+import org.jspecify.annotations.Nullable;
 import dev.coppice.index.column.Chunks;
 import dev.coppice.index.column.Column;
 import dev.coppice.index.column.ColumnBuilder;
@@ -16,12 +18,14 @@ import java.util.concurrent.ConcurrentHashMap;
  * store has rewritten the segment. Thread-safe.
  */
 public final class SegmentColumns {
-  private final RowSource source;
+  private final @Nullable PayloadSection payloads;
+  private final int rowCount;
   private final List<Field> storedFields;
   private final Map<Field, Column> columnsByField = new ConcurrentHashMap<>();
 
-  SegmentColumns(RowSource source, SectionTable table, int rowCount) {
-    this.source = source;
+  SegmentColumns(@Nullable PayloadSection payloads, SectionTable table, int rowCount) {
+    this.payloads = payloads;
+ this.rowCount = rowCount;
     List<Column> columns =
         table.hasSection(SectionType.COLUMNS)
             ? Column.openAll(Chunks.ofFile(table.getSection(SectionType.COLUMNS)), rowCount)
@@ -50,12 +54,12 @@ public final class SegmentColumns {
     Column column = columnsByField.get(field);
     return column != null
         ? column
-        : columnsByField.computeIfAbsent(field, _ -> ColumnBuilder.buildColumn(field, source.getRowCount(), this::readPayload));
+        : columnsByField.computeIfAbsent(field, _ -> ColumnBuilder.buildColumn(field, rowCount, this::readPayload));
   }
 
   /** Returns the payload of a row, or throws a {@link DamagedDataException}. */
   public byte[] readPayload(int row) {
-    byte[] payload = source.readPayload(row);
+    byte[] payload = payloads == null ? Payloads.NONE : payloads.readPayload(row);
     if (payload == null) {
       throw new DamagedDataException("the payload of row=" + row);
     }

@@ -1,5 +1,7 @@
 package dev.coppice.index.segment;
 
+import dev.coppice.index.column.ColumnBuilder;
+import dev.coppice.payload.Field;
 import dev.coppice.index.part.PartEncoder;
 import dev.coppice.index.part.PartEncoder.EncodedPart;
 import dev.coppice.index.part.SupportTable;
@@ -47,14 +49,19 @@ public final class SegmentWriter {
    *
    * @param hasSectionTable whether to write the current format version, instead of the version that
    *     release 0.6.0 reads; rows with payloads need the current one
+   * @param columnFields those that get a column, if any row has a payload
    */
-  public MemorySegment buildFile(boolean hasCodes, boolean hasSectionTable, Arena arena) {
+  public MemorySegment buildFile(boolean hasCodes, boolean hasSectionTable, List<Field> columnFields, Arena arena) {
     List<EncodedPart> parts = hasCodes ? encodeParts() : List.of();
     Map<SectionType, Long> sizes = new EnumMap<>(getRowSectionSizes(dimension, order.length));
     sizes.putAll(PartSections.getSizes(parts));
     long payloadBytes = countPayloadBytes();
     if (payloadBytes > 0) {
       sizes.put(SectionType.PAYLOADS, PayloadSection.getByteCount(order.length, payloadBytes));
+    }
+    List<int[]> columns = ColumnBuilder.encodeColumns(payloadBytes > 0 ? columnFields : List.of(), order.length, row -> readPayload(order[row]));
+    if (!columns.isEmpty()) {
+      sizes.put(SectionType.COLUMNS, SegmentColumns.getByteCount(columns));
     }
     int[] supports =
         hasSectionTable ? SupportTable.computeWords(this::copyVector, parts) : new int[0];
@@ -75,6 +82,7 @@ public final class SegmentWriter {
       MemorySegment.copy(
           supports, 0, table.getSection(SectionType.SUPPORTS), FileLayouts.INT, 0, supports.length);
     }
+    SegmentColumns.write(table, columns);
     int sectionCount = hasSectionTable ? table.write() : 0;
     new SegmentHeader(version, dimension, order.length, parts.size(), ids, sectionCount)
         .write(file);

@@ -1,5 +1,9 @@
 package dev.coppice.index.segment;
 
+import dev.coppice.index.column.BufferColumn;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import dev.coppice.payload.Field;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -40,6 +44,7 @@ public final class WriteBuffer implements RowSource {
   /** For each row, the previous row with the same id, or {@link #NO_ROW}. */
   private final IntArrayList previousRows = new IntArrayList();
 
+  private final Map<Field, BufferColumn> columnsByField = new ConcurrentHashMap<>(0);
   private volatile Chunk[] chunks = new Chunk[4];
   private volatile long payloadBytes;
 
@@ -95,6 +100,11 @@ public final class WriteBuffer implements RowSource {
       chunk.codes = codes;
     }
     return codes;
+  }
+
+  /** Returns the values of a field, for any thread. */
+  public BufferColumn getColumn(Field field) {
+    return columnsByField.computeIfAbsent(field, _ -> new BufferColumn(field, this::readPayload));
   }
 
   /** Applies {@link FloatKernels#estimateSquaredDistance} to a row. */

@@ -150,7 +150,8 @@ public final class Cell implements StateMachine {
   }
 
   /** Returns the declared fields, as far as this node knows. Every payload has their types. */
-  public Fields getFields() {
+  @Override
+  public Fields getColumnFields() {
     return context.map().getCollections().getRecord(collection.id()).fields().declared();
   }
 

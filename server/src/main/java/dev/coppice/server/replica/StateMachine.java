@@ -1,5 +1,6 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.payload.Fields;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.message.Message;
 import java.util.List;
@@ -33,6 +34,11 @@ public interface StateMachine {
   /** Returns how many commands with another group's vectors this instance has applied. */
   default long getTransferCount() {
     return 0;
+  }
+
+  /** Returns the fields for which the stores should have columns. */
+  default Fields getColumnFields() {
+    return Fields.NONE;
   }
 
   /** Returns whether large merges of the stores should wait. It must not stay true for long. */

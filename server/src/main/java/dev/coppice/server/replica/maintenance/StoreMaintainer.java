@@ -144,6 +144,7 @@ public final class StoreMaintainer {
               || largeRewriteCount >= Math.max(1, parallelism - 1);
       for (PointStore store : copy.getMachine().getStores()) {
         store.setDefersLargeRewrites(isDeferring);
+        store.setFields(copy.getMachine().getColumnFields());
         boolean wasLargeRewriteRunning = store.isLargeRewriteRunning();
         MaintenanceTask task = store.startMaintenance(isIdle);
         if (task != null) {
