@@ -1,5 +1,6 @@
 package dev.coppice.node;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
@@ -198,6 +199,8 @@ final class NodeServices implements GroupFactory {
               for (Fact fact : facts) {
                 if (fact instanceof Placement placement) {
                   replicas.onPlacementChanged(placement);
+                } else if (fact instanceof CollectionRecord collection) {
+                  replicas.onCollectionChanged(collection);
                 }
               }
               caches.onMapChanged(facts);

@@ -1,5 +1,6 @@
 package dev.coppice.server.cache;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -102,6 +103,9 @@ public final class CacheManager {
   /** Call it with the facts that have changed the map. */
   public void onMapChanged(List<Fact> facts) {
     for (Fact fact : facts) {
+      if (fact instanceof CollectionRecord collection) {
+        maintainer.checkFields(collection, registry.getCaches());
+      }
       long label =
           switch (fact) {
             case CacheSet cacheSet -> cacheSet.label();

@@ -1,5 +1,6 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
@@ -436,6 +437,10 @@ public final class ReplicaSet {
                     .toArray()
                 : new long[0],
         () -> replica.updateRaft(raft -> raft.step(packet.fromMemberId(), packet.message())));
+  }
+
+  public void onCollectionChanged(CollectionRecord collection) {
+    maintainer.checkFields(collection, getAll());
   }
 
   /** Removes the local replica if {@code placement} shows that its group has dropped it. */

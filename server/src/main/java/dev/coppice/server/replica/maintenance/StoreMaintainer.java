@@ -1,5 +1,6 @@
 package dev.coppice.server.replica.maintenance;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -57,6 +58,17 @@ public final class StoreMaintainer {
     this.memory = memory;
     this.scrubber = scrubber;
     this.context = context;
+  }
+
+  /** Examines the idle cells of a collection again, since a new field needs a column. */
+  public void checkFields(CollectionRecord collection, Iterable<? extends GroupCopy> copies) {
+    for (GroupCopy copy : copies) {
+      if (Ids.isCell(copy.getGroupId()) && Ids.getCollectionId(copy.getGroupId()) == collection.getId()) {
+        changedCopies.add(copy);
+        lastWriteNanos.putIfAbsent(copy, context.nanoTime());
+        schedulePoll();
+      }
+    }
   }
 
   public void recordWrite(GroupCopy copy) {
