@@ -19,7 +19,7 @@ URL_PREFIX = "Dashboard: "
 HOTSPOT_PHASE = "hotspot-1"
 
 
-def wait_for_read_replica(url: str) -> None:
+def wait_for_cache(url: str) -> None:
     """Waits until the hottest cell has one. Fails with a connection error if the demo ends first."""
     while True:
         cells = urllib3.request("GET", url + "/v1/cluster").json()["cells"]
@@ -31,7 +31,7 @@ def wait_for_read_replica(url: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, default=REPOSITORY / "docs/images/hotspot.png")
-    parser.add_argument("--delay", type=float, default=14, help="seconds after the hot cell's first read replica")
+    parser.add_argument("--delay", type=float, default=14, help="seconds after the hot cell's first cache")
     arguments = parser.parse_args()
 
     command = [str(LAUNCHER), "demo", "--phase-seconds=25"]
@@ -41,7 +41,7 @@ def main() -> None:
             url = next(line for line in demo.stdout if line.startswith(URL_PREFIX)).removeprefix(URL_PREFIX).strip()
             browser.get(url)
             next(line for line in demo.stdout if HOTSPOT_PHASE in line)
-            wait_for_read_replica(url)
+            wait_for_cache(url)
             time.sleep(arguments.delay)
             arguments.output.parent.mkdir(parents=True, exist_ok=True)
             arguments.output.write_bytes(browser.get_screenshot_as_png())

@@ -113,7 +113,8 @@ final class Metrics {
         createGauge("writes_per_second", "Writes on the node.", load.writeRate()),
         createGauge("query_p50_seconds", "Median query latency.", load.queryP50Millis() / 1e3),
         createGauge("query_p99_seconds", "99th percentile latency.", load.queryP99Millis() / 1e3),
-        createGauge("stored_points", "Points in the replicas.", (double) load.storedPointCount()),
+        createGauge("caches", "Hot cells of which the node has a cache.", load.cacheCount()),
+ createGauge("stored_points", "Points in the replicas.", (double) load.storedPointCount()),
         createGauge("stored_bytes", "Bytes in the replicas.", (double) load.storedBytes()));
   }
 

@@ -44,7 +44,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   static final WriteToken SHARD_TOKEN = new WriteToken(5, 6, 0, 0, 7);
   static final SearchResult.Stats STATS = new SearchResult.Stats(2, 1, 100);
 
-  private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2, 0);
+  private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2, 0, 0);
   private static final NodeHealth NODE_HEALTH =
       new NodeHealth(5000, 0, 100, 100, 0, 0, 0, List.of());
 

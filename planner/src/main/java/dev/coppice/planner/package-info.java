@@ -1,4 +1,4 @@
-/** The planner: decides every split, merge, move and read replica from the nodes' reports. */
+/** The planner: decides every split, merge, move and cache set from the nodes' reports. */
 @NullMarked
 package dev.coppice.planner;
 

@@ -68,7 +68,7 @@ final class PlannerRunnerTest {
             true,
             new LeaderReport(1, false, 1, 1, 0, 0, 0),
             null);
-    var load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0);
+    var load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0);
     runner.runBetweenRounds(planner -> planner.recordReport(1, load, List.of(oversized), true, 0));
 
     assertThat(runRound(1, FIRST_LABEL)).isEmpty();

@@ -11,6 +11,7 @@ import dev.coppice.protocol.codec.Added;
  * @param capacityCores the cores that the planner may count on; less than {@code coreCount} if the
  *     node shares them
  * @param maxCacheBytes the memory that caches of hot cells may take; 0 from release 0.6.0
+ * @param cacheCount the cells of which the node has a cache
  */
 public record NodeLoad(
     int coreCount,
@@ -23,7 +24,7 @@ public record NodeLoad(
     long storedPointCount,
     long storedBytes,
     double capacityCores,
-    @Added long maxCacheBytes) {
+    @Added long maxCacheBytes, @Added int cacheCount) {
   /** Returns the CPU time as a share of {@code capacityCores}. */
   public double getCapacityUtilization() {
     return cpuUtilization * coreCount / capacityCores;

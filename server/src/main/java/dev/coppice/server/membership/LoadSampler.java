@@ -90,7 +90,7 @@ final class LoadSampler {
   private final CoVisitSampler coVisitSampler;
   private final RateTable rates = new RateTable();
   private final Long2ObjectMap<Rates> ratesByGroupId = new Long2ObjectOpenHashMap<>();
-  private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0);
+  private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0);
   private final MovingAverage steadyWeight = new MovingAverage(0, STEADY_WINDOW_NANOS);
   private final MovingAverage weightedMessageNanos = new MovingAverage(0, STEADY_WINDOW_NANOS);
   private double scanRate;
@@ -207,7 +207,7 @@ final class LoadSampler {
             streamCells().mapToLong(cell -> cell.getPoints().getRowCount()).sum(),
             store.getSegments().getTotalBytes(),
             capacityCores,
-            context.tuning().getAdmittedCacheBytes());
+            context.tuning().getAdmittedCacheBytes(), replicas.getCacheRegistry().getCaches().size());
   }
 
   private Stream<Cell> streamCells() {

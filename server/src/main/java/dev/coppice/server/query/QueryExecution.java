@@ -190,7 +190,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     homeLabel = homeLeaf.owner();
     coverage.setHomeLeaf(homeLeaf);
     queryNanos = getScanNanos();
-    if (isUnreadyReadReplica(homeLabel)) {
+    if (isUnreadyLearner(homeLabel)) {
       localScanner.recordDemand(homeLabel, demandCount);
       close();
       listener.onReply(new BusyReply(/* pauseMicros= */ 0, /* isReplicaUnready= */ true));
@@ -208,10 +208,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   /**
-   * Returns whether this node is a read replica of the cell, but waits for its copy or a
+   * Returns whether this node is a learner of the cell, but waits for its copy or a
    * confirmation. Forwarding its queries would flood the voters, for which it waits.
    */
-  private boolean isUnreadyReadReplica(long label) {
+  private boolean isUnreadyLearner(long label) {
     Placement placement = context.map().getPlacement(label);
     return placement != null
         && LongArrayList.wrap(placement.learnerNodeIds()).contains(context.nodeId())

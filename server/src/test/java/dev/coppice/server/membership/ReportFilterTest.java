@@ -86,7 +86,7 @@ final class ReportFilterTest {
   }
 
   private static NodeLoad createLoad(double cpuUtilization, double shedRate) {
-    return new NodeLoad(1, cpuUtilization, 0, shedRate, 0, 0, 0, 0, 0, 1, 0);
+    return new NodeLoad(1, cpuUtilization, 0, shedRate, 0, 0, 0, 0, 0, 1, 0, 0);
   }
 
   private static ReplicaReport createReport(
