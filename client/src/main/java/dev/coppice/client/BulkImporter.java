@@ -89,19 +89,20 @@ public final class BulkImporter {
 
   /** With {@code forbidsOverwrite}, the import fails at an id that already has another vector. */
   public BulkImporter(CoppiceClient client, LongConsumer onAcknowledged, boolean forbidsOverwrite) {
+    CoppiceClient fixedClient = client.fixCollection();
     this(
-        client,
+        fixedClient,
         onAcknowledged,
-        createUploader(client, new ImportCaller(forbidsOverwrite)),
+        createUploader(fixedClient, new ImportCaller(forbidsOverwrite)),
         BulkImporter::sleepNanos);
   }
 
   BulkImporter(
-      CoppiceClient client,
+      CoppiceClient fixedClient,
       LongConsumer onAcknowledged,
       UploadWindow.Uploader uploader,
       LongConsumer sleepNanos) {
-    this.client = client;
+    client = fixedClient;
     dimension = client.getSettings().dimension();
     uploads = new UploadWindow(uploader, onAcknowledged, System::nanoTime, sleepNanos);
     batcher =

@@ -7,6 +7,7 @@ import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
@@ -18,6 +19,7 @@ import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.server.departure.PeerCursors;
 import dev.coppice.server.departure.QueryWindow;
+import dev.coppice.server.message.ScanMessage.RoutedScan;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -82,6 +84,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final NodeContext context;
   private final LocalScanner localScanner;
   private final int collectionId;
+  private final long routeVersion;
   private final SearchRequest message;
   private final Listener listener;
   private final long startNanos;
@@ -124,6 +127,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       NodeContext context,
       LocalScanner localScanner,
       int collectionId,
+      long routeVersion,
       SearchRequest message,
       long deadlineNanos,
       CellTimeouts timeouts,
@@ -133,6 +137,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     this.context = context;
     this.localScanner = localScanner;
     this.collectionId = collectionId;
+    this.routeVersion = routeVersion;
     this.message = message;
     this.deadlineNanos = deadlineNanos;
     this.timeouts = timeouts;
@@ -151,6 +156,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       LocalScanner localScanner,
       PeerCursors peerCursors,
       int collectionId,
+      long routeVersion,
       SearchRequest message,
       Listener listener,
       long nowNanos) {
@@ -161,6 +167,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             context,
             localScanner,
             collectionId,
+            routeVersion,
             message,
             deadlineNanos,
             new CellTimeouts(context, message, deadlineNanos),
@@ -332,6 +339,19 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   @Override
+  public Message addRoute(ScanRequest request) {
+    return routeVersion == 0 ? request : new RoutedScan(collectionId, routeVersion, request);
+  }
+
+  @Override
+  public void redirectQuery(CollectionChanged change) {
+    if (!isDone) {
+      close();
+      listener.onReply(change);
+    }
+  }
+
+  @Override
   public void refuseQuery() {
     if (!isDone) {
       close();
@@ -488,6 +508,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             context,
             localScanner,
             collectionId,
+            routeVersion,
             message,
             deadlineNanos,
             timeouts,
@@ -533,6 +554,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
                   context,
                   localScanner,
                   collectionId,
+                  routeVersion,
                   message,
                   deadlineNanos,
                   timeouts,
