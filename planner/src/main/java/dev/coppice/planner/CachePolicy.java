@@ -153,7 +153,8 @@ final class CachePolicy {
 
   private void planGroup(CacheGroup group, boolean mayAdd) {
     group.withdrawDemand();
-    double utilization = model.getTargetUtilization();
+    // A copy on a saturated node only adds to its load.
+ double utilization = Math.min(1, model.getTargetUtilization());
     // Waiting clients reveal their demand gradually, and further caches join the running copy.
     boolean needsMargin = group.cells.getFirst().hasUnreadyCache();
     if (mayAdd && !group.fitsUtilization(needsMargin ? utilization : model.getLimitUtilization())) {

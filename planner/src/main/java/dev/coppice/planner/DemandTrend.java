@@ -3,8 +3,8 @@ package dev.coppice.planner;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Extrapolates the scan rate of one cell. Its slope is the lowest of the last three intervals, so a
- * ramp has one, while a jump or a noisy report has none.
+ * Extrapolates the scan rate of one cell. A ramp has similar slopes in the last three intervals,
+ * which a jump and a noisy report have not. Until then, the start of a ramp looks like a jump.
  */
 final class DemandTrend {
   private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -19,30 +19,41 @@ final class DemandTrend {
   private static final double MAX_SLOPE_RATIO = 2.5;
 
   private long lastSampleNanos = ClusterModel.NEVER;
-  private double lastScanRate;
+  private double lastSampleRate;
+  private double earlierSampleRate;
+  private double scanRate;
 
   // The increases of the scan rate per nanosecond, the latest first.
   private double firstSlope;
   private double secondSlope;
   private double thirdSlope;
 
-  void recordScanRate(double scanRate, long nowNanos) {
+  void recordScanRate(double newScanRate, long nowNanos) {
+    scanRate = newScanRate;
     if (nowNanos - lastSampleNanos >= INTERVAL_NANOS) {
       thirdSlope = secondSlope;
       secondSlope = firstSlope;
-      firstSlope = (scanRate - lastScanRate) / (nowNanos - lastSampleNanos);
-      lastScanRate = scanRate;
+      firstSlope = (scanRate - lastSampleRate) / (nowNanos - lastSampleNanos);
+      earlierSampleRate = lastSampleRate;
+      lastSampleRate = scanRate;
       lastSampleNanos = nowNanos;
     }
   }
 
-  /** Returns the expected increase of the scan rate within the horizon, which is at least 0. */
-  double predictIncrease() {
+  /** Returns the increase of the scan rate within the horizon if it is a ramp, and otherwise 0. */
+  double predictRampIncrease() {
     double minSlope = Math.min(firstSlope, Math.min(secondSlope, thirdSlope));
     double maxSlope = Math.max(firstSlope, Math.max(secondSlope, thirdSlope));
     double increase = minSlope * HORIZON_NANOS;
-    return maxSlope < MAX_SLOPE_RATIO * minSlope && increase > MIN_RELATIVE_INCREASE * lastScanRate
+    return maxSlope < MAX_SLOPE_RATIO * minSlope && increase > MIN_RELATIVE_INCREASE * scanRate
         ? increase
+        : 0;
+  }
+
+  /** Returns that increase if the rate has just doubled and that starts a ramp, and otherwise 0. */
+  double predictSurgeIncrease() {
+    return scanRate > 2 * earlierSampleRate
+        ? (scanRate - earlierSampleRate) * HORIZON_NANOS / INTERVAL_NANOS
         : 0;
   }
 }

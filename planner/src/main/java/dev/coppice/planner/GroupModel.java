@@ -104,6 +104,11 @@ final class GroupModel {
   /** The demand that the caches were added for, or the highest since. */
   double provisionedCores;
 
+  /** The cost of a scan before the latest copies of caches, and until when they disturb it. */
+  private double coresPerScanBeforeCopies;
+
+  private long disturbanceEndNanos = ClusterModel.NEVER;
+
   /** For how long the caches have been too many. */
   final ConditionTimer surplusTimer = new ConditionTimer();
 
@@ -165,6 +170,20 @@ final class GroupModel {
 
   boolean hasUnreadyCache() {
     return !caches.isEmpty() && !caches.stream().allMatch(ReplicaModel::answersScans);
+  }
+
+  /** Notes that a cache is being copied, which disturbs the costs until {@code endNanos}. */
+  void recordCacheCopy(long nowNanos, long endNanos) {
+    if (nowNanos >= disturbanceEndNanos) {
+      coresPerScanBeforeCopies = scanRate > 0 ? scanCores / scanRate : Double.MAX_VALUE;
+    }
+    disturbanceEndNanos = endNanos;
+  }
+
+  /** Copies and new connections make scans seem expensive, which must not cause more copies. */
+  double getPlannedCoresPerScan(long nowNanos) {
+    double coresPerScan = scanRate > 0 ? scanCores / scanRate : 0;
+    return nowNanos < disturbanceEndNanos ? Math.min(coresPerScan, coresPerScanBeforeCopies) : coresPerScan;
   }
 
   /** Returns the demand up to what the copies can serve. Beyond that it is an extrapolation. */

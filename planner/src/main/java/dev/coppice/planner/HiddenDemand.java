@@ -10,17 +10,39 @@ import java.util.Map;
  * a saturated cell has not admitted on the other cells that they need, and that of the trend.
  */
 final class HiddenDemand {
+  /**
+   * A surge may start a ramp, whose first caches would be late if the planner waited to be sure. It
+   * provides for that with up to this share of the cluster, for all surges together.
+   */
+  private static final double MAX_SPECULATIVE_SHARE = 0.01;
+
+  /** The share of its nodes' cores that a cell needs before its surge counts. */
+  private static final double MIN_SURGE_UTILIZATION = 0.1;
+
   private HiddenDemand() {}
 
   static void addTo(ClusterModel model) {
     addImpliedScans(model);
+    model.cells.forEach(cell -> cell.trend.recordScanRate(cell.scanRate, model.nowNanos));
+    double speculativeCores =
+        MAX_SPECULATIVE_SHARE
+            * model.eligibleNodes.stream().mapToDouble(NodeModel::getCores).sum()
+            / Math.max(1, model.cells.stream().filter(HiddenDemand::isSurging).count());
     for (GroupModel cell : model.cells) {
-      cell.trend.recordScanRate(cell.scanRate, model.nowNanos);
-      double trendCores =
-          cell.scanRate > 0 ? cell.trend.predictIncrease() * cell.scanCores / cell.scanRate : 0;
-      cell.forecastCores = cell.scanCores + trendCores;
+      double coresPerScan = cell.getPlannedCoresPerScan(model.nowNanos);
+      double trendCores = cell.trend.predictRampIncrease() * coresPerScan;
+      if (isSurging(cell)) {
+        double surgeCores = cell.trend.predictSurgeIncrease() * coresPerScan;
+        trendCores = Math.max(trendCores, Math.min(surgeCores, speculativeCores));
+      }
+      cell.forecastCores = cell.scanRate * coresPerScan + trendCores;
       addToNodes(cell, trendCores);
     }
+  }
+
+  private static boolean isSurging(GroupModel cell) {
+    return cell.scanCores > MIN_SURGE_UTILIZATION * cell.servingCores
+        && cell.trend.predictSurgeIncrease() > 0;
   }
 
   private static void addImpliedScans(ClusterModel model) {

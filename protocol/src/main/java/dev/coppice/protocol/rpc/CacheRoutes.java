@@ -22,11 +22,17 @@ final class CacheRoutes {
   static final int PREFERRED_COUNT = 4;
 
   /**
-   * @param preferredPeers the first of all caches, including those that still copy the cell
+   * @param cacheCount includes the caches that still copy the cell
+ * @param preferredPeers the first of all caches, including those that still copy the cell
    * @param readyNodeIds the nodes of {@code readyPeers}
    */
-  record Route(List<PeerState> preferredPeers, List<PeerState> readyPeers, long[] readyNodeIds) {
-    static final Route EMPTY = new Route(List.of(), List.of(), new long[0]);
+  record Route(int cacheCount, List<PeerState> preferredPeers, List<PeerState> readyPeers, long[] readyNodeIds) {
+    static final Route EMPTY = new Route(0, List.of(), List.of(), new long[0]);
+
+    /** Returns whether most caches still copy the cell, through the few that are ready. */
+    boolean isStarting() {
+      return 2 * readyPeers.size() < cacheCount;
+    }
 
     boolean hasIdleVoters() {
       return readyPeers.size() >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
@@ -64,8 +70,7 @@ final class CacheRoutes {
     if (route == null) {
       long[] readyNodeIds = sortNodeIds(cacheSet == null ? nodeIds : cacheSet.readyNodeIds());
       route =
-          new Route(
-              getPeers(sortNodeIds(nodeIds), PREFERRED_COUNT),
+          new Route(nodeIds.length, getPeers(sortNodeIds(nodeIds), PREFERRED_COUNT),
               getPeers(readyNodeIds, readyNodeIds.length),
               readyNodeIds);
       routesByLabel.put(placement.groupId(), route);

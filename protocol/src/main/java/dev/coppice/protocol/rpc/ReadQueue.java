@@ -36,7 +36,10 @@ final class ReadQueue {
   /** The answers since the client last connected to a replica of the group. */
   int answerCountSinceDial;
 
-  /** Since when every reply has reported an unavailable cell; see {@link OutageWait}. */
+  /** Until when the voters get no reads, because they copy the cell to its caches; or 0. */
+ long voterPauseEndNanos;
+
+ /** Since when every reply has reported an unavailable cell; see {@link OutageWait}. */
   long outageStartNanos = Long.MAX_VALUE;
 
   private final GroupCaller caller;
@@ -164,7 +167,7 @@ final class ReadQueue {
 
   /** Returns null if no read is for {@code peer}, which may have lost its replica of the group. */
   private @Nullable ReplicaCall pollWaiter(PeerState peer, long nowNanos) {
-    if (waiters.isEmpty() || !caller.selector.isReadFrom(this, peer)) {
+    if (waiters.isEmpty() || !caller.selector.isReadFrom(this, peer, nowNanos)) {
       return null;
     }
     boolean maySendOldest = maySend(waiters.getFirst(), peer, nowNanos);

@@ -91,8 +91,10 @@ final class ReadRouter {
           ? chooseAnyProxy(nowNanos)
           : NoDestination.ROUND_ENDED;
     }
-    if (allowsProxy
-        && !selector.isConnected(replica, nowNanos)
+    if (triedPeers.isEmpty() && selector.isAwaitedCache(queue, replica, nowNanos)) {
+      return NoDestination.AWAIT_CREDIT;
+    }
+    if (allowsProxy && !selector.isConnected(replica, nowNanos)
         && !selector.hasCaches(queue.groupId)) {
       if (!hasProxyCredit(nowNanos)) {
         return NoDestination.AWAIT_CREDIT;

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.rpc.CacheRoutes.Route;
 import dev.coppice.protocol.runtime.TokenBucket;
@@ -45,6 +46,12 @@ public final class ReplicaSelector {
    * caches, and those that are cut off from its voters tend to be so together.
    */
   public static final int MAX_CACHE_ATTEMPT_COUNT = 2;
+
+  /** The voters of a cell that needs this many caches could answer few of its queries. */
+  private static final int MIN_CACHE_COUNT_FOR_PAUSE = 24;
+
+  /** Outlasts the copies, and ends before a waiting query with the default timeout fails. */
+  private static final long VOTER_PAUSE_NANOS = SECONDS.toNanos(4);
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -111,8 +118,7 @@ public final class ReplicaSelector {
   }
 
   /**
-   * Returns a responsive replica that is not among {@code triedPeers}. It lacks a credit only if
-   * all alternatives do, and a connection only if all do and {@code mayConnect}.
+   * Returns a responsive replica that is not among {@code triedPeers}. It lacks a credit only if all alternatives do, and a connection only if all do and {@code mayConnect}. It may also be an {@linkplain #isAwaitedCache awaited cache}.
    */
   @Nullable PeerState chooseReplica(
       ReadQueue queue, List<PeerState> triedPeers, boolean mayConnect, long nowNanos) {
@@ -129,7 +135,12 @@ public final class ReplicaSelector {
     }
     int connectedCacheCount = connected.size();
     int unconnectedCacheCount = unconnected.size();
-    if (connectedCacheCount + unconnectedCacheCount == 0 || !route.hasIdleVoters()) {
+    boolean hasCache = connectedCacheCount + unconnectedCacheCount > 0;
+    if (triedPeers.isEmpty() && areVotersPaused(queue, placement, route, nowNanos)) {
+      if (!hasCache) {
+        return route.preferredPeers().getFirst();
+      }
+    } else if (!hasCache || !route.hasIdleVoters()) {
       for (long nodeId : placement.voterNodeIds()) {
         collectPeer(queue, findResponsivePeer(nodeId, nowNanos), triedPeers, nowNanos);
       }
@@ -156,6 +167,29 @@ public final class ReplicaSelector {
     return best;
   }
 
+  /**
+   * Returns whether this client leaves congested voters alone, so that they have time to start the
+   * copies of a large cache set. That happens once per start, and for a limited time.
+   */
+  private boolean areVotersPaused(ReadQueue queue, Placement placement, Route route, long nowNanos) {
+    if (route.cacheCount() < MIN_CACHE_COUNT_FOR_PAUSE || !route.isStarting() || route.preferredPeers().isEmpty()) {
+      queue.voterPauseEndNanos = 0;
+      return false;
+    }
+    for (long nodeId : placement.voterNodeIds()) {
+      String address = queue.voterPauseEndNanos == 0 ? map.getAddress(nodeId) : null;
+      if (address != null && queue.getWindow(rpc.getPeer(address)).isCongested(nowNanos)) {
+        queue.voterPauseEndNanos = nowNanos + VOTER_PAUSE_NANOS;
+      }
+    }
+    return nowNanos < queue.voterPauseEndNanos;
+  }
+
+  /** Returns whether {@code peer} is no replica to read from yet, but a cache to wait for. */
+  boolean isAwaitedCache(ReadQueue queue, PeerState peer, long nowNanos) {
+    return nowNanos < queue.voterPauseEndNanos && !isReadFrom(queue, peer, nowNanos) ;
+  }
+
   /** Collects the connected caches that are ready, and the next one to connect to. */
   private void collectCaches(
       ReadQueue queue, Route route, List<PeerState> triedPeers, long nowNanos) {
@@ -166,8 +200,9 @@ public final class ReplicaSelector {
       }
     }
     for (PeerState peer : route.readyPeers()) {
-      if ((unconnected.isEmpty() || isConnected(peer, nowNanos))
-          && checkResponsive(peer, nowNanos)) {
+      // The handshakes of all clients would stall the first caches, and every copy behind them.
+      boolean mayDial = unconnected.isEmpty() && !route.isStarting();
+      if ((mayDial || isConnected(peer, nowNanos)) && checkResponsive(peer, nowNanos)) {
         collectPeer(queue, peer, triedPeers, nowNanos);
       }
     }
@@ -281,14 +316,14 @@ public final class ReplicaSelector {
   }
 
   /** Returns whether {@code peer} has a replica that the reads of {@code queue} should use. */
-  boolean isReadFrom(ReadQueue queue, PeerState peer) {
+  boolean isReadFrom(ReadQueue queue, PeerState peer, long nowNanos) {
     Placement placement = map.getPlacement(queue.groupId);
     if (placement == null) {
       return false;
     }
     Route route = cacheRoutes.getRoute(placement);
     return route.readyPeers().contains(peer)
-        || (!route.hasIdleVoters() && containsPeer(placement.voterNodeIds(), peer));
+        || (!route.hasIdleVoters() && nowNanos >= queue.voterPauseEndNanos && containsPeer(placement.voterNodeIds(), peer));
   }
 
   private boolean containsPeer(long[] nodeIds, PeerState peer) {
