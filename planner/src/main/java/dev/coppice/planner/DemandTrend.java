@@ -40,6 +40,11 @@ final class DemandTrend {
     }
   }
 
+  /** Returns the lowest scan rate of the last two intervals. */
+  double getSustainedRate() {
+    return Math.min(scanRate, Math.min(lastSampleRate, earlierSampleRate));
+  }
+
   /** Returns the increase of the scan rate within the horizon if it is a ramp, and otherwise 0. */
   double predictRampIncrease() {
     double minSlope = Math.min(firstSlope, Math.min(secondSlope, thirdSlope));

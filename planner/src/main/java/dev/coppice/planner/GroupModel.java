@@ -109,6 +109,11 @@ final class GroupModel {
 
   private long disturbanceEndNanos = ClusterModel.NEVER;
 
+  private int readyCacheCount;
+
+  /** When the number of ready caches last grew. */
+  long lastCacheReadyNanos = ClusterModel.NEVER;
+
   /** For how long the caches have been too many. */
   final ConditionTimer surplusTimer = new ConditionTimer();
 
@@ -264,14 +269,8 @@ final class GroupModel {
         sizeReport = report;
       }
     }
-    for (ReplicaModel cache : caches) {
-      cache.markMember(round, nowNanos);
-      cache.node.cachedCells.add(this);
-      if (cache.report != null && cache.answersScans() && !members.includes(cache.node)) {
-        addLoad(cache.node, cache.report);
-      }
-    }
-    // A voter that is cold or busy with other work needs no caches: callers avoid it.
+    aggregateCacheReports(round, nowNanos);
+// A voter that is cold or busy with other work needs no caches: callers avoid it.
     if (caches.isEmpty() && scanRate > 0) {
       scanCores = Math.min(scanCores, 2 * minCoresPerScan * scanRate);
     }
@@ -282,6 +281,22 @@ final class GroupModel {
       pointCount = sizeReport.pointCount();
       byteCount = sizeReport.byteCount();
       peakPointCount = Math.max(peakPointCount, pointCount);
+    }
+  }
+
+  private void aggregateCacheReports(long round, long nowNanos) {
+    int previousCount = readyCacheCount;
+    readyCacheCount = 0;
+    for (ReplicaModel cache : caches) {
+      cache.markMember(round, nowNanos);
+      cache.node.cachedCells.add(this);
+      if (cache.report != null && cache.answersScans() && !members.includes(cache.node)) {
+        readyCacheCount++;
+        addLoad(cache.node, cache.report);
+      }
+    }
+    if (readyCacheCount > previousCount) {
+      lastCacheReadyNanos = nowNanos;
     }
   }
 

@@ -31,11 +31,15 @@ final class HiddenDemand {
     for (GroupModel cell : model.cells) {
       double coresPerScan = cell.getPlannedCoresPerScan(model.nowNanos);
       double trendCores = cell.trend.predictRampIncrease() * coresPerScan;
-      if (isSurging(cell)) {
+      double scanRate = cell.scanRate;
+      if (model.nowNanos - cell.lastCacheReadyNanos < 2 * model.options.retryIntervalNanos()) {
+        // New caches report the clients' backlog at once, while the voters' reports still count it.
+        scanRate = cell.trend.getSustainedRate();
+      } else if (isSurging(cell)) {
         double surgeCores = cell.trend.predictSurgeIncrease() * coresPerScan;
         trendCores = Math.max(trendCores, Math.min(surgeCores, speculativeCores));
       }
-      cell.forecastCores = cell.scanRate * coresPerScan + trendCores;
+      cell.forecastCores = scanRate * coresPerScan + trendCores;
       addToNodes(cell, trendCores);
     }
   }
