@@ -27,15 +27,11 @@ final class CachePolicy {
   /** A demand of this many times the provisioned one exceeds the noise of the reports. */
   private static final double MIN_GROWTH = 1.1;
 
-  /** A ramp of a minute keeps a share this far above its mean over the settle time. */
-  private static final double MIN_SHARE_GROWTH = 1.5;
 
   private final ClusterModel model;
   private final CacheTracker caches;
   private final CopyBudget budget;
   private final Allocator allocator;
-  private double totalForecastCores;
-  private double totalSteadyCores;
 
   CachePolicy(ClusterModel model, CacheTracker caches, CopyBudget budget, Allocator allocator) {
     this.model = model;
@@ -46,8 +42,6 @@ final class CachePolicy {
 
   void planAdditions() {
     model.nodes.forEach(this::updateOverload);
-    totalForecastCores = model.cells.stream().mapToDouble(cell -> cell.forecastCores).sum();
-    totalSteadyCores = model.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
     // Copies in flight come first, because they have a claim on their destinations' room.
     List<GroupModel> candidates =
         model.cells.stream()
@@ -120,8 +114,7 @@ final class CachePolicy {
     double steadyCores = group.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
     boolean hasGrown =
         first.caches.isEmpty()
-            ? group.demandCores * totalSteadyCores
-                > MIN_SHARE_GROWTH * steadyCores * totalForecastCores
+            ? model.hasShareGrown(group.demandCores, steadyCores)
             : first.forecastCores > MIN_GROWTH * first.provisionedCores;
     return hasGrown
         && (first.hasUnreadyCache()

@@ -47,7 +47,10 @@ final class ClusterModel {
   /** Near saturation the margin is this share of the mean, which exceeds the reports' noise. */
   private static final double MIN_RELATIVE_MARGIN = 0.05;
 
-  /** The weight of a planned cell until it is filled. */
+  /** A ramp of a minute keeps a share this far above its mean over the settle time. */
+ private static final double MIN_SHARE_GROWTH = 1.5;
+
+ /** The weight of a planned cell until it is filled. */
   private static final double PLANNED_CELL_WEIGHT = 0.6;
 
   /** The weight of an empty cell. It is positive so that empty cells spread over the nodes too. */
@@ -97,7 +100,9 @@ final class ClusterModel {
   private final Long2ObjectMap<GroupModel> groupsById = new Long2ObjectOpenHashMap<>();
   private final Map<String, Integer> zoneIndexesByName = new HashMap<>();
   private final Map<String, Integer> machineIndexesById = new HashMap<>();
-  private int liveNodeCount;
+  private double totalScanCores;
+ private double totalSteadyCores;
+ private int liveNodeCount;
   private long growthCheckNanos = NEVER;
   private long pointCountAtGrowthCheck;
   boolean isImporting;
@@ -196,6 +201,16 @@ final class ClusterModel {
   /** Returns whether so many nodes are down that a partition or a restart is the likely cause. */
   boolean isMassFailure() {
     return downNodeCount >= 3 && 4 * downNodeCount > downNodeCount + liveNodeCount;
+  }
+
+  void sumDemand() {
+    totalScanCores = cells.stream().mapToDouble(cell -> cell.scanCores).sum();
+    totalSteadyCores = cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
+  }
+
+  /** Returns whether a demand has grown much faster than that of all cells together. */
+  boolean hasShareGrown(double demandCores, double steadyCores) {
+    return demandCores * totalSteadyCores > MIN_SHARE_GROWTH * steadyCores * totalScanCores;
   }
 
   /** Returns the utilization to which caches bring the nodes of a hotspot. */

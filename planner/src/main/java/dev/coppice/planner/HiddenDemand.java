@@ -23,11 +23,12 @@ final class HiddenDemand {
 
   static void addTo(ClusterModel model) {
     addImpliedScans(model);
-    model.cells.forEach(cell -> cell.trend.recordScanRate(cell.scanRate, model.nowNanos));
+ model.sumDemand();
+ model.cells.forEach(cell -> cell.trend.recordScanRate(cell.scanRate, model.nowNanos));
     double speculativeCores =
         MAX_SPECULATIVE_SHARE
             * model.eligibleNodes.stream().mapToDouble(NodeModel::getCores).sum()
-            / Math.max(1, model.cells.stream().filter(HiddenDemand::isSurging).count());
+            / Math.max(1, model.cells.stream().filter(cell -> isSurging(model, cell)).count());
     for (GroupModel cell : model.cells) {
       double coresPerScan = cell.getPlannedCoresPerScan(model.nowNanos);
       double trendCores = cell.trend.predictRampIncrease() * coresPerScan;
@@ -35,7 +36,7 @@ final class HiddenDemand {
       if (model.nowNanos - cell.lastCacheReadyNanos < 2 * model.options.retryIntervalNanos()) {
         // New caches report the clients' backlog at once, while the voters' reports still count it.
         scanRate = cell.trend.getSustainedRate();
-      } else if (isSurging(cell)) {
+      } else if (isSurging(model, cell)) {
         double surgeCores = cell.trend.predictSurgeIncrease() * coresPerScan;
         trendCores = Math.max(trendCores, Math.min(surgeCores, speculativeCores));
       }
@@ -44,9 +45,9 @@ final class HiddenDemand {
     }
   }
 
-  private static boolean isSurging(GroupModel cell) {
+  private static boolean isSurging(ClusterModel model, GroupModel cell) {
     return cell.scanCores > MIN_SURGE_UTILIZATION * cell.servingCores
-        && cell.trend.predictSurgeIncrease() > 0;
+        && cell.trend.predictSurgeIncrease() > 0 && model.hasShareGrown(cell.scanCores, cell.steadyCores);
   }
 
   private static void addImpliedScans(ClusterModel model) {

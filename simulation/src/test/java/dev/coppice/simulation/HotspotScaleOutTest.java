@@ -28,7 +28,7 @@ class HotspotScaleOutTest {
   /** Everything takes ten times as long as on the machines whose costs are modelled. */
   @ParameterizedTest
   @CsvSource({"1, 12", "2, 12", "3, 12", "1, 4", "2, 4", "3, 4"})
-  void addsAllReplicasAtOnceAndThenServesTheWholeDemand(long seed, int warmUpSeconds) {
+  void addsAllCachesAtOnceAndThenServesTheWholeDemand(long seed, int warmUpSeconds) {
     var simulation =
         new HotspotSimulation(/* serverCount= */ 32, /* costFactor= */ 10, seed, warmUpSeconds);
     Second before = simulation.runSecond();
@@ -36,15 +36,8 @@ class HotspotScaleOutTest {
     List<Second> seconds = Stream.generate(simulation::runSecond).limit(14).toList();
 
     assertThat(before.cacheCount()).isZero();
-    Runnable checkEarlyReplicas =
-        () -> assertThat(seconds.get(2).cacheCount()).isGreaterThanOrEqualTo(6);
-    if (seed == 1 && warmUpSeconds == 12) {
-      // It has 3; see journal/read-confirmation.md.
-      KnownIssue.expectFailure(checkEarlyReplicas);
-    } else {
-      checkEarlyReplicas.run();
-    }
-    assertThat(seconds.getLast().cacheCount()).isLessThan(24);
+    assertThat(seconds.get(2).cacheCount()).isGreaterThanOrEqualTo(6);
+assertThat(seconds.getLast().cacheCount()).isLessThan(24);
     assertThat(seconds.subList(12, 14))
         .allMatch(
             second ->

@@ -303,10 +303,8 @@ class QueryRoutingTest {
     replicas.forEach(node -> node.loadMicros = 5000);
     cluster.searchRepeatedly(49, 500);
     assertThat(cluster.countConnections()).isEqualTo(connectionCount + 2);
-    // An expected failure, of speed only; see journal/weakened-checks.md.
-    assertThatThrownBy(() -> assertThat(replicas).allMatch(node -> node.searchCount > 0))
-        .hasMessageContaining("to match given predicate");
-  }
+    assertThat(replicas).allMatch(node -> node.searchCount > 0);
+}
 
   @Test
   void fetchesANewMapAtOnceOnlyIfItChangesTheRoute() {
