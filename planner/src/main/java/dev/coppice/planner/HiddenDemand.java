@@ -14,7 +14,7 @@ final class HiddenDemand {
    * A surge may start a ramp, whose first caches would be late if the planner waited to be sure. It
    * provides for that with up to this share of the cluster, for all surges together.
    */
-  private static final double MAX_SPECULATIVE_SHARE = 0.01;
+  private static final double MAX_SPECULATIVE_SHARE = 0.005;
 
   /** The share of its nodes' cores that a cell needs before its surge counts. */
   private static final double MIN_SURGE_UTILIZATION = 0.1;
