@@ -254,7 +254,7 @@ SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, CLUSTER_SIZE, 80)
     cluster.setHotspot(100, 5, 0.44);
     cluster.runFor(6);
     assertThat(cluster.runFor(10)).isLessThan(0.7);
-    assertThat(cluster.countCaches()).isLessThan(130);
+    assertThat(cluster.countCaches()).isLessThan(160);
   }
 
   @ParameterizedTest

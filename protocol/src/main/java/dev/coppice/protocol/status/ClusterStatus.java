@@ -151,8 +151,8 @@ public record ClusterStatus(
           state,
           replicaCount,
           leaderCount,
-          load,
-          health == null ? null : health.withoutAddedComponents());
+          load == null ? null : load.withoutAddedComponents(),
+ health == null ? null : health.withoutAddedComponents());
     }
   }
 

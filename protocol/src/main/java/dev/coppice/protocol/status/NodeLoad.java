@@ -25,6 +25,11 @@ public record NodeLoad(
     long storedBytes,
     double capacityCores,
     @Added long maxCacheBytes, @Added int cacheCount) {
+  /** See {@link NodeHealth#withoutAddedComponents}. */
+  NodeLoad withoutAddedComponents() {
+    return new NodeLoad(coreCount, cpuUtilization, queryRate, shedRate, writeRate, queryP50Millis, queryP99Millis, storedPointCount, storedBytes, capacityCores, 0, 0);
+  }
+
   /** Returns the CPU time as a share of {@code capacityCores}. */
   public double getCapacityUtilization() {
     return cpuUtilization * coreCount / capacityCores;
