@@ -129,7 +129,7 @@ final class Metrics {
         createGauge("query_p50_seconds", "Median query latency.", load.queryP50Millis() / 1e3),
         createGauge("query_p99_seconds", "99th percentile latency.", load.queryP99Millis() / 1e3),
         createGauge("caches", "Hot cells of which the node has a cache.", load.cacheCount()),
- createGauge("stored_points", "Points in the replicas.", (double) load.storedPointCount()),
+        createGauge("stored_points", "Points in the replicas.", (double) load.storedPointCount()),
         createGauge("stored_bytes", "Bytes in the replicas.", (double) load.storedBytes()));
   }
 

@@ -27,7 +27,6 @@ final class CachePolicy {
   /** A demand of this many times the provisioned one exceeds the noise of the reports. */
   private static final double MIN_GROWTH = 1.1;
 
-
   private final ClusterModel model;
   private final CacheTracker caches;
   private final CopyBudget budget;
@@ -147,7 +146,7 @@ final class CachePolicy {
   private void planGroup(CacheGroup group, boolean mayAdd) {
     group.withdrawDemand();
     // A copy on a saturated node only adds to its load.
- double utilization = Math.min(1, model.getTargetUtilization());
+    double utilization = Math.min(1, model.getTargetUtilization());
     // Waiting clients reveal their demand gradually, and further caches join the running copy.
     boolean needsMargin = group.cells.getFirst().hasUnreadyCache();
     if (mayAdd && !group.fitsUtilization(needsMargin ? utilization : model.getLimitUtilization())) {

@@ -97,7 +97,7 @@ final class CacheTracker {
   private void chargeCopy(GroupModel cell, NodeModel node) {
     budget.chargeCopy(Priority.SCALE_OUT, cell, node);
     tracker.addCacheCopy();
- cell.recordCacheCopy(model.nowNanos, model.nowNanos + 2 * model.options.retryIntervalNanos());
+    cell.recordCacheCopy(model.nowNanos, model.nowNanos + 2 * model.options.retryIntervalNanos());
   }
 
   private static SetCaches createOrder(GroupModel cell) {

@@ -48,9 +48,9 @@ final class ClusterModel {
   private static final double MIN_RELATIVE_MARGIN = 0.05;
 
   /** A ramp of a minute keeps a share this far above its mean over the settle time. */
- private static final double MIN_SHARE_GROWTH = 1.5;
+  private static final double MIN_SHARE_GROWTH = 1.5;
 
- /** The weight of a planned cell until it is filled. */
+  /** The weight of a planned cell until it is filled. */
   private static final double PLANNED_CELL_WEIGHT = 0.6;
 
   /** The weight of an empty cell. It is positive so that empty cells spread over the nodes too. */
@@ -101,8 +101,8 @@ final class ClusterModel {
   private final Map<String, Integer> zoneIndexesByName = new HashMap<>();
   private final Map<String, Integer> machineIndexesById = new HashMap<>();
   private double totalScanCores;
- private double totalSteadyCores;
- private int liveNodeCount;
+  private double totalSteadyCores;
+  private int liveNodeCount;
   private long growthCheckNanos = NEVER;
   private long pointCountAtGrowthCheck;
   boolean isImporting;

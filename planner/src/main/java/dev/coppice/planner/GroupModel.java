@@ -188,7 +188,9 @@ final class GroupModel {
   /** Copies and new connections make scans seem expensive, which must not cause more copies. */
   double getPlannedCoresPerScan(long nowNanos) {
     double coresPerScan = scanRate > 0 ? scanCores / scanRate : 0;
-    return nowNanos < disturbanceEndNanos ? Math.min(coresPerScan, coresPerScanBeforeCopies) : coresPerScan;
+    return nowNanos < disturbanceEndNanos
+        ? Math.min(coresPerScan, coresPerScanBeforeCopies)
+        : coresPerScan;
   }
 
   /** Returns the demand up to what the copies can serve. Beyond that it is an extrapolation. */
@@ -270,7 +272,7 @@ final class GroupModel {
       }
     }
     aggregateCacheReports(round, nowNanos);
-// A voter that is cold or busy with other work needs no caches: callers avoid it.
+    // A voter that is cold or busy with other work needs no caches: callers avoid it.
     if (caches.isEmpty() && scanRate > 0) {
       scanCores = Math.min(scanCores, 2 * minCoresPerScan * scanRate);
     }

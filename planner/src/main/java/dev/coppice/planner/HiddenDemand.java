@@ -23,8 +23,8 @@ final class HiddenDemand {
 
   static void addTo(ClusterModel model) {
     addImpliedScans(model);
- model.sumDemand();
- model.cells.forEach(cell -> cell.trend.recordScanRate(cell.scanRate, model.nowNanos));
+    model.sumDemand();
+    model.cells.forEach(cell -> cell.trend.recordScanRate(cell.scanRate, model.nowNanos));
     double speculativeCores =
         MAX_SPECULATIVE_SHARE
             * model.eligibleNodes.stream().mapToDouble(NodeModel::getCores).sum()
@@ -47,7 +47,8 @@ final class HiddenDemand {
 
   private static boolean isSurging(ClusterModel model, GroupModel cell) {
     return cell.scanCores > MIN_SURGE_UTILIZATION * cell.servingCores
-        && cell.trend.predictSurgeIncrease() > 0 && model.hasShareGrown(cell.scanCores, cell.steadyCores);
+        && cell.trend.predictSurgeIncrease() > 0
+        && model.hasShareGrown(cell.scanCores, cell.steadyCores);
   }
 
   private static void addImpliedScans(ClusterModel model) {

@@ -90,14 +90,14 @@ final class QueryLoadTest {
 
   /** The node stays near saturation; see journal/hotspot-fails-requests.md. */
   @Test
- void relievesANodeWhose250CellsAreOffered32Cores() {
+  void relievesANodeWhose250CellsAreOffered32Cores() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 80, 6700);
     cluster.demandCores = 40;
     cluster.runFor(5);
     cluster.setHotspotOnNode(30, 0.8);
     cluster.runFor(8);
     assertThat(cluster.runFor(2)).isLessThan(1.2);
-}
+  }
 
   @Test
   void keepsRepeatedWritesCheaperThanScans() {
@@ -210,21 +210,22 @@ final class QueryLoadTest {
   @ValueSource(longs = {1, 2, 3})
   void balancesZipfLoadNearSaturation(long seed) {
     ZipfResult result = measureZipfLoad(seed, /* meanUtilization= */ 0.9);
- assertThat(result.maxUtilization()).isLessThan(1);
- assertThat(result.events()).isEmpty();
+    assertThat(result.maxUtilization()).isLessThan(1);
+    assertThat(result.events()).isEmpty();
   }
 
   /** One node can stay slightly above its capacity; see journal/weakened-checks.md. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void nearlyBalancesZipfLoadAt95Percent(long seed) {
-    assertThat(measureZipfLoad(seed, /* meanUtilization= */ 0.95).maxUtilization()).isLessThan(1.06);
+    assertThat(measureZipfLoad(seed, /* meanUtilization= */ 0.95).maxUtilization())
+        .isLessThan(1.06);
   }
 
   private record ZipfResult(double maxUtilization, List<SimulatedCluster.Event> events) {}
 
   private static ZipfResult measureZipfLoad(long seed, double meanUtilization) {
-SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, CLUSTER_SIZE, 80);
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, CLUSTER_SIZE, 80);
     List<SimulatedGroup> cells = cluster.getCells();
     IntStream.range(0, cells.size())
         .forEach(index -> cells.get(index * 37 % cells.size()).popularity = 1.0 / (index + 1));
@@ -236,7 +237,7 @@ SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, CLUSTER_SIZE, 80)
         () -> cluster.nodes.values().forEach(node -> coreSums[(int) node.id] += node.offeredCores);
     cluster.runFor(180);
     return new ZipfResult(Arrays.stream(coreSums).max().orElseThrow() / 1800, cluster.events);
-}
+  }
 
   @Test
   void addsMoreCachesForRoutersThatIgnoreLoad() {

@@ -487,7 +487,8 @@ final class SimulatedCluster implements ClusterView {
             0,
             0,
             1,
-            maxCacheBytes, 0);
+            maxCacheBytes,
+            0);
     // The delay is fixed per node, because reports travel over one connection and stay in order.
     return new Report(nowNanos + node.id % 4 * STEP_NANOS, node.id, load, reports);
   }

@@ -37,7 +37,7 @@ class HotspotScaleOutTest {
 
     assertThat(before.cacheCount()).isZero();
     assertThat(seconds.get(2).cacheCount()).isGreaterThanOrEqualTo(6);
-assertThat(seconds.getLast().cacheCount()).isLessThan(24);
+    assertThat(seconds.getLast().cacheCount()).isLessThan(24);
     assertThat(seconds.subList(12, 14))
         .allMatch(
             second ->

@@ -77,12 +77,21 @@ final class HotspotScenario {
       double leaderCores,
       double leaderMegabytesPerSecond,
       double cellWriteRate,
-      long downNodeCount, int cacheCount, int readyCacheCount) {
+      long downNodeCount,
+      int cacheCount,
+      int readyCacheCount) {
     @Override
     public String toString() {
       return "queries=%s | writes=%s | leader: cpu=%.2f sent=%.1f MB/s cellWrites=%.0f/s | down=%d caches=%d ready=%d"
           .formatted(
-              queries, writes, leaderCores, leaderMegabytesPerSecond, cellWriteRate, downNodeCount, cacheCount, readyCacheCount);
+              queries,
+              writes,
+              leaderCores,
+              leaderMegabytesPerSecond,
+              cellWriteRate,
+              downNodeCount,
+              cacheCount,
+              readyCacheCount);
     }
   }
 
@@ -206,7 +215,9 @@ final class HotspotScenario {
             (leader.getProcessCpuNanos() - cpuNanos.get(leader)) / 1e9 / seconds,
             (leader.getSentBytes() - sentBytes.get(leader)) / 1e6 / seconds,
             (double) (leader.getReceivedCellWriteCount() - messageCounts.get(leader)) / seconds,
-            getMap().getNodes().stream().filter(node -> node.state() == NodeState.DOWN).count(), getMap().getCacheSets().stream().mapToInt(set -> set.nodeIds().length).sum(), getMap().getCacheSets().stream().mapToInt(set -> set.readyNodeIds().length).sum());
+            getMap().getNodes().stream().filter(node -> node.state() == NodeState.DOWN).count(),
+            getMap().getCacheSets().stream().mapToInt(set -> set.nodeIds().length).sum(),
+            getMap().getCacheSets().stream().mapToInt(set -> set.readyNodeIds().length).sum());
     queries = new Results();
     writes = new Results();
     return period;

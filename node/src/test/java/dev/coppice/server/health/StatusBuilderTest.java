@@ -35,7 +35,8 @@ import org.junit.jupiter.api.Test;
 class StatusBuilderTest {
   private static final long NOW_MILLIS = Duration.ofDays(1000).toMillis();
   private static final long FREE_BYTES = 100L << 30;
-  private static final NodeLoad LOAD = new NodeLoad(4, 0.25, 1000, 0, 0, 1, 4, 0, 8L << 30, 2, 0, 0);
+  private static final NodeLoad LOAD =
+      new NodeLoad(4, 0.25, 1000, 0, 0, 1, 4, 0, 8L << 30, 2, 0, 0);
 
   private final ClusterMap map = new ClusterMap(1, new ClusterSettings(3, 1, 1000, true));
   private final Observations observations =

@@ -5,8 +5,8 @@ package dev.coppice.protocol.cluster;
  *
  * @param maxCellSize the point count above which a cell splits
  * @param isBalancerEnabled whether the cluster reacts to query load. {@code --no-balancer} saves
- *     the copies for caches and moves, but a hotspot then saturates the nodes of its cell.
- *     Use it as the baseline of a benchmark. See journal/balancer.md.
+ *     the copies for caches and moves, but a hotspot then saturates the nodes of its cell. Use it
+ *     as the baseline of a benchmark. See journal/balancer.md.
  * @param isLeaseEnabled ignored. Releases up to 0.6.0 read under leases if it is true.
  * @param isDiskTrusted ignored. Releases up to 0.6.0 stored their option {@code --trust-disks} in
  *     it.

@@ -81,8 +81,8 @@ public sealed interface SearchMessage extends ClientMessage {
   /**
    * Refuses a query because a queue is too long. {@code pauseMicros} is as in a marked reply.
    *
-   * @param isReplicaUnready the reason is instead that the node's learner of the home cell
-   *     waits for its copy
+   * @param isReplicaUnready the reason is instead that the node's learner of the home cell waits
+   *     for its copy
    */
   record BusyReply(int pauseMicros, @Added boolean isReplicaUnready) implements SearchMessage {
     public BusyReply(int pauseMicros) {

@@ -23,10 +23,14 @@ final class CacheRoutes {
 
   /**
    * @param cacheCount includes the caches that still copy the cell
- * @param preferredPeers the first of all caches, including those that still copy the cell
+   * @param preferredPeers the first of all caches, including those that still copy the cell
    * @param readyNodeIds the nodes of {@code readyPeers}
    */
-  record Route(int cacheCount, List<PeerState> preferredPeers, List<PeerState> readyPeers, long[] readyNodeIds) {
+  record Route(
+      int cacheCount,
+      List<PeerState> preferredPeers,
+      List<PeerState> readyPeers,
+      long[] readyNodeIds) {
     static final Route EMPTY = new Route(0, List.of(), List.of(), new long[0]);
 
     /** Returns whether most caches still copy the cell, through the few that are ready. */
@@ -70,7 +74,9 @@ final class CacheRoutes {
     if (route == null) {
       long[] readyNodeIds = sortNodeIds(cacheSet == null ? nodeIds : cacheSet.readyNodeIds());
       route =
-          new Route(nodeIds.length, getPeers(sortNodeIds(nodeIds), PREFERRED_COUNT),
+          new Route(
+              nodeIds.length,
+              getPeers(sortNodeIds(nodeIds), PREFERRED_COUNT),
               getPeers(readyNodeIds, readyNodeIds.length),
               readyNodeIds);
       routesByLabel.put(placement.groupId(), route);

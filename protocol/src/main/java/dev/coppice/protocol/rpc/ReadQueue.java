@@ -37,9 +37,9 @@ final class ReadQueue {
   int answerCountSinceDial;
 
   /** Until when the voters get no reads, because they copy the cell to its caches; or 0. */
- long voterPauseEndNanos;
+  long voterPauseEndNanos;
 
- /** Since when every reply has reported an unavailable cell; see {@link OutageWait}. */
+  /** Since when every reply has reported an unavailable cell; see {@link OutageWait}. */
   long outageStartNanos = Long.MAX_VALUE;
 
   private final GroupCaller caller;

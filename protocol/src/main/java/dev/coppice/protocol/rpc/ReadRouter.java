@@ -94,7 +94,8 @@ final class ReadRouter {
     if (triedPeers.isEmpty() && selector.isAwaitedCache(queue, replica, nowNanos)) {
       return NoDestination.AWAIT_CREDIT;
     }
-    if (allowsProxy && !selector.isConnected(replica, nowNanos)
+    if (allowsProxy
+        && !selector.isConnected(replica, nowNanos)
         && !selector.hasCaches(queue.groupId)) {
       if (!hasProxyCredit(nowNanos)) {
         return NoDestination.AWAIT_CREDIT;

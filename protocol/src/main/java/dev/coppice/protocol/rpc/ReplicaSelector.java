@@ -1,6 +1,7 @@
 package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.rpc.CacheRoutes.Route;
 import dev.coppice.protocol.runtime.TokenBucket;
@@ -118,7 +119,9 @@ public final class ReplicaSelector {
   }
 
   /**
-   * Returns a responsive replica that is not among {@code triedPeers}. It lacks a credit only if all alternatives do, and a connection only if all do and {@code mayConnect}. It may also be an {@linkplain #isAwaitedCache awaited cache}.
+   * Returns a responsive replica that is not among {@code triedPeers}. It lacks a credit only if
+   * all alternatives do, and a connection only if all do and {@code mayConnect}. It may also be an
+   * {@linkplain #isAwaitedCache awaited cache}.
    */
   @Nullable PeerState chooseReplica(
       ReadQueue queue, List<PeerState> triedPeers, boolean mayConnect, long nowNanos) {
@@ -171,8 +174,11 @@ public final class ReplicaSelector {
    * Returns whether this client leaves congested voters alone, so that they have time to start the
    * copies of a large cache set. That happens once per start, and for a limited time.
    */
-  private boolean areVotersPaused(ReadQueue queue, Placement placement, Route route, long nowNanos) {
-    if (route.cacheCount() < MIN_CACHE_COUNT_FOR_PAUSE || !route.isStarting() || route.preferredPeers().isEmpty()) {
+  private boolean areVotersPaused(
+      ReadQueue queue, Placement placement, Route route, long nowNanos) {
+    if (route.cacheCount() < MIN_CACHE_COUNT_FOR_PAUSE
+        || !route.isStarting()
+        || route.preferredPeers().isEmpty()) {
       queue.voterPauseEndNanos = 0;
       return false;
     }
@@ -187,7 +193,7 @@ public final class ReplicaSelector {
 
   /** Returns whether {@code peer} is no replica to read from yet, but a cache to wait for. */
   boolean isAwaitedCache(ReadQueue queue, PeerState peer, long nowNanos) {
-    return nowNanos < queue.voterPauseEndNanos && !isReadFrom(queue, peer, nowNanos) ;
+    return nowNanos < queue.voterPauseEndNanos && !isReadFrom(queue, peer, nowNanos);
   }
 
   /** Collects the connected caches that are ready, and the next one to connect to. */
@@ -323,7 +329,9 @@ public final class ReplicaSelector {
     }
     Route route = cacheRoutes.getRoute(placement);
     return route.readyPeers().contains(peer)
-        || (!route.hasIdleVoters() && nowNanos >= queue.voterPauseEndNanos && containsPeer(placement.voterNodeIds(), peer));
+        || (!route.hasIdleVoters()
+            && nowNanos >= queue.voterPauseEndNanos
+            && containsPeer(placement.voterNodeIds(), peer));
   }
 
   private boolean containsPeer(long[] nodeIds, PeerState peer) {

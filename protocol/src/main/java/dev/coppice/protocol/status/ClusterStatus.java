@@ -152,7 +152,7 @@ public record ClusterStatus(
           replicaCount,
           leaderCount,
           load == null ? null : load.withoutAddedComponents(),
- health == null ? null : health.withoutAddedComponents());
+          health == null ? null : health.withoutAddedComponents());
     }
   }
 

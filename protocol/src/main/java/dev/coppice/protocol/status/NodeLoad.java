@@ -24,10 +24,23 @@ public record NodeLoad(
     long storedPointCount,
     long storedBytes,
     double capacityCores,
-    @Added long maxCacheBytes, @Added int cacheCount) {
+    @Added long maxCacheBytes,
+    @Added int cacheCount) {
   /** See {@link NodeHealth#withoutAddedComponents}. */
   NodeLoad withoutAddedComponents() {
-    return new NodeLoad(coreCount, cpuUtilization, queryRate, shedRate, writeRate, queryP50Millis, queryP99Millis, storedPointCount, storedBytes, capacityCores, 0, 0);
+    return new NodeLoad(
+        coreCount,
+        cpuUtilization,
+        queryRate,
+        shedRate,
+        writeRate,
+        queryP50Millis,
+        queryP99Millis,
+        storedPointCount,
+        storedBytes,
+        capacityCores,
+        0,
+        0);
   }
 
   /** Returns the CPU time as a share of {@code capacityCores}. */

@@ -207,7 +207,8 @@ final class LoadSampler {
             streamCells().mapToLong(cell -> cell.getPoints().getRowCount()).sum(),
             store.getSegments().getTotalBytes(),
             capacityCores,
-            context.tuning().getAdmittedCacheBytes(), replicas.getCacheRegistry().getCaches().size());
+            context.tuning().getAdmittedCacheBytes(),
+            replicas.getCacheRegistry().getCaches().size());
   }
 
   private Stream<Cell> streamCells() {

@@ -215,8 +215,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   /**
-   * Returns whether this node is a learner of the cell, but waits for its copy or a
-   * confirmation. Forwarding its queries would flood the voters, for which it waits.
+   * Returns whether this node is a learner of the cell, but waits for its copy or a confirmation.
+   * Forwarding its queries would flood the voters, for which it waits.
    */
   private boolean isUnreadyLearner(long label) {
     Placement placement = context.map().getPlacement(label);

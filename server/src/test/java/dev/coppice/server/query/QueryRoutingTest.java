@@ -304,7 +304,7 @@ class QueryRoutingTest {
     cluster.searchRepeatedly(49, 500);
     assertThat(cluster.countConnections()).isEqualTo(connectionCount + 2);
     assertThat(replicas).allMatch(node -> node.searchCount > 0);
-}
+  }
 
   @Test
   void fetchesANewMapAtOnceOnlyIfItChangesTheRoute() {
