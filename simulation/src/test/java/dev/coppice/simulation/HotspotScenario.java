@@ -7,7 +7,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.node.Node;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -77,12 +77,15 @@ final class HotspotScenario {
       double leaderCores,
       double leaderMegabytesPerSecond,
       double cellWriteRate,
+      int cacheCount,
+      int readyCacheCount,
       long downNodeCount) {
     @Override
     public String toString() {
-      return "queries=%s | writes=%s | leader: cpu=%.2f sent=%.1f MB/s cellWrites=%.0f/s | down=%d"
+      return "queries=%s | writes=%s | leader: cpu=%.2f sent=%.1f MB/s cellWrites=%.0f/s"
+.concat(" | caches=%d ready=%d down=%d")
           .formatted(
-              queries, writes, leaderCores, leaderMegabytesPerSecond, cellWriteRate, downNodeCount);
+              queries, writes, leaderCores, leaderMegabytesPerSecond, cellWriteRate, cacheCount, readyCacheCount, downNodeCount);
     }
   }
 
@@ -199,6 +202,7 @@ final class HotspotScenario {
     Map<MeteredHost, Long> messageCounts = readCounters(MeteredHost::getReceivedCellWriteCount);
     cluster.events.runFor(SECONDS.toNanos(seconds));
     MeteredHost leader = getHost(findHotLeader());
+    CacheSet caches = getMap().getCacheSet(findHotLabel());
     var period =
         new Period(
             queries,
@@ -206,6 +210,8 @@ final class HotspotScenario {
             (leader.getProcessCpuNanos() - cpuNanos.get(leader)) / 1e9 / seconds,
             (leader.getSentBytes() - sentBytes.get(leader)) / 1e6 / seconds,
             (double) (leader.getReceivedCellWriteCount() - messageCounts.get(leader)) / seconds,
+            caches == null ? 0 : caches.nodeIds().length,
+            caches == null ? 0 : caches.readyNodeIds().length,
             getMap().getNodes().stream().filter(node -> node.state() == NodeState.DOWN).count());
     queries = new Results();
     writes = new Results();
@@ -231,19 +237,17 @@ final class HotspotScenario {
     return cluster.getHost(getMap().getAddress(node.getContext().nodeId()));
   }
 
+  private long findHotLabel() {
+    return getMap().getTree(CollectionSpec.DEFAULT_ID).findLikelyLeaf(centers[hotCluster]).owner();
+  }
+
   /** Returns the live node whose replica of the hot cell leads it, or else any with a replica. */
   Node findHotLeader() {
-    Placement placement =
-        getMap()
-            .getPlacement(
-                getMap()
-                    .getTree(CollectionSpec.DEFAULT_ID)
-                    .findLikelyLeaf(centers[hotCluster])
-                    .owner());
+    long label = findHotLabel();
     Node found = cluster.getNodes().getFirst();
     for (Node node : cluster.getNodes()) {
       for (Replica replica : node.getReplicas()) {
-        if (replica.getGroupId() == placement.groupId() && getHost(node).process.isAlive()) {
+        if (replica.getGroupId() == label && getHost(node).process.isAlive()) {
           if (replica.getLeaderRole() != null) {
             return node;
           }
