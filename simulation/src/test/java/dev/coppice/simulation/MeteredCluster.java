@@ -32,6 +32,7 @@ import org.HdrHistogram.Histogram;
  */
 final class MeteredCluster {
   private static final int DIMENSION = 16;
+  private static final int CHUNK_BYTES = 16 << 10;
 
   /**
    * The data and the network of a cluster.
@@ -213,9 +214,11 @@ final class MeteredCluster {
             new StoreOptions(512, 4096),
             defaults.walFileBytes(),
             defaults.minWalBytes(),
-            16 << 10,
+            CHUNK_BYTES,
             defaults.scrubIntervalNanos(),
-            defaults.writeMemoryBytes()),
+            defaults.writeMemoryBytes())
+            // The writes come at their production rate, which small replies could not carry.
+            .withMaxPullBytes(model.costs().isBandwidthLimited() ? defaults.maxPullBytes() : CHUNK_BYTES),
         PlannerOptions.createDefault(),
         coreCount == 1 ? 0 : coreCount);
   }

@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 
 /** Copies a cell into memory: from an earlier cache of its set, or else from a voter. */
 final class CacheFetch extends SnapshotFetch {
-  /** The shape of the copy tree assumes a cell of this size, since all caches must agree on it. */
-  private static final long TYPICAL_CELL_BYTES = 32 << 20;
+  /** The shape of the copy tree assumes a cell of 32 MiB, since all caches must agree on it. */
+  private static final long TYPICAL_CHUNK_COUNT = 64;
 
   private final CacheManager manager;
   private final NodeContext context;
@@ -67,7 +67,7 @@ final class CacheFetch extends SnapshotFetch {
     var nodeIds =
         new LongArrayList(
             topology.listCopySources(
-                context.map(), TYPICAL_CELL_BYTES / context.tuning().chunkBytes()));
+                context.map(), TYPICAL_CHUNK_COUNT));
     var voterNodeIds = new LongArrayList(topology.voterNodeIds());
     Collections.shuffle(voterNodeIds, context.scheduler().getRandom());
     nodeIds.addAll(voterNodeIds);

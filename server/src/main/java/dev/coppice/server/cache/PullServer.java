@@ -90,7 +90,7 @@ final class PullServer {
         || buffer.findTerm(pull.appliedIndex()) != pull.appliedTerm()) {
       return new CachePullReply(PullStatus.DIVERGED, List.of(), leaderNodeId);
     }
-    List<Entry> entries = buffer.getEntries(pull.appliedIndex(), context.tuning().chunkBytes());
+    List<Entry> entries = buffer.getEntries(pull.appliedIndex(), context.tuning().maxPullBytes());
     for (Entry entry : entries) {
       context.counters().add(Counter.CACHE_SENT_BYTES, entry.command().length);
     }

@@ -17,6 +17,7 @@ import dev.coppice.raft.RaftOptions;
  *     open intents and retained log entries
  * @param cacheFanOut the caches that pull from one follower or relay, each of which costs it the
  *     cell's write bandwidth
+ * @param maxPullBytes the size of the entries in one reply to a cache
  */
 public record NodeTuning(
     RaftOptions raft,
@@ -26,7 +27,8 @@ public record NodeTuning(
     int chunkBytes,
     long scrubIntervalNanos,
     long writeMemoryBytes,
-    int cacheFanOut) {
+    int cacheFanOut,
+    int maxPullBytes) {
   private static final int DEFAULT_CACHE_FAN_OUT = 10;
 
   public NodeTuning(
@@ -45,7 +47,8 @@ public record NodeTuning(
         chunkBytes,
         scrubIntervalNanos,
         writeMemoryBytes,
-        DEFAULT_CACHE_FAN_OUT);
+        DEFAULT_CACHE_FAN_OUT,
+        chunkBytes);
   }
 
   public NodeTuning withCacheFanOut(int newFanOut) {
@@ -57,7 +60,12 @@ public record NodeTuning(
         chunkBytes,
         scrubIntervalNanos,
         writeMemoryBytes,
-        newFanOut);
+        newFanOut,
+        maxPullBytes);
+  }
+
+  public NodeTuning withMaxPullBytes(int newMaxPullBytes) {
+    return new NodeTuning(raft, store, walFileBytes, minWalBytes, chunkBytes, scrubIntervalNanos, writeMemoryBytes, cacheFanOut, newMaxPullBytes);
   }
 
   /** Returns the size of the WAL records on the heap, not yet durable, that stops new entries. */
