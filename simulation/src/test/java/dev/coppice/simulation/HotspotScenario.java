@@ -83,9 +83,16 @@ final class HotspotScenario {
     @Override
     public String toString() {
       return "queries=%s | writes=%s | leader: cpu=%.2f sent=%.1f MB/s cellWrites=%.0f/s"
-.concat(" | caches=%d ready=%d down=%d")
+          .concat(" | caches=%d ready=%d down=%d")
           .formatted(
-              queries, writes, leaderCores, leaderMegabytesPerSecond, cellWriteRate, cacheCount, readyCacheCount, downNodeCount);
+              queries,
+              writes,
+              leaderCores,
+              leaderMegabytesPerSecond,
+              cellWriteRate,
+              cacheCount,
+              readyCacheCount,
+              downNodeCount);
     }
   }
 

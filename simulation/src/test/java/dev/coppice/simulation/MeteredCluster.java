@@ -210,15 +210,16 @@ final class MeteredCluster {
         new ClusterSettings(
             DIMENSION, model.shardCount(), model.clusterSize() * 3 / 2, isBalancerEnabled),
         new NodeTuning(
-            defaults.raft(),
-            new StoreOptions(512, 4096),
-            defaults.walFileBytes(),
-            defaults.minWalBytes(),
-            CHUNK_BYTES,
-            defaults.scrubIntervalNanos(),
-            defaults.writeMemoryBytes())
+                defaults.raft(),
+                new StoreOptions(512, 4096),
+                defaults.walFileBytes(),
+                defaults.minWalBytes(),
+                CHUNK_BYTES,
+                defaults.scrubIntervalNanos(),
+                defaults.writeMemoryBytes())
             // The writes come at their production rate, which small replies could not carry.
-            .withMaxPullBytes(model.costs().isBandwidthLimited() ? defaults.maxPullBytes() : CHUNK_BYTES),
+            .withMaxPullBytes(
+                model.costs().isBandwidthLimited() ? defaults.maxPullBytes() : CHUNK_BYTES),
         PlannerOptions.createDefault(),
         coreCount == 1 ? 0 : coreCount);
   }

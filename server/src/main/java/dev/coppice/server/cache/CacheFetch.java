@@ -64,10 +64,7 @@ final class CacheFetch extends SnapshotFetch {
 
   @Override
   protected void findSources(Consumer<List<Source>> onSources) {
-    var nodeIds =
-        new LongArrayList(
-            topology.listCopySources(
-                context.map(), TYPICAL_CHUNK_COUNT));
+    var nodeIds = new LongArrayList(topology.listCopySources(context.map(), TYPICAL_CHUNK_COUNT));
     var voterNodeIds = new LongArrayList(topology.voterNodeIds());
     Collections.shuffle(voterNodeIds, context.scheduler().getRandom());
     nodeIds.addAll(voterNodeIds);

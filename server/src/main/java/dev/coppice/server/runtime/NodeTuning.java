@@ -65,7 +65,16 @@ public record NodeTuning(
   }
 
   public NodeTuning withMaxPullBytes(int newMaxPullBytes) {
-    return new NodeTuning(raft, store, walFileBytes, minWalBytes, chunkBytes, scrubIntervalNanos, writeMemoryBytes, cacheFanOut, newMaxPullBytes);
+    return new NodeTuning(
+        raft,
+        store,
+        walFileBytes,
+        minWalBytes,
+        chunkBytes,
+        scrubIntervalNanos,
+        writeMemoryBytes,
+        cacheFanOut,
+        newMaxPullBytes);
   }
 
   /** Returns the size of the WAL records on the heap, not yet durable, that stops new entries. */
