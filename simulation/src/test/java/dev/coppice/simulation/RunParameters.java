@@ -95,7 +95,6 @@ record RunParameters(
         2L * walFileBytes,
         256 << random.nextInt(4),
         SECONDS.toNanos(1) / random.nextInt(1, 5),
-        64L * walFileBytes,
-        /* cacheFanOut= */ 1);
+        64L * walFileBytes).withCacheFanOut(        /* cacheFanOut= */ 1);
   }
 }

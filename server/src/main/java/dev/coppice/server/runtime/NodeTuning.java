@@ -121,7 +121,6 @@ public record NodeTuning(
         1 << 20,
         16 << 10,
         SECONDS.toNanos(1),
-        16 << 20,
-        /* cacheFanOut= */ 1);
+        16 << 20).withCacheFanOut(        /* cacheFanOut= */ 1);
   }
 }
