@@ -87,14 +87,15 @@ record RunParameters(
         scenario.hasRequirement(Requirement.LONG_LOG) ? 1 << 20 : 256 << random.nextInt(7);
     int walFileBytes = 2048 << random.nextInt(4);
     return new NodeTuning(
-        NodeTuning.createDefault()
-            .raft()
-            .withByteLimits(1024, 4096, retainedBytes, Math.max(retainedBytes, 16384)),
-        new StoreOptions(random.nextInt(8, 64), 128),
-        walFileBytes,
-        2L * walFileBytes,
-        256 << random.nextInt(4),
-        SECONDS.toNanos(1) / random.nextInt(1, 5),
-        64L * walFileBytes).withCacheFanOut(        /* cacheFanOut= */ 1);
+            NodeTuning.createDefault()
+                .raft()
+                .withByteLimits(1024, 4096, retainedBytes, Math.max(retainedBytes, 16384)),
+            new StoreOptions(random.nextInt(8, 64), 128),
+            walFileBytes,
+            2L * walFileBytes,
+            256 << random.nextInt(4),
+            SECONDS.toNanos(1) / random.nextInt(1, 5),
+            64L * walFileBytes)
+        .withCacheFanOut(/* cacheFanOut= */ 1);
   }
 }

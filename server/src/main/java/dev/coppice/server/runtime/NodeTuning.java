@@ -115,12 +115,13 @@ public record NodeTuning(
    */
   public static NodeTuning createAccelerated() {
     return new NodeTuning(
-        createDefault().raft(),
-        new StoreOptions(512, 4096),
-        256 << 10,
-        1 << 20,
-        16 << 10,
-        SECONDS.toNanos(1),
-        16 << 20).withCacheFanOut(        /* cacheFanOut= */ 1);
+            createDefault().raft(),
+            new StoreOptions(512, 4096),
+            256 << 10,
+            1 << 20,
+            16 << 10,
+            SECONDS.toNanos(1),
+            16 << 20)
+        .withCacheFanOut(/* cacheFanOut= */ 1);
   }
 }
