@@ -96,6 +96,6 @@ record RunParameters(
             256 << random.nextInt(4),
             SECONDS.toNanos(1) / random.nextInt(1, 5),
             64L * walFileBytes)
-        .withCacheFanOut(/* cacheFanOut= */ 1);
+        .withCacheFanOut(1);
   }
 }

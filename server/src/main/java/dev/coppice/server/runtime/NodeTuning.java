@@ -122,6 +122,6 @@ public record NodeTuning(
             16 << 10,
             SECONDS.toNanos(1),
             16 << 20)
-        .withCacheFanOut(/* cacheFanOut= */ 1);
+        .withCacheFanOut(1);
   }
 }
