@@ -193,7 +193,9 @@ class StatusBuilderTest {
     assertThat(status.nodes())
         .extracting(node -> node.load())
         .isNotEmpty()
-        .allMatch(load -> load.queryRate() == 1000 && load.maxCacheBytes() == 0 && load.cacheCount() == 0);
+        .allMatch(
+            load ->
+                load.queryRate() == 1000 && load.maxCacheBytes() == 0 && load.cacheCount() == 0);
   }
 
   /** A client of 0.6.0 could not decode the problem or its cause. */
