@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -137,6 +138,11 @@ final class Rebuild {
     survey.getAbsentNodes().forEach(node -> facts.add(node.createEvicted()));
     // Without a directory, no map has the record of a node that started with an empty disk.
     facts.addAll(nodes);
+    // A node needs a collection's record to start its new groups, and to enforce its fence.
+    map.getCollections()
+        .streamRecords()
+        .filter(record -> record.version() > CollectionRecord.IMPLICIT_VERSION)
+        .forEach(facts::add);
     facts.add(createRecoveryFact(lostIds));
     return updateNodes(lostIds, facts)
         .thenRun(this::notifyAbsentNodes)

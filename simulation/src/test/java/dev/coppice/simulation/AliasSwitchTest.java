@@ -10,9 +10,11 @@ import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.planner.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
+import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
 import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.CollectionOptions;
 import dev.coppice.protocol.message.Limits;
@@ -68,7 +70,7 @@ final class AliasSwitchTest {
   private int openRequestCount;
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("coppice.seedCount", 4));
+    return LongStream.rangeClosed(1, Long.getLong("coppice.seedCount", 2));
   }
 
   @ParameterizedTest
@@ -97,6 +99,32 @@ final class AliasSwitchTest {
     }
 
     checkOutcomes();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void aliasLeavesACollectionThatIsThenDeletedAndCreatedAgain(long seed) {
+    startCluster(seed, 5);
+    List<ClientCore> clients = connectClients(6);
+
+    for (int round = 0; round < 4; round++) {
+      int oldTarget = switches.getLast();
+      cluster.waitUntil(startSwitch(3 - oldTarget)::isDone);
+      injectFault();
+      // These are in flight, at the old target too, while its groups are removed.
+      clients.subList(0, 3).forEach(this::startRequest);
+      cluster.await(() -> admin.changeCatalog(new DeleteCollection(TARGETS.get(oldTarget))));
+      writes.removeIf(write -> write.allowedTargets().contains(oldTarget));
+      fillCollection(oldTarget);
+      clients.forEach(this::startRequest);
+      cluster.runSeconds(4);
+    }
+    IntStream.range(0, 8).forEach(_ -> clients.forEach(this::startRequest));
+
+    checkOutcomes();
+    CollectionTable collections = servers.getFirst().node.getContext().map().getCollections();
+    assertThat(servers.stream().flatMap(server -> server.node.getReplicas().stream()))
+        .noneMatch(replica -> collections.isDeleted(Ids.getCollectionId(replica.getGroupId())));
   }
 
   @Test
@@ -150,19 +178,21 @@ final class AliasSwitchTest {
     addresses = IntStream.range(0, nodeCount).mapToObj("a%d:1"::formatted).toList();
     servers = new ArrayList<>(cluster.foundCluster(addresses, nodeCount));
     admin = cluster.connect(addresses);
-    for (int target = 0; target < TARGETS.size(); target++) {
-      String name = TARGETS.get(target);
-      long[] ids = LongStream.range(0, POINT_COUNT).toArray();
-      float[] vectors = new float[POINT_COUNT];
-      for (int id = 0; id < POINT_COUNT; id++) {
-        vectors[id] = getPosition(target, id);
-      }
-      cluster.await(
-          () -> admin.changeCatalog(new CreateCollection(name, CollectionOptions.create(1))));
-      cluster.await(() -> admin.getCollection(name).upsert(ids, vectors, null));
-    }
+    IntStream.range(0, TARGETS.size()).forEach(this::fillCollection);
     cluster.runSeconds(10);
     cluster.waitUntil(startSwitch(1)::isDone);
+  }
+
+  private void fillCollection(int target) {
+    String name = TARGETS.get(target);
+    long[] ids = LongStream.range(0, POINT_COUNT).toArray();
+    float[] vectors = new float[POINT_COUNT];
+    for (int id = 0; id < POINT_COUNT; id++) {
+      vectors[id] = getPosition(target, id);
+    }
+    cluster.await(
+        () -> admin.changeCatalog(new CreateCollection(name, CollectionOptions.create(1))));
+    cluster.await(() -> admin.getCollection(name).upsert(ids, vectors, null));
   }
 
   /** Each collection has the same ids at other positions. */

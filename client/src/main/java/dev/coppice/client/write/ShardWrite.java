@@ -153,7 +153,7 @@ public final class ShardWrite {
         reply.isStale());
   }
 
-  /** The shard has admitted no attempt, and admits none from now on, answered or not. */
+  /** No attempt, answered or not, has an effect that outlasts the fence or the deletion. */
   private void refuseAsFenced(CollectionChanged change) {
     hasUnansweredAttempt = false;
     uncertainIds = NO_IDS;

@@ -8,6 +8,7 @@ import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.SnapshotMetadata;
@@ -170,6 +171,8 @@ public final class CacheManager {
     Placement placement = map.getPlacement(label);
     boolean isAssigned =
         LongArrayList.wrap(map.getCacheNodeIds(label)).contains(context.nodeId())
+            // A notice can precede the record of a new collection, which has the dimension.
+            && map.getCollections().findRecord(Ids.getCollectionId(label)) != null
             && !replicas.contains(label)
             && !replicas.isStopping()
             && !map.getRecovery().isRebuilding(label);

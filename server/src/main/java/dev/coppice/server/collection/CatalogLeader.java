@@ -197,21 +197,26 @@ public final class CatalogLeader {
           isChanging = false;
           // Without facts, the next tick tries again.
           if (!facts.isEmpty() && canChange()) {
-            var record = (CollectionRecord) facts.getFirst();
-            commitFacts(
-                facts,
-                () ->
-                    founder.announceCollection(
-                        facts, () -> startBroadcasts(collections.getRecord(record.getId()))));
+            commitFacts(facts, () -> announceCollection(facts));
           }
         });
   }
 
-  private void commitRecords(List<CollectionRecord> records) {
-    commitFacts(List.copyOf(records), () -> records.forEach(this::startBroadcasts));
+  private void announceCollection(List<Fact> facts) {
+    int id = ((CollectionRecord) facts.getFirst()).getId();
+    if (collections.findRecord(id) != null) {
+      founder.announceCollection(facts, () -> startBroadcasts(collections.getRecord(id)));
+    }
   }
 
-  private void commitFacts(List<Fact> facts, Runnable onCommitted) {
+  private void commitRecords(List<CollectionRecord> records) {
+    // If the proposal has failed, the broadcast that led to it starts again.
+    commitFacts(
+        List.copyOf(records),
+        () -> records.forEach(record -> startBroadcasts(collections.getRecord(record.getId()))));
+  }
+
+  private void commitFacts(List<Fact> facts, Runnable onDone) {
     isChanging = true;
     log.proposeFacts(
         facts,
@@ -221,8 +226,8 @@ public final class CatalogLeader {
                 .defer(
                     () -> {
                       isChanging = false;
-                      if (!isClosed && !map.isNewer(facts.getFirst())) {
-                        onCommitted.run();
+                      if (!isClosed) {
+                        onDone.run();
                       }
                       advanceAll();
                     }));

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.PayloadSelection;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -340,7 +341,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   @Override
   public Message addRoute(ScanRequest request) {
-    return routeVersion == 0 ? request : new RoutedScan(collectionId, routeVersion, request);
+    return routeVersion == 0 && collectionId == CollectionSpec.DEFAULT_ID
+        ? request
+        : new RoutedScan(collectionId, routeVersion, request);
   }
 
   @Override
