@@ -3,6 +3,7 @@
 from coppice._client import Client
 from coppice._collections import CollectionInfo
 from coppice._errors import ConflictError, CoppiceError, InvalidArgumentError, NotFoundError, WriteError
+from coppice._lookups import Points
 from coppice._results import PartialInfo, SearchResult
 
 __all__ = [
@@ -13,6 +14,7 @@ __all__ = [
     "InvalidArgumentError",
     "NotFoundError",
     "PartialInfo",
+    "Points",
     "SearchResult",
     "WriteError",
 ]

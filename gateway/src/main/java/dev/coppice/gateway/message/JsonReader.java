@@ -5,12 +5,14 @@ import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 import dev.coppice.formats.json.JsonErrors;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.PayloadSelection;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -199,6 +201,22 @@ public final class JsonReader {
   String readString(String name) {
     checkToken(JsonToken.VALUE_STRING, name, "a string");
     return parser.getString();
+  }
+
+  /** Returns a normalized payload. */
+  byte[] readPayload() {
+    try {
+      return Payloads.read(parser);
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument(String.valueOf(e.getMessage()));
+    }
+  }
+
+  long[] readIds(String name) {
+    var ids = new LongArrayList();
+    readArray(
+        name, Limits.MAX_POINTS_PER_REQUEST, index -> ids.add(readId(name + "[" + index + "]")));
+    return ids.toLongArray();
   }
 
   long readId(String name) {

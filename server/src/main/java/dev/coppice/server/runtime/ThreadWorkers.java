@@ -31,6 +31,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService backgroundPool;
   private final ExecutorService copyPool;
   private final ExecutorService planningPool;
+  private final ExecutorService handoffPool;
   private final ExecutorService prefetchPool;
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -55,19 +56,24 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     prefetchPool =
         Executors.newFixedThreadPool(
             getParallelism(Lane.PREFETCH), createThreadFactory("prefetch-"));
-    longScanPool = createLowPriorityPool(getParallelism(Lane.LONG_SCAN), "long-scan-");
-    backgroundPool = createLowPriorityPool(getParallelism(Lane.BACKGROUND), "background-");
-    planningPool = createLowPriorityPool(getParallelism(Lane.PLANNING), "planning-");
+    longScanPool = createLowPriorityPool(Lane.LONG_SCAN, "long-scan-");
+    backgroundPool = createLowPriorityPool(Lane.BACKGROUND, "background-");
+    planningPool = createLowPriorityPool(Lane.PLANNING, "planning-");
+    handoffPool = createLowPriorityPool(Lane.HANDOFF, "handoff-");
   }
 
-  private static ExecutorService createLowPriorityPool(int threadCount, String namePrefix) {
+  private ExecutorService createLowPriorityPool(Lane lane, String namePrefix) {
+    int niceValue =
+        lane == Lane.HANDOFF
+            ? ProcessPriority.HANDOFF_NICE_VALUE
+            : ProcessPriority.LOW_PRIORITY_NICE_VALUE;
     ThreadFactory threads = createThreadFactory(namePrefix);
     return Executors.newFixedThreadPool(
-        threadCount,
+        getParallelism(lane),
         task ->
             threads.newThread(
                 () -> {
-                  ProcessPriority.lowerCurrentThread();
+                  ProcessPriority.lowerCurrentThread(niceValue);
                   ScopedValue.where(IS_LOW_PRIORITY, true).run(task);
                 }));
   }
@@ -93,6 +99,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
           case PLANNING -> planningPool;
+          case HANDOFF -> handoffPool;
           case PREFETCH -> prefetchPool;
         };
     executeUnlessClosed(
@@ -127,7 +134,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public int getParallelism(Lane lane) {
     return switch (lane) {
-      case SCAN, LONG_SCAN -> coreCount;
+      case SCAN, LONG_SCAN, HANDOFF -> coreCount;
       case LOG -> 1;
       case COPY, PLANNING -> 4;
       case PREFETCH -> 16;
@@ -165,7 +172,15 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    List.of(scanPool, longScanPool, logThread, backgroundPool, copyPool, planningPool, prefetchPool)
+    List.of(
+            scanPool,
+            longScanPool,
+            logThread,
+            backgroundPool,
+            copyPool,
+            planningPool,
+            handoffPool,
+            prefetchPool)
         .forEach(ExecutorService::close);
   }
 }
