@@ -1,20 +1,38 @@
 package dev.coppice.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.client.collection.CatalogSender;
+import dev.coppice.client.collection.CollectionInfo;
+import dev.coppice.client.collection.CollectionRoute;
+import dev.coppice.client.collection.CollectionRouter;
+import dev.coppice.client.collection.Cosine;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.lookup.ShardLookups;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.WriteCaller;
-import dev.coppice.payload.Payloads;
+import dev.coppice.payload.Condition;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.LookupMessage.GetReply;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.Projection;
+import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
@@ -27,11 +45,15 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +62,13 @@ import org.jspecify.annotations.Nullable;
  * there. An invalid argument throws a {@link CoppiceException}.
  */
 public final class ClientCore {
+  /** Beyond this many names, the clients of those that stand for no collection are dropped. */
+  private static final int MAX_UNUSED_NAME_COUNT = 10_000;
+
+  /** A declaration reads every payload, which can take longer than a search or a write may. */
+  private static final long MIN_CHANGE_TIMEOUT_NANOS =
+      MILLISECONDS.toNanos(Limits.MAX_TIMEOUT_MILLIS) / 2;
+
   private final Scheduler scheduler;
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
@@ -49,16 +78,46 @@ public final class ClientCore {
   private final AdminSender adminSender;
   private final Duration timeout;
 
-  private ClientCore(Rpc rpc, ClusterMap map, List<String> seeds, Duration timeout) {
-    this.scheduler = rpc.getScheduler();
-    this.map = map;
-    this.timeout = timeout;
-    synchronizer = new MapSynchronizer(rpc, map, seeds);
-    synchronizer.followDescendantHistories();
-    caller = new GroupCaller(rpc, map, synchronizer);
+  private final CollectionRouter router;
+  private final Shared shared;
+
+  /** What the clients of all collections have in common. */
+  private record Shared(
+      Rpc rpc,
+      ClusterMap map,
+      MapSynchronizer synchronizer,
+      GroupCaller caller,
+      CatalogSender catalog,
+      Duration timeout,
+      Map<String, ClientCore> coresByName) {}
+
+  private ClientCore(Shared shared, String name, @Nullable CollectionRecord fixedRecord) {
+    this.shared = shared;
+    scheduler = shared.rpc().getScheduler();
+    map = shared.map();
+    timeout = shared.timeout();
+    synchronizer = shared.synchronizer();
+    caller = shared.caller();
+    router = new CollectionRouter(scheduler, map, shared.catalog(), name, fixedRecord);
     searchSender = new SearchSender(scheduler, map, synchronizer, caller);
-    writeSender = new WriteSender(scheduler, map.getSettings().getDefaultCollection(), caller);
-    adminSender = new AdminSender(rpc, map, synchronizer, caller, timeout.toNanos());
+    writeSender = new WriteSender(scheduler, caller);
+    adminSender =
+        new AdminSender(shared.rpc(), map, synchronizer, caller, router, timeout.toNanos());
+  }
+
+  private static ClientCore createDefault(
+      Rpc rpc, ClusterMap map, List<String> seeds, Duration timeout) {
+    var synchronizer = new MapSynchronizer(rpc, map, seeds);
+    synchronizer.followDescendantHistories();
+    var caller = new GroupCaller(rpc, map, synchronizer);
+    caller.setRelayWrapper(WriteRequest.class, RelayedWrite::new);
+    var catalog = new CatalogSender(rpc, map, synchronizer, caller);
+    var shared =
+        new Shared(rpc, map, synchronizer, caller, catalog, timeout, new ConcurrentHashMap<>());
+    CollectionRecord record = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
+    var core = new ClientCore(shared, record.name(), record);
+    shared.coresByName().put(record.name(), core);
+    return core;
   }
 
   /** Fetches the cluster map from one of {@code seeds}. */
@@ -76,7 +135,7 @@ public final class ClientCore {
     var rpc = new Rpc(scheduler, transport, null);
     return new SeedConnector(rpc, seeds, timeout.toNanos(), clusterId)
         .fetchMap()
-        .thenApply(map -> new ClientCore(rpc, checkRelease(map, seeds), seeds, timeout));
+        .thenApply(map -> createDefault(rpc, checkRelease(map, seeds), seeds, timeout));
   }
 
   private static ClusterMap checkRelease(ClusterMap map, List<String> seeds) {
@@ -94,6 +153,56 @@ public final class ClientCore {
 
   public ClusterSettings getSettings() {
     return map.getSettings();
+  }
+
+  /** Returns the client of the collection or alias {@code name}. Thread-safe. */
+  public ClientCore getCollection(String name) {
+    ClientCore core = shared.coresByName().get(name);
+    if (core != null) {
+      return core;
+    }
+    CatalogOperation.checkName(name);
+    if (shared.coresByName().size() >= MAX_UNUSED_NAME_COUNT) {
+      shared.coresByName().values().removeIf(each -> each.router.getLastRecord() == null);
+    }
+    return shared.coresByName().computeIfAbsent(name, _ -> new ClientCore(shared, name, null));
+  }
+
+  /** Yields a client that stays with the collection that the name stands for now. */
+  public CompletableFuture<ClientCore> fixCollection() {
+    return router.isFixed()
+        ? completedFuture(this)
+        : confirmRecord().thenApply(record -> new ClientCore(shared, record.name(), record));
+  }
+
+  /** Thread-safe, as are the methods of the router that say so. */
+  CollectionRouter getRouter() {
+    return router;
+  }
+
+  /** Yields the cached record of the collection, and fetches one only if there is none. */
+  CompletableFuture<CollectionRecord> findRecord() {
+    return router.route(createDeadline(), route -> completedFuture(route.record()));
+  }
+
+  CompletableFuture<CollectionRecord> confirmRecord() {
+    return router.confirmRecord(createDeadline());
+  }
+
+  public CompletableFuture<@Nullable Void> changeCatalog(CatalogOperation operation) {
+    return shared
+        .catalog()
+        .runOperation(
+            operation,
+            scheduler.nanoTime() + Math.max(timeout.toNanos(), MIN_CHANGE_TIMEOUT_NANOS));
+  }
+
+  public CompletableFuture<List<CollectionInfo>> listCollections() {
+    return shared.catalog().listCollections(createDeadline());
+  }
+
+  public CompletableFuture<CollectionInfo> describeCollection() {
+    return shared.catalog().describeCollection(router.getName(), createDeadline());
   }
 
   long getClusterId() {
@@ -129,38 +238,63 @@ public final class ClientCore {
   }
 
   public CompletableFuture<SearchResult> search(Query query) {
-    return startSearch(bindQuery(query), scheduler.nanoTime());
+    long startNanos = scheduler.nanoTime();
+    return router.route(
+        computeDeadline(startNanos, query.timeout()),
+        route -> {
+          BoundQuery bound = BoundQuery.create(query, route);
+          CompletableFuture<SearchResult> search = startSearch(route, bound, startNanos);
+          return route.isCosine() ? search.thenApply(bound::convertResult) : search;
+        });
   }
 
   public CompletableFuture<SearchResult> searchById(
       long id, @Nullable Duration getTimeout, Function<float[], Query> createQuery) {
     long startNanos = scheduler.nanoTime();
-    return fetchVector(id, computeDeadline(startNanos, getTimeout))
+    long deadlineNanos = computeDeadline(startNanos, getTimeout);
+    return router.route(
+        deadlineNanos, route -> startSearchById(route, id, createQuery, startNanos, deadlineNanos));
+  }
+
+  private CompletableFuture<SearchResult> startSearchById(
+      CollectionRoute route,
+      long id,
+      Function<float[], Query> createQuery,
+      long startNanos,
+      long deadlineNanos) {
+    return fetchPoint(route, id, deadlineNanos)
         .thenCompose(
-            vector -> {
-              float[] pointVector =
-                  vector.orElseThrow(
-                      () ->
-                          new CoppiceException(
-                              ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)));
-              BoundQuery query = bindQuery(createQuery.apply(pointVector.clone()));
-              CompletableFuture<SearchResult> search = startSearch(query, startNanos);
-              return Arrays.equals(query.query().vector(), pointVector)
-                  ? search.thenApply(
-                      result -> QueryPoint.includeInResult(id, Payloads.NONE, query, result))
-                  : search;
+            point -> {
+              if (point.ids().length == 0) {
+                throw new CoppiceException(
+                    ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id));
+              }
+              float[] pointVector = point.vectors();
+              Query query = createQuery.apply(pointVector.clone());
+              // Routing again confirms the fields, and notices a switch since the get.
+              return router.route(
+                  computeDeadline(startNanos, query.timeout()),
+                  current -> {
+                    if (current.getSpec().id() != route.getSpec().id()) {
+                      return failedFuture(
+                          Replies.toError(new CollectionChanged(route.record())).toException());
+                    }
+                    BoundQuery bound = BoundQuery.create(query, current);
+                    return startSearch(current, bound, startNanos)
+                        .thenApply(
+                            result ->
+                                bound.convertResult(
+                                    Arrays.equals(query.vector(), pointVector)
+                                        ? QueryPoint.includeInResult(
+                                            id, point.getPayload(0), bound, result)
+                                        : result));
+                  });
             });
   }
 
-  private BoundQuery bindQuery(Query query) {
-    Limits.checkSearch(query.vector(), query.k(), getSettings().dimension());
-    Limits.checkMaxDistance(query.maxDistance());
-    CollectionRecord collection = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
-    return BoundQuery.create(query, collection.spec().id(), collection.fields().declared());
-  }
-
-  private CompletableFuture<SearchResult> startSearch(BoundQuery query, long startNanos) {
-    return searchSender.search(query, computeDeadline(startNanos, query.query().timeout()));
+  private CompletableFuture<SearchResult> startSearch(
+      CollectionRoute route, BoundQuery query, long startNanos) {
+    return searchSender.search(route, query, computeDeadline(startNanos, query.query().timeout()));
   }
 
   Duration getTimeout() {
@@ -186,9 +320,22 @@ public final class ClientCore {
   /** The payloads must be normalized. */
   public CompletableFuture<@Nullable Void> upsert(
       PointBatch points, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
-    Limits.checkPoints(points.ids(), points.vectors(), getSettings().dimension());
     Limits.checkPayloadSizes(points.ids(), points.vectors(), points.payloads());
-    return writeSender.write(points, null, identity, writeCaller, createDeadline());
+    return routeWrite(
+        points.ids(),
+        writeCaller,
+        (route, deadlineNanos) -> {
+          Limits.checkPoints(points.ids(), points.vectors(), route.getSpec().dimension());
+          PointBatch stored =
+              route.isCosine()
+                  ? new PointBatch(
+                      points.ids(),
+                      Cosine.normalizePoints(
+                          points.ids(), points.vectors(), route.getSpec().dimension()),
+                      points.payloads())
+                  : points;
+          return writeSender.write(route, stored, null, identity, writeCaller, deadlineNanos);
+        });
   }
 
   /**
@@ -202,16 +349,18 @@ public final class ClientCore {
       LongSet missingIds) {
     Limits.checkPointCount(updates.ids().length);
     Limits.checkPayloadSizes(updates.ids(), updates.vectors(), updates.payloads());
-    if (updates.vectors().length > 0 || updates.payloads().size() != updates.ids().length) {
-      throw Limits.createInvalidArgument(
-          "a payload update needs one payload per id, and no vectors");
-    }
-    return writeSender.write(
-        updates,
-        new WriteSender.Conditional(null, missingIds),
-        identity,
+    Limits.checkUpdate(updates.ids(), updates.vectors(), updates.payloads());
+    return routeWrite(
+        updates.ids(),
         writeCaller,
-        createDeadline());
+        (route, deadlineNanos) ->
+            writeSender.write(
+                route,
+                updates,
+                new WriteSender.Conditional(null, missingIds),
+                identity,
+                writeCaller,
+                deadlineNanos));
   }
 
   public CompletableFuture<@Nullable Void> delete(long[] ids, @Nullable WriteIdentity identity) {
@@ -221,8 +370,25 @@ public final class ClientCore {
   public CompletableFuture<@Nullable Void> delete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPointCount(ids.length);
-    return writeSender.write(
-        PointBatch.createDelete(ids), null, identity, writeCaller, createDeadline());
+    return routeWrite(
+        ids,
+        writeCaller,
+        (route, deadlineNanos) ->
+            writeSender.write(
+                route, PointBatch.createDelete(ids), null, identity, writeCaller, deadlineNanos));
+  }
+
+  /** A write keeps its position among this client's writes while it is routed again. */
+  private CompletableFuture<@Nullable Void> routeWrite(
+      long[] ids,
+      WriteCaller writeCaller,
+      BiFunction<CollectionRoute, Long, CompletableFuture<@Nullable Void>> attempt) {
+    long deadlineNanos = createDeadline();
+    Supplier<CompletableFuture<@Nullable Void>> start =
+        () ->
+            router.<@Nullable Void>route(
+                deadlineNanos, route -> attempt.apply(route, deadlineNanos));
+    return router.isFixed() ? start.get() : runDividedWrite(ids, writeCaller, start);
   }
 
   /** Runs {@code sendParts}, whose writes for {@code writeCaller} all count as starting now. */
@@ -231,26 +397,119 @@ public final class ClientCore {
     return writeSender.runDividedWrite(ids, writeCaller, sendParts);
   }
 
-  public CompletableFuture<Optional<float[]>> get(long id) {
-    return fetchVector(id, createDeadline());
+  /**
+   * See {@link CoppiceClient#delete(Filter)}. {@code onDeleted} receives the count of each step.
+   */
+  public CompletableFuture<Long> delete(
+      Filter filter, WriteCaller writeCaller, LongConsumer onDeleted) {
+    Limits.checkDeleteFilter(filter);
+    LookupCaller lookupCaller =
+        new LookupCaller() {
+          @Override
+          public boolean isAbandoned() {
+            return writeCaller.isAbandoned();
+          }
+        };
+    return router.route(
+        createDeadline(),
+        route ->
+            new FilteredDelete(
+                    createLookups(route, lookupCaller),
+                    Limits.bindFilter(filter, route.getFields()),
+                    (points, conditional) ->
+                        writeSender.write(
+                            route, points, conditional, null, writeCaller, createDeadline()),
+                    onDeleted)
+                .start());
   }
 
-  private CompletableFuture<Optional<float[]>> fetchVector(long id, long deadlineNanos) {
-    var future = new CompletableFuture<Optional<float[]>>();
-    long groupId = Ids.getShardGroupId(Ids.findShardIndex(id, getSettings().shardCount()));
+  /** Fails if a payload does not fit the fields that the collection has now. */
+  CompletableFuture<@Nullable Void> checkFieldTypes(PointBatch points) {
+    return router.<@Nullable Void>route(
+        createDeadline(),
+        route -> {
+          Limits.checkFieldTypes(points.ids(), points.payloads(), route.getFields());
+          return completedFuture(null);
+        });
+  }
+
+  public CompletableFuture<Optional<float[]>> get(long id) {
+    return getPoint(id)
+        .thenApply(
+            points -> points.ids().length == 0 ? Optional.empty() : Optional.of(points.vectors()));
+  }
+
+  /** Yields one point or none. Unlike {@link #getPoints}, it also works on nodes of 0.6.0. */
+  public CompletableFuture<PointBatch> getPoint(long id) {
+    long deadlineNanos = createDeadline();
+    return router.route(deadlineNanos, route -> fetchPoint(route, id, deadlineNanos));
+  }
+
+  private CompletableFuture<PointBatch> fetchPoint(
+      CollectionRoute route, long id, long deadlineNanos) {
+    var future = new CompletableFuture<PointBatch>();
+    long groupId = Ids.getShardGroupId(route.getSpec().findShardIndex(id));
     caller.callReplica(
         groupId,
         /* costClass= */ 0,
         ReadTarget.REPLICA,
-        (_, _, _, _) -> new GetRequest(id),
+        (_, _, _, _) -> route.wrap(new GetRequest(id)),
         deadlineNanos,
         outcome ->
             Replies.complete(
                 future,
                 outcome.reply(),
                 GetReply.class,
-                reply -> Optional.ofNullable(reply.vector())));
+                reply ->
+                    reply.vector() == null
+                        ? new PointBatch(new long[0], new float[0])
+                        : new PointBatch(
+                            new long[] {id}, reply.vector(), List.of(reply.payload()))));
     return future;
+  }
+
+  public CompletableFuture<PointBatch> getPoints(
+      long[] ids, Projection projection, LookupCaller lookupCaller) {
+    return router
+        .route(
+            createDeadline(),
+            route -> createLookups(route, lookupCaller).getPoints(ids, projection))
+        .thenApply(PointBatch::create);
+  }
+
+  public CompletableFuture<Long> countPoints(@Nullable Filter filter, LookupCaller lookupCaller) {
+    return router.route(
+        createDeadline(),
+        route -> createLookups(route, lookupCaller).countPoints(bindFilter(filter, route)));
+  }
+
+  public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller lookupCaller) {
+    return router.route(
+        createDeadline(),
+        route -> {
+          int collectionId = route.getSpec().id();
+          return createLookups(route, lookupCaller)
+              .scrollPoints(
+                  bindFilter(scroll.filter(), route),
+                  scroll.findFirstId(collectionId),
+                  scroll.limit(),
+                  scroll.projection())
+              .thenApply(
+                  page ->
+                      new PointPage(
+                          PointBatch.create(page.points()),
+                          page.hasMore()
+                              ? Scroll.formatCursor(collectionId, page.nextId())
+                              : null));
+        });
+  }
+
+  private static @Nullable Condition bindFilter(@Nullable Filter filter, CollectionRoute route) {
+    return filter == null ? null : Limits.bindFilter(filter, route.getFields());
+  }
+
+  private ShardLookups createLookups(CollectionRoute route, LookupCaller lookupCaller) {
+    return new ShardLookups(scheduler, caller, route, timeout, lookupCaller);
   }
 
   private long createDeadline() {

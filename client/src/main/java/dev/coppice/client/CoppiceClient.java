@@ -1,28 +1,45 @@
 package dev.coppice.client;
 
+import dev.coppice.client.collection.CollectionInfo;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.BoundedCaller;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.client.write.WriteFuture;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
+import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.CollectionOptions;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,7 +68,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   private final PendingRequests pendingRequests;
 
-  private volatile boolean isClosed;
+  private final AtomicBoolean isClosed;
 
   private CoppiceClient(
       ClientOptions options,
@@ -59,6 +76,7 @@ public final class CoppiceClient implements AutoCloseable {
       boolean ownsEventLoop,
       PendingRequests pendingRequests) {
     this.pendingRequests = pendingRequests;
+    isClosed = new AtomicBoolean();
     this.eventLoop = eventLoop;
     this.ownsEventLoop = ownsEventLoop;
     checkCanBlock();
@@ -66,19 +84,29 @@ public final class CoppiceClient implements AutoCloseable {
     try {
       core =
           await(
-              submit(
-                  () ->
-                      ClientCore.connect(
-                          eventLoop,
-                          transport,
-                          options.seeds(),
-                          options.timeout(),
-                          options.clusterId())));
+                  submit(
+                      () ->
+                          ClientCore.connect(
+                              eventLoop,
+                              transport,
+                              options.seeds(),
+                              options.timeout(),
+                              options.clusterId())))
+              .getCollection(options.collectionName());
     } catch (RuntimeException e) {
       close();
       throw e;
     }
     eventLoop.execute(this::refreshMapUntilClosed);
+  }
+
+  private CoppiceClient(CoppiceClient parent, ClientCore core) {
+    this.core = core;
+    eventLoop = parent.eventLoop;
+    ownsEventLoop = parent.ownsEventLoop;
+    transport = parent.transport;
+    pendingRequests = parent.pendingRequests;
+    isClosed = parent.isClosed;
   }
 
   /** Connects to a cluster without credentials. */
@@ -106,8 +134,140 @@ public final class CoppiceClient implements AutoCloseable {
     return new CoppiceClient(options, eventLoop, false, new PendingRequests());
   }
 
+  /**
+   * Returns the cluster's settings, with the dimension and ID shards of this client's collection.
+   */
   public ClusterSettings getSettings() {
-    return core.getSettings();
+    CollectionSpec spec = getSpec();
+    ClusterSettings settings = core.getSettings();
+    return spec.id() == CollectionSpec.DEFAULT_ID
+        ? settings
+        : new ClusterSettings(
+            spec.dimension(),
+            spec.shardCount(),
+            settings.maxCellSize(),
+            settings.isBalancerEnabled());
+  }
+
+  /** Returns the collection of the last request. It blocks if there was none. */
+  public CollectionSpec getSpec() {
+    return getLastRecord().spec();
+  }
+
+  /** Returns the declared fields as of the last request. It blocks if there was none. */
+  public Fields getFields() {
+    return getLastRecord().fields().declared();
+  }
+
+  private CollectionRecord getLastRecord() {
+    CollectionRecord record = core.getRouter().getLastRecord();
+    return record == null ? callBlocking(this::findRecordAsync) : record;
+  }
+
+  /**
+   * Returns a client whose requests address the collection or alias {@code name}; a new client
+   * addresses {@code default}. It sends nothing, and shares this client's connections, so closing
+   * either closes both. Each request uses the collection that the name stands for at its start.
+   */
+  public CoppiceClient getCollection(String name) {
+    return new CoppiceClient(this, core.getCollection(name));
+  }
+
+  /**
+   * Returns a client that stays with the collection that this one's name stands for now, as a long
+   * import or export must. Its requests fail with {@code NOT_FOUND} once that is deleted.
+   */
+  public CoppiceClient fixCollection() {
+    return core.getRouter().isFixed()
+        ? this
+        : new CoppiceClient(this, callBlocking(() -> submit(core::fixCollection)));
+  }
+
+  /**
+   * Creates a collection, and returns once it serves. It succeeds if the collection exists with
+   * these options, and fails with {@code CONFLICT} if it has others.
+   */
+  public CoppiceClient createCollection(String name, CollectionOptions options) {
+    changeCatalog(new CatalogOperation.CreateCollection(name, options));
+    return getCollection(name);
+  }
+
+  /**
+   * Deletes a collection and its points. It must be neither {@code default} nor an alias's target.
+   */
+  public void deleteCollection(String name) {
+    changeCatalog(new CatalogOperation.DeleteCollection(name));
+  }
+
+  /**
+   * Declares a field of this client's collection, and returns once filters on it cover all points.
+   * It fails with {@code CONFLICT} if a payload or an earlier declaration has another type.
+   */
+  public void declareField(String key, FieldType type) {
+    changeCatalog(
+        new CatalogOperation.DeclareField(core.getRouter().getName(), new Field(key, type)));
+  }
+
+  /** Creates or switches an alias. Every request that starts afterwards uses the new target. */
+  public void setAlias(String alias, String collectionName) {
+    changeCatalog(new CatalogOperation.SetAlias(alias, collectionName));
+  }
+
+  public void deleteAlias(String alias) {
+    changeCatalog(new CatalogOperation.DeleteAlias(alias));
+  }
+
+  private void changeCatalog(CatalogOperation operation) {
+    this.<@Nullable Void>callBlocking(() -> changeCatalogAsync(operation));
+  }
+
+  /** Any of the changes above. After {@code OUTCOME_UNKNOWN}, repeat it to wait for its end. */
+  public CompletableFuture<@Nullable Void> changeCatalogAsync(CatalogOperation operation) {
+    return this.<@Nullable Void>submit(() -> core.changeCatalog(operation));
+  }
+
+  /** Returns all collections, sorted by name. */
+  public List<CollectionInfo> listCollections() {
+    return callBlocking(this::listCollectionsAsync);
+  }
+
+  public CompletableFuture<List<CollectionInfo>> listCollectionsAsync() {
+    return submit(core::listCollections);
+  }
+
+  /** Returns the settings of this client's collection. */
+  public CollectionInfo describeCollection() {
+    return callBlocking(this::describeCollectionAsync);
+  }
+
+  public CompletableFuture<CollectionInfo> describeCollectionAsync() {
+    return submit(core::describeCollection);
+  }
+
+  /**
+   * Runs {@code call} with the cached record of this client's collection, for a caller that checks
+   * its own arguments. If it throws an invalid argument that a later record may accept, it runs
+   * once more, with a confirmed record.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> callWithRecord(
+      Function<CollectionRecord, CompletableFuture<T>> call) {
+    return findRecordAsync()
+        .<T>thenCompose(
+            record -> {
+              try {
+                return call.apply(record);
+              } catch (CoppiceException e) {
+                if (!core.getRouter().mayDependOnRecord(e)) {
+                  throw e;
+                }
+                return submit(core::confirmRecord).<T>thenCompose(call);
+              }
+            });
+  }
+
+  private CompletableFuture<CollectionRecord> findRecordAsync() {
+    CollectionRecord record = core.getRouter().getLastRecord();
+    return record == null ? submit(core::findRecord) : CompletableFuture.completedFuture(record);
   }
 
   /** Returns the random number that the cluster drew when it was created. */
@@ -118,6 +278,11 @@ public final class CoppiceClient implements AutoCloseable {
   /** Returns the timeout of a request that has none of its own. */
   public Duration getTimeout() {
     return core.getTimeout();
+  }
+
+  /** Returns a number that tells this client's collection from those of any cluster. */
+  public long getCollectionKey() {
+    return getClusterId() + getSpec().id();
   }
 
   /** Returns the exact {@code k} nearest points, or all points if there are fewer. */
@@ -222,9 +387,15 @@ public final class CoppiceClient implements AutoCloseable {
   private Supplier<CompletableFuture<@Nullable Void>> prepareUpsert(
       PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
     try {
-      PointBatch normalized = points.normalizePayloads();
+      PointBatch normalized = caller.hasCheckedPayloads() ? points : points.normalizePayloads();
       if (shouldDivide(normalized, identity, caller)) {
-        Limits.checkVectors(points.ids(), points.vectors(), getSettings().dimension());
+        // Each part checks the dimension of a collection that is not fixed.
+        Limits.checkVectors(
+            points.ids(),
+            points.vectors(),
+            core.getRouter().isFixed()
+                ? getSpec().dimension()
+                : Math.max(1, points.getRowLength()));
       }
       return prepareWrite(
           normalized, identity, caller, batch -> core.upsert(batch, identity, caller));
@@ -238,16 +409,118 @@ public final class CoppiceClient implements AutoCloseable {
       @Nullable WriteIdentity identity,
       WriteCaller caller,
       Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
-    if (!shouldDivide(points, identity, caller)) {
-      return () -> sendRequest.apply(points);
+    boolean isDivided = shouldDivide(points, identity, caller);
+    Supplier<CompletableFuture<@Nullable Void>> start =
+        isDivided ? new DividedWrite(points, sendRequest)::start : () -> sendRequest.apply(points);
+    if (!caller.hasCheckedPayloads() && !fitsCachedFields(points)) {
+      return () ->
+          core.runDividedWrite(
+              points.ids(),
+              caller,
+              () -> core.checkFieldTypes(points).<@Nullable Void>thenCompose(_ -> start.get()));
     }
-    var write = new DividedWrite(points, sendRequest);
-    return () -> core.runDividedWrite(points.ids(), caller, write::start);
+    return isDivided ? () -> core.runDividedWrite(points.ids(), caller, start) : start;
+  }
+
+  /** The ID shards check the types too, but each only those of its own rows. */
+  private boolean fitsCachedFields(PointBatch points) {
+    CollectionRecord record = core.getRouter().getLastRecord();
+    if (record == null) {
+      return points.payloads().isEmpty();
+    }
+    try {
+      Limits.checkFieldTypes(points.ids(), points.payloads(), record.fields().declared());
+      return true;
+    } catch (CoppiceException _) {
+      return false;
+    }
   }
 
   private static boolean shouldDivide(
       PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
     return identity == null && caller.allowsDivision() && DividedWrite.exceedsRequestLimits(points);
+  }
+
+  /**
+   * Merges the top-level keys of one JSON object per id, nulls included, into the stored payloads.
+   * Each id changes atomically, and keeps its vector. Returns the ids that no point has.
+   */
+  public long[] updatePayloads(long[] ids, List<String> payloads) {
+    var missingIds = new LongOpenHashSet();
+    PointBatch updates = PointBatch.create(ids, new float[0], payloads);
+    this.<@Nullable Void>callBlocking(
+        () -> updatePayloadsAsync(updates, null, WriteCaller.WAITING, missingIds));
+    return Arrays.stream(ids).filter(missingIds::remove).toArray();
+  }
+
+  /**
+   * It may fail, and never takes effect afterwards, once this client has started a later write of
+   * an id.
+   */
+  public CompletableFuture<long[]> updatePayloadsAsync(
+      long[] ids, List<String> payloads, @Nullable WriteIdentity identity) {
+    var missingIds = new LongOpenHashSet();
+    var result = new WriteFuture(core.getLatestTokens());
+    return submit(
+            result,
+            ids,
+            prepareUpdate(
+                PointBatch.create(ids, new float[0], payloads), identity, result, missingIds))
+        .thenApply(_ -> Arrays.stream(ids).filter(missingIds::remove).toArray());
+  }
+
+  /** Updates on behalf of another program. {@code missingIds} is filled also if other ids fail. */
+  public CompletableFuture<@Nullable Void> updatePayloadsAsync(
+      PointBatch updates,
+      @Nullable WriteIdentity identity,
+      WriteCaller caller,
+      LongSet missingIds) {
+    var result = new CompletableFuture<@Nullable Void>();
+    return submit(
+        result,
+        updates.ids(),
+        prepareUpdate(updates, identity, new BoundedCaller(caller, result), missingIds));
+  }
+
+  private Supplier<CompletableFuture<@Nullable Void>> prepareUpdate(
+      PointBatch updates,
+      @Nullable WriteIdentity identity,
+      WriteCaller caller,
+      LongSet missingIds) {
+    try {
+      Limits.checkUpdate(updates.ids(), updates.vectors(), updates.payloads());
+      PointBatch normalized = caller.hasCheckedPayloads() ? updates : updates.normalizePayloads();
+      return prepareWrite(
+          normalized.mergeRepeatedIds(),
+          identity,
+          caller,
+          batch -> core.updatePayloads(batch, identity, caller, missingIds));
+    } catch (CoppiceException e) {
+      return () -> CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * Deletes the points that match {@code filter}, which needs a condition, and returns their
+   * number. Each is checked again as it is deleted, and no write that starts after the call has
+   * ended is deleted. After a {@link WriteException} other points may still match, and the call is
+   * safe to repeat.
+   */
+  public long delete(Filter filter) {
+    return callBlocking(() -> deleteAsync(filter, WriteCaller.WAITING, _ -> {}));
+  }
+
+  /**
+   * Deletes for as long as {@code caller} waits and the result is not cancelled. {@code onDeleted}
+   * receives the count of each step, on the I/O thread.
+   */
+  public CompletableFuture<Long> deleteAsync(
+      Filter filter, WriteCaller caller, LongConsumer onDeleted) {
+    var result = new CompletableFuture<Long>();
+    return submit(
+        result,
+        new long[0],
+        () -> core.delete(filter, new BoundedCaller(caller, result), onDeleted));
   }
 
   /** Deletes points. Deleting an absent id succeeds. Many ids are divided as in an upsert. */
@@ -289,13 +562,54 @@ public final class CoppiceClient implements AutoCloseable {
     return submit(() -> core.get(id));
   }
 
+  /** Yields the point with its vector and payload, or no point. */
+  public CompletableFuture<PointBatch> getPointAsync(long id) {
+    return submit(() -> core.getPoint(id));
+  }
+
+  /**
+   * Returns the points that exist, with their vectors and payloads, in the order of {@code ids}.
+   */
+  public PointBatch getPoints(long... ids) {
+    return getPoints(ids, Projection.ALL);
+  }
+
+  public PointBatch getPoints(long[] ids, Projection projection) {
+    return callBlocking(() -> getPointsAsync(ids, projection, LookupCaller.WAITING));
+  }
+
+  public CompletableFuture<PointBatch> getPointsAsync(
+      long[] ids, Projection projection, LookupCaller caller) {
+    return submit(() -> core.getPoints(ids, projection, caller));
+  }
+
+  /**
+   * Returns the exact number of points that match {@code filter}, or of all points if it is null.
+   */
+  public long countPoints(@Nullable Filter filter) {
+    return callBlocking(() -> countPointsAsync(filter, LookupCaller.WAITING));
+  }
+
+  public CompletableFuture<Long> countPointsAsync(@Nullable Filter filter, LookupCaller caller) {
+    return submit(() -> core.countPoints(filter, caller));
+  }
+
+  /** Returns one page. The pages together have each point once that matches throughout. */
+  public PointPage scrollPoints(Scroll scroll) {
+    return callBlocking(() -> scrollPointsAsync(scroll, LookupCaller.WAITING));
+  }
+
+  public CompletableFuture<PointPage> scrollPointsAsync(Scroll scroll, LookupCaller caller) {
+    return submit(() -> core.scrollPoints(scroll, caller));
+  }
+
   /**
    * Passes every point to {@code consumer} exactly once, on the calling thread and in no particular
    * order. The points reflect every write that was acknowledged before the call.
    */
   public void export(Consumer<PointBatch> consumer) {
     checkCanBlock();
-    new Exporter(this).exportAllShards(consumer);
+    new Exporter(fixCollection()).exportAllShards(consumer);
   }
 
   /**
@@ -306,7 +620,7 @@ public final class CoppiceClient implements AutoCloseable {
    */
   public void exportShard(int shardIndex, Consumer<PointBatch> consumer) {
     checkCanBlock();
-    new Exporter(this)
+    new Exporter(fixCollection())
         .exportSnapshot(Objects.checkIndex(shardIndex, getSettings().shardCount()), consumer);
   }
 
@@ -337,8 +651,8 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   /**
-   * Makes a node remove deleted vectors from its files, and returns its progress. Repeat the call
-   * with the same {@code purgeId} until it is done.
+   * Makes a node remove deleted vectors and payloads from its files, and returns its progress.
+   * Repeat the call with the same {@code purgeId} until it is done.
    */
   public PurgeReply purgeNode(String address, long purgeId) {
     return callBlocking(() -> submitAdmin(admin -> admin.purgeNode(address, purgeId)));
@@ -367,7 +681,7 @@ public final class CoppiceClient implements AutoCloseable {
   /** Closes the connections. Unfinished requests fail with an unknown outcome. */
   @Override
   public void close() {
-    isClosed = true;
+    isClosed.set(true);
     transport.close();
     if (ownsEventLoop) {
       eventLoop.close();
@@ -376,7 +690,7 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   private void refreshMapUntilClosed() {
-    if (!isClosed) {
+    if (!isClosed.get()) {
       eventLoop.schedule(AdminSender.REFRESH_INTERVAL_PER_NODE_NANOS, this::refreshMapUntilClosed);
       core.getAdmin().refreshMapIfDue();
     }
@@ -425,7 +739,7 @@ public final class CoppiceClient implements AutoCloseable {
       long @Nullable [] writtenIds,
       Supplier<CompletableFuture<T>> start) {
     pendingRequests.add(result, writtenIds);
-    if (isClosed) {
+    if (isClosed.get()) {
       pendingRequests.remove(result);
       throw new ClientClosedException();
     }

@@ -1,16 +1,17 @@
 package dev.coppice.client;
 
+import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.OrderedShardWrite;
 import dev.coppice.client.write.OverlappingWrites;
 import dev.coppice.client.write.ShardWrite;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.client.write.WriteRoute;
 import dev.coppice.payload.Condition;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
@@ -41,12 +42,10 @@ final class WriteSender {
   record Conditional(@Nullable Condition deleteCondition, LongSet unmatchedIds) {}
 
   private final Scheduler scheduler;
-  private final CollectionSpec collection;
+
   private final GroupCaller caller;
 
-  private final String clientId;
-
-  private final LatestTokens tokens;
+  private final LatestTokens tokens = new LatestTokens();
 
   /** The sequences of this client's unfinished writes, in increasing order. */
   private final LongLinkedOpenHashSet openSequences = new LongLinkedOpenHashSet();
@@ -54,15 +53,20 @@ final class WriteSender {
   private final OverlappingWrites overlaps = new OverlappingWrites();
   private long nextSequence = 1;
 
-  WriteSender(Scheduler scheduler, CollectionSpec collection, GroupCaller caller) {
+  /** Drawn by the first write, because any thread may create this sender. */
+  private @Nullable String clientId;
 
+  WriteSender(Scheduler scheduler, GroupCaller caller) {
     this.scheduler = scheduler;
-    this.collection = collection;
     this.caller = caller;
-    tokens = new LatestTokens(collection.shardCount());
-    caller.setRelayWrapper(WriteRequest.class, RelayedWrite::new);
-    clientId =
-        new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong()).toString();
+  }
+
+  private String getClientId() {
+    if (clientId == null) {
+      clientId =
+          new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong()).toString();
+    }
+    return clientId;
   }
 
   LatestTokens getLatestTokens() {
@@ -71,10 +75,7 @@ final class WriteSender {
 
   /** Returns the recovery version in the last reply of each ID shard that has sent a token. */
   long[] getRecoveryVersions() {
-    return tokens.getSnapshot().stream()
-        .filter(token -> !token.equals(WriteToken.NONE))
-        .mapToLong(WriteToken::recoveryVersion)
-        .toArray();
+    return tokens.getSnapshot().stream().mapToLong(WriteToken::recoveryVersion).toArray();
   }
 
   /**
@@ -84,6 +85,7 @@ final class WriteSender {
    * @param conditional null unless the write is a payload update or has a condition
    */
   CompletableFuture<@Nullable Void> write(
+      CollectionRoute route,
       PointBatch points,
       @Nullable Conditional conditional,
       @Nullable WriteIdentity identity,
@@ -92,23 +94,32 @@ final class WriteSender {
     if (points.ids().length == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    var write = new Write(conditional, identity, writeCaller, deadlineNanos);
-    groupRowsByShard(points)
+    var write =
+        new Write(
+            new WriteRoute(route.routeVersion()),
+            conditional,
+            identity,
+            writeCaller,
+            deadlineNanos);
+    groupRowsByShard(route.getSpec(), points)
         .forEach((shardIndex, rows) -> write.sendShardWrite(shardIndex, points.selectRows(rows)));
     return write.future;
   }
 
   CompletableFuture<@Nullable Void> runDividedWrite(
       long[] ids, WriteCaller writeCaller, Supplier<CompletableFuture<@Nullable Void>> sendParts) {
-    if (!writeCaller.mayStopWaitingUndetected()) {
+    if (!writeCaller.mayStopWaitingUndetected() || overlaps.hasDividedCall(writeCaller)) {
       return sendParts.get();
     }
     overlaps.openDividedCall(writeCaller, ids);
-    return sendParts.get().whenComplete((_, _) -> overlaps.closeDividedCall(writeCaller));
+    // The call must close even if sendParts throws.
+    return CompletableFuture.completedFuture(sendParts)
+        .<@Nullable Void>thenCompose(Supplier::get)
+        .whenComplete((_, _) -> overlaps.closeDividedCall(writeCaller));
   }
 
   /** Returns the rows for each shard, keeping only the last row of a repeated id. */
-  private Map<Integer, IntList> groupRowsByShard(PointBatch points) {
+  private Map<Integer, IntList> groupRowsByShard(CollectionSpec collection, PointBatch points) {
     var rowsByShard = new LinkedHashMap<Integer, IntList>();
     IntList rows = points.findLastRows();
     for (int index = rows.size() - 1; index >= 0; index--) {
@@ -123,6 +134,8 @@ final class WriteSender {
   private final class Write {
     final CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
     private final @Nullable Conditional conditional;
+    private final WriteRoute route;
+    private int rowCount;
     private final boolean isOwnIdentity;
     private final WriteIdentity identity;
     private final WriteCaller writeCaller;
@@ -136,17 +149,21 @@ final class WriteSender {
     private int pendingShardCount;
 
     Write(
+        WriteRoute route,
         @Nullable Conditional conditional,
         @Nullable WriteIdentity callerIdentity,
         WriteCaller writeCaller,
         long deadlineNanos) {
+      this.route = route;
       this.conditional = conditional;
       this.writeCaller = writeCaller;
       this.deadlineNanos = deadlineNanos;
       callNumber = overlaps.assignCallNumber(writeCaller);
       isOwnIdentity = callerIdentity == null;
       identity =
-          callerIdentity == null ? new WriteIdentity(clientId, nextSequence++) : callerIdentity;
+          callerIdentity == null
+              ? new WriteIdentity(getClientId(), nextSequence++)
+              : callerIdentity;
       if (isOwnIdentity) {
         openSequences.add(identity.sequence());
       }
@@ -154,6 +171,8 @@ final class WriteSender {
 
     void sendShardWrite(int shardIndex, PointBatch points) {
       pendingShardCount++;
+      rowCount += points.ids().length;
+      route.openPart();
       Function<WritePrecondition, WriteRequest> createRequest =
           precondition ->
               new WriteRequest(
@@ -187,6 +206,7 @@ final class WriteSender {
           scheduler,
           caller,
           tokens,
+          route,
           writeCaller,
           !isOwnIdentity,
           deadlineNanos,
@@ -207,6 +227,8 @@ final class WriteSender {
       }
       if (--pendingShardCount == 0) {
         finishWrite();
+      } else {
+        route.closePart();
       }
     }
 
@@ -229,7 +251,8 @@ final class WriteSender {
               refusedIds.toLongArray(),
               unknownIds.toLongArray(),
               isStale,
-              hasShardReply));
+              hasShardReply,
+              /* mayHaveEffect= */ refusedIds.size() < rowCount));
     }
   }
 }

@@ -217,7 +217,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private void admitRequest(ChannelHandlerContext context, HttpRequest newHead) {
     head = newHead;
     convertToOriginForm(newHead);
-    RequestTarget target = RequestTarget.parse(newHead.uri());
+    RequestTarget target = RequestTarget.parse(newHead.uri(), newHead.method());
     route = target.route();
     Response refusal = filter.findRefusal(newHead, target);
     if (refusal != null) {

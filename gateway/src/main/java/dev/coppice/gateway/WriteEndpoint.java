@@ -9,20 +9,22 @@ import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.Request;
 import dev.coppice.gateway.message.Response;
 import dev.coppice.gateway.message.WriteFailure;
+import dev.coppice.gateway.message.WriteJson;
 import dev.coppice.gateway.message.WriteRedirect;
 import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.Limits;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Upserts and deletes. A request that holds nothing from the cluster looks the same whether it is
- * new or late, so a write runs only under a token. One that has none is redirected to a URL that
- * has.
+ * Upserts, payload updates and deletes. A request that holds nothing from the cluster looks the
+ * same whether it is new or late, so a write runs only under a token. One that has none is
+ * redirected to a URL that has.
  */
 final class WriteEndpoint {
-  /** Until its acknowledgment, a vector is copied into requests, log entries and cell writes. */
-  private static final int BYTES_PER_WRITTEN_COMPONENT = 8 * Float.BYTES;
+  /** Until its acknowledgment, a point is copied into requests, log entries and cell writes. */
+  private static final int COPIES_PER_WRITTEN_BYTE = 8;
 
   /** The intent of a write in its ID shard. */
   private static final int BYTES_PER_WRITTEN_ID = 256;
@@ -47,11 +49,11 @@ final class WriteEndpoint {
   CompletableFuture<Response> handleWrite(Request request, Write write, Executor executor) {
     long componentCount = write instanceof Write.Upsert upsert ? upsert.vectors().length : 0;
     request.reserveMemory(
-        componentCount * BYTES_PER_WRITTEN_COMPONENT
+        (componentCount * Float.BYTES + Limits.countBytes(write.payloads()))
+                * COPIES_PER_WRITTEN_BYTE
             + (long) write.ids().length * BYTES_PER_WRITTEN_ID);
     return connector
-        .getCluster()
-        .thenCompose(cluster -> startWrite(request, write, cluster))
+        .callCollection(request.getCollectionName(), cluster -> startWrite(request, write, cluster))
         .exceptionallyAsync(failure -> createFailureResponse(request, write, failure), executor);
   }
 
@@ -59,12 +61,22 @@ final class WriteEndpoint {
     if (write instanceof Write.Upsert upsert) {
       upsert.checkPoints(cluster.getDimension());
     }
+    Limits.checkPayloadSizes(
+        write.ids(),
+        write instanceof Write.Upsert upsert ? upsert.vectors() : new float[0],
+        write.payloads());
+    Limits.checkFieldTypes(write.ids(), write.payloads(), cluster.getFields());
+    if (write instanceof Write.FilteredDelete delete) {
+      var _ = Limits.bindFilter(delete.filter(), cluster.getFields());
+    }
     String token = request.getWriteToken();
     return token == null
-        ? tokens.issueToken(write).thenApply(issued -> createRedirect(request, issued, 1))
+        ? tokens
+            .issueToken(cluster.getSpec(), write)
+            .thenApply(issued -> createRedirect(request, issued, 1))
         : tokens
             .write(cluster, write, token, request::isCancelled)
-            .thenApply(_ -> Response.createOk());
+            .thenApply(_ -> Response.createJson(WriteJson.encodeResult(write)));
   }
 
   private Response createFailureResponse(Request request, Write write, Throwable cause) {
@@ -75,7 +87,7 @@ final class WriteEndpoint {
             && failure.unknownIds().length == 0;
     String token = isStale ? tokens.getToken() : null;
     if (token == null) {
-      return failure.createResponse(request.getRoute());
+      return failure.createResponse(request.getRoute(), write);
     }
     WriteRedirect redirect = request.getRedirect();
     // The next attempt would apply an admitted row a second time.
@@ -85,11 +97,11 @@ final class WriteEndpoint {
     }
     return failure
         .withError(new ApiError(409, "STALE_WRITE_TOKEN", failure.error().message()))
-        .createResponse(request.getRoute());
+        .createResponse(request.getRoute(), write);
   }
 
   private static Response createRedirect(Request request, String token, int attempt) {
-    String location = WriteRedirect.create(token, attempt, request.getRoute()).formatLocation();
+    String location = new WriteRedirect(token, attempt, request.getPath()).formatLocation();
     return Response.createError(REDIRECT_ERROR).withHeader(HttpHeaderNames.LOCATION, location);
   }
 }

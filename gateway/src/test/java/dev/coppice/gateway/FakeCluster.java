@@ -3,7 +3,12 @@ package dev.coppice.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.ClientOptions;
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.collection.CollectionInfo;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.NodeAccess;
@@ -11,12 +16,17 @@ import dev.coppice.gateway.cluster.Search;
 import dev.coppice.gateway.cluster.TokenIssuer;
 import dev.coppice.gateway.cluster.Write;
 import dev.coppice.geometry.Distance;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterStatus;
@@ -44,7 +54,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   static final WriteToken SHARD_TOKEN = new WriteToken(5, 6, 0, 0, 7);
   static final SearchResult.Stats STATS = new SearchResult.Stats(2, 1, 100);
 
-  private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2, 0);
+  private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2, 0, 0);
   private static final NodeHealth NODE_HEALTH =
       new NodeHealth(5000, 0, 100, 100, 0, 0, 0, List.of());
 
@@ -55,6 +65,8 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   volatile boolean isIsolated;
   volatile boolean isReady = true;
   volatile Write lastWrite;
+  volatile String lastCollectionName;
+  volatile CatalogOperation lastOperation;
   volatile WriteCaller lastCaller;
   volatile long[] refreshedIds = {};
   volatile Function<Search, CompletableFuture<SearchResult>> searchHandler = this::scanPoints;
@@ -106,14 +118,14 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CompletableFuture<Void> refreshShardTokens(long[] ids) {
+  public CompletableFuture<Void> refreshShardTokens(CollectionSpec collection, long[] ids) {
     refreshedIds = ids;
     return completedFuture(null);
   }
 
   @Override
   public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
-      HttpToken token, long[] ids) {
+      HttpToken token, CollectionSpec collection, long[] ids) {
     return completedFuture(
         token.equals(issueToken()) ? Optional.of(Map.of(0, SHARD_TOKEN)) : Optional.empty());
   }
@@ -146,8 +158,38 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public int getDimension() {
-    return DIMENSION;
+  public Fields getFields() {
+    return Fields.NONE;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> callCollection(
+      String name, Function<Cluster, CompletableFuture<T>> call) {
+    lastCollectionName = name;
+    return call.apply(this);
+  }
+
+  @Override
+  public CompletableFuture<Void> changeCatalog(CatalogOperation operation) {
+    operation.checkArguments();
+    lastOperation = operation;
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<List<CollectionInfo>> listCollections() {
+    return describeCollection(CollectionSpec.DEFAULT_NAME).thenApply(List::of);
+  }
+
+  @Override
+  public CompletableFuture<CollectionInfo> describeCollection(String name) {
+    return completedFuture(
+        new CollectionInfo(name, DIMENSION, getSpec().metric(), getFields(), 1, List.of()));
+  }
+
+  @Override
+  public CollectionSpec getSpec() {
+    return CollectionSpec.createDefault(DIMENSION, 1);
   }
 
   @Override
@@ -163,8 +205,28 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CompletableFuture<Optional<float[]>> getVector(long id) {
-    return completedFuture(Optional.ofNullable(points.get(id)));
+  public CompletableFuture<PointBatch> getPoint(long id) {
+    float[] vector = points.get(id);
+    return completedFuture(
+        vector == null
+            ? new PointBatch(new long[0], new float[0])
+            : new PointBatch(new long[] {id}, vector));
+  }
+
+  @Override
+  public CompletableFuture<PointBatch> getPoints(
+      long[] ids, Projection projection, LookupCaller caller) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Long> countPoints(Filter filter, LookupCaller caller) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller caller) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -136,7 +136,7 @@ class HttpApiTest {
           {'id':7,'vector':[1,null,3]}                 | vector[1] must be a number, not null
           {'id':7,'vector':[1,'2',3]}                  | vector[1] must be a number, not the string
           {'id':7,'vector':[[1,2,3]]}                  | vector[0] must be a number, not an array
-          {'id':7,'vector':[1,2,3],'payload':1}        | points[1] (id=7): field 'payload' is unknown
+          {'id':7,'vector':[1,2,3],'payload':1}        | points[1] (id=7): payload must be a JSON object
           {'id':7,'id':8,'vector':[1,2,3]}             | field 'id' appears twice
           {'id':7}                                     | points[1] (id=7): field 'vector' is missing
           {'id':null,'vector':[1,2,3]}                 | points[1]: field 'id' is missing
@@ -382,8 +382,8 @@ class HttpApiTest {
         connection.callBinary("PUT /v1/points", createBinaryUpsert(Float.NaN)),
         "id=18446744073709551614");
     assertInvalid(connection.callBinary("POST /v1/search", body), "takes JSON");
-    body[4] = 2;
-    assertInvalid(connection.callBinary("PUT /v1/points", body), "version=2");
+    body[4] = 3;
+    assertInvalid(connection.callBinary("PUT /v1/points", body), "version=3");
     assertThat(cluster.points).isEmpty();
   }
 
@@ -450,14 +450,29 @@ class HttpApiTest {
   @Test
   void describesExactlyItsRoutesInOpenApi() throws IOException {
     JsonNode paths = call("GET /openapi.json", "").getJson().get("paths");
-    assertThat(paths.size()).isEqualTo(Route.values().length);
+    var expected = new ArrayList<String>();
     for (Route route : Route.values()) {
       String method = route.getMethodName().toLowerCase(Locale.ROOT);
-      JsonNode path = paths.path(route.getPathTemplate());
-      assertThat(path.propertyNames()).as(route.name()).containsExactly(method);
+      String path = route.getPathTemplate();
+      expected.add(method + " " + path);
+      if (route.isDataRequest()) {
+        expected.add(method + " " + path.replace("/v1", "/v1/collections/{name}"));
+      }
       // Only an operation that needs no token overrides the global security requirement.
-      assertThat(path.get(method).has("security")).isEqualTo(route.getRequiredRole() == null);
+      assertThat(paths.path(path).get(method).has("security"))
+          .isEqualTo(route.getRequiredRole() == null);
     }
+    assertThat(
+            paths.propertyNames().stream()
+                .flatMap(
+                    path ->
+                        paths.get(path).propertyNames().stream()
+                            .filter(key -> !key.equals("parameters"))
+                            .map(method -> method + " " + path)))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(paths.findValuesAsString("operationId"))
+        .hasSameSizeAs(expected)
+        .doesNotHaveDuplicates();
   }
 
   /** Sends {@code body} with its single quotes replaced by double quotes. */

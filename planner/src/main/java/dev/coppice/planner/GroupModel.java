@@ -104,6 +104,16 @@ final class GroupModel {
   /** The demand that the caches were added for, or the highest since. */
   double provisionedCores;
 
+  /** The cost of a scan before the latest copies of caches, and until when they disturb it. */
+  private double coresPerScanBeforeCopies;
+
+  private long disturbanceEndNanos = ClusterModel.NEVER;
+
+  private int readyCacheCount;
+
+  /** When the number of ready caches last grew. */
+  long lastCacheReadyNanos = ClusterModel.NEVER;
+
   /** For how long the caches have been too many. */
   final ConditionTimer surplusTimer = new ConditionTimer();
 
@@ -165,6 +175,22 @@ final class GroupModel {
 
   boolean hasUnreadyCache() {
     return !caches.isEmpty() && !caches.stream().allMatch(ReplicaModel::answersScans);
+  }
+
+  /** Notes that a cache is being copied, which disturbs the costs until {@code endNanos}. */
+  void recordCacheCopy(long nowNanos, long endNanos) {
+    if (nowNanos >= disturbanceEndNanos) {
+      coresPerScanBeforeCopies = scanRate > 0 ? scanCores / scanRate : Double.MAX_VALUE;
+    }
+    disturbanceEndNanos = endNanos;
+  }
+
+  /** Copies and new connections make scans seem expensive, which must not cause more copies. */
+  double getPlannedCoresPerScan(long nowNanos) {
+    double coresPerScan = scanRate > 0 ? scanCores / scanRate : 0;
+    return nowNanos < disturbanceEndNanos
+        ? Math.min(coresPerScan, coresPerScanBeforeCopies)
+        : coresPerScan;
   }
 
   /** Returns the demand up to what the copies can serve. Beyond that it is an extrapolation. */
@@ -245,13 +271,7 @@ final class GroupModel {
         sizeReport = report;
       }
     }
-    for (ReplicaModel cache : caches) {
-      cache.markMember(round, nowNanos);
-      cache.node.cachedCells.add(this);
-      if (cache.report != null && cache.answersScans() && !members.includes(cache.node)) {
-        addLoad(cache.node, cache.report);
-      }
-    }
+    aggregateCacheReports(round, nowNanos);
     // A voter that is cold or busy with other work needs no caches: callers avoid it.
     if (caches.isEmpty() && scanRate > 0) {
       scanCores = Math.min(scanCores, 2 * minCoresPerScan * scanRate);
@@ -263,6 +283,22 @@ final class GroupModel {
       pointCount = sizeReport.pointCount();
       byteCount = sizeReport.byteCount();
       peakPointCount = Math.max(peakPointCount, pointCount);
+    }
+  }
+
+  private void aggregateCacheReports(long round, long nowNanos) {
+    int previousCount = readyCacheCount;
+    readyCacheCount = 0;
+    for (ReplicaModel cache : caches) {
+      cache.markMember(round, nowNanos);
+      cache.node.cachedCells.add(this);
+      if (cache.report != null && cache.answersScans() && !members.includes(cache.node)) {
+        readyCacheCount++;
+        addLoad(cache.node, cache.report);
+      }
+    }
+    if (readyCacheCount > previousCount) {
+      lastCacheReadyNanos = nowNanos;
     }
   }
 

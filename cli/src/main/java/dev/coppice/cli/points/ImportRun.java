@@ -9,8 +9,10 @@ import dev.coppice.client.PointBatch;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.reader.ImportCheckpoint;
 import dev.coppice.formats.reader.PointSource;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -68,7 +70,7 @@ final class ImportRun {
       checkpoint =
           ImportCheckpoint.open(
               checkpointFile,
-              client.getClusterId(),
+              client.getCollectionKey(),
               recoveryId,
               rowCount,
               inputChecksum.getValue());
@@ -128,9 +130,11 @@ final class ImportRun {
     var sampler =
         new RowSampler(
             rowCount, importer.getSampleSize(rowCount), client.getSettings().dimension());
+    Fields fields = client.getFields();
     source.forEachBatch(
         0,
         batch -> {
+          Limits.checkFieldTypes(batch.ids(), batch.payloads(), fields);
           sampler.addRows(batch.vectors());
           if (checkpointFile != null) {
             updateChecksum(batch);
@@ -146,10 +150,14 @@ final class ImportRun {
     bytes.asLongBuffer().put(batch.ids());
     bytes.position(idBytes).asFloatBuffer().put(batch.vectors());
     inputChecksum.update(bytes.array());
+    for (byte[] payload : batch.payloads()) {
+      inputChecksum.update(payload);
+      inputChecksum.update('\n');
+    }
   }
 
   private void storeBatch(PointBatch batch) {
-    importer.add(batch.ids(), batch.vectors());
+    importer.add(batch);
     addedRowCount += batch.ids().length;
     if (checkpoint == null
         || checkpointFile == null

@@ -51,6 +51,10 @@ public final class OverlappingWrites {
     }
   }
 
+  public boolean hasDividedCall(WriteCaller caller) {
+    return dividedCalls.containsKey(caller);
+  }
+
   public void closeDividedCall(WriteCaller caller) {
     for (long id : requireNonNull(dividedCalls.remove(caller)).ids()) {
       if (dividedRowCountsById.addTo(id, -1) == 1) {

@@ -1,21 +1,60 @@
 package dev.coppice.gateway.cluster;
 
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.collection.CollectionInfo;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.status.ClusterStatus;
-import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that the gateway forwards, with the contracts of the routing client. */
 public interface Cluster extends AutoCloseable {
-  int getDimension();
+  /** Returns the collection that this instance addresses, as far as it is known. */
+  CollectionSpec getSpec();
+
+  /** Returns the fields of that collection, as far as they are known. */
+  Fields getFields();
+
+  /**
+   * Runs {@code call} on an instance that addresses the collection or alias {@code name}. If it
+   * throws an invalid argument, it may run again, with later settings of the collection.
+   */
+  <T> CompletableFuture<T> callCollection(
+      String name, Function<Cluster, CompletableFuture<T>> call);
+
+  CompletableFuture<@Nullable Void> changeCatalog(CatalogOperation operation);
+
+  CompletableFuture<List<CollectionInfo>> listCollections();
+
+  CompletableFuture<CollectionInfo> describeCollection(String name);
+
+  default int getDimension() {
+    return getSpec().dimension();
+  }
 
   CompletableFuture<SearchResult> search(Search search);
 
   CompletableFuture<@Nullable Void> write(Write write, WriteCaller caller);
 
-  CompletableFuture<Optional<float[]>> getVector(long id);
+  /** Yields one point or none. */
+  CompletableFuture<PointBatch> getPoint(long id);
+
+  CompletableFuture<PointBatch> getPoints(long[] ids, Projection projection, LookupCaller caller);
+
+  CompletableFuture<Long> countPoints(@Nullable Filter filter, LookupCaller caller);
+
+  CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller caller);
 
   CompletableFuture<ClusterStatus> getStatus(boolean isSummary);
 

@@ -57,6 +57,12 @@ public final class CollectionTable {
     return getEntry(collectionId).record;
   }
 
+  /** The same, but null for the default collection's implicit record, which 0.6.0 cannot store. */
+  public @Nullable CollectionRecord findChangedRecord(int collectionId) {
+    CollectionRecord record = getRecord(collectionId);
+    return record.version() > CollectionRecord.IMPLICIT_VERSION ? record : null;
+  }
+
   /** Returns all records, those of deleted collections included. */
   public Stream<CollectionRecord> streamRecords() {
     return entriesById.values().stream().map(entry -> entry.record);
@@ -65,6 +71,14 @@ public final class CollectionTable {
   /** Returns the collections that have groups. */
   public List<CollectionSpec> getSpecs() {
     return streamRecords().filter(each -> !each.isDeleted()).map(CollectionRecord::spec).toList();
+  }
+
+  /** Returns what precedes a message about a group, unless that is of the default collection. */
+  public String formatPrefix(long groupId) {
+    CollectionRecord record = findRecord(Ids.getCollectionId(groupId));
+    return record == null || record.getId() == CollectionSpec.DEFAULT_ID
+        ? ""
+        : "collection %s: ".formatted(record.name());
   }
 
   public boolean isDeleted(int collectionId) {

@@ -9,16 +9,21 @@ public interface Workers {
   enum Lane {
     /** Query scans. On a one-core node they run on the owner thread, one between two turns. */
     SCAN,
+    /** Scans that would hold up all others. They have threads of low priority on any node. */
+    LONG_SCAN,
     /** WAL writes and fsync, in order, on one thread. */
     LOG,
     /** Segment builds and scrubbing, at a lower priority than queries. */
     BACKGROUND,
     /** Copies, exports and the balancer, which must not queue behind a build. */
     COPY,
-    /**
-     * The geometry of splits and rebuilds. It has the low priority of a build, in its own queue.
-     */
+    /** The geometry of rebuilds. It has the low priority of a build, in its own queue. */
     PLANNING,
+    /**
+     * What a split or another handoff waits for: its plan, and the builds that prepare both cells.
+     * A saturated node gives it a quarter of its time, because writes enlarge the donor meanwhile.
+     */
+    HANDOFF,
     /** Short reads that wait for the disk, so that the owner thread finds their pages cached. */
     PREFETCH
   }
@@ -43,8 +48,9 @@ public interface Workers {
   }
 
   /**
-   * Returns a clock for measuring work from within a task. The simulator charges {@code
-   * vectorCount} scanned vectors to it; a real node ignores the argument.
+   * Returns a clock for measuring work from within a task; on a lane of low priority, that is the
+   * thread's CPU time. The simulator charges {@code vectorCount} scanned vectors to it; a real node
+   * ignores the argument.
    */
   long readWorkClockNanos(long vectorCount);
 }

@@ -3,6 +3,7 @@ package dev.coppice.server.cache;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
+import dev.coppice.protocol.runtime.InputPacer.Source;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.CacheMessage.CacheCopyRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
@@ -18,8 +19,8 @@ import java.util.function.Consumer;
 
 /** Copies a cell into memory: from an earlier cache of its set, or else from a voter. */
 final class CacheFetch extends SnapshotFetch {
-  /** The shape of the copy tree assumes a cell of this size, since all caches must agree on it. */
-  private static final long TYPICAL_CELL_BYTES = 32 << 20;
+  /** The shape of the copy tree assumes a cell of 32 MiB, since all caches must agree on it. */
+  private static final long TYPICAL_CHUNK_COUNT = 64;
 
   private final CacheManager manager;
   private final NodeContext context;
@@ -63,10 +64,7 @@ final class CacheFetch extends SnapshotFetch {
 
   @Override
   protected void findSources(Consumer<List<Source>> onSources) {
-    var nodeIds =
-        new LongArrayList(
-            topology.listCopySources(
-                context.map(), TYPICAL_CELL_BYTES / context.tuning().chunkBytes()));
+    var nodeIds = new LongArrayList(topology.listCopySources(context.map(), TYPICAL_CHUNK_COUNT));
     var voterNodeIds = new LongArrayList(topology.voterNodeIds());
     Collections.shuffle(voterNodeIds, context.scheduler().getRandom());
     nodeIds.addAll(voterNodeIds);

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.PayloadSelection;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
@@ -18,6 +20,7 @@ import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.server.departure.PeerCursors;
 import dev.coppice.server.departure.QueryWindow;
+import dev.coppice.server.message.ScanMessage.RoutedScan;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -82,6 +85,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final NodeContext context;
   private final LocalScanner localScanner;
   private final int collectionId;
+  private final long routeVersion;
   private final SearchRequest message;
   private final Listener listener;
   private final long startNanos;
@@ -124,6 +128,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       NodeContext context,
       LocalScanner localScanner,
       int collectionId,
+      long routeVersion,
       SearchRequest message,
       long deadlineNanos,
       CellTimeouts timeouts,
@@ -133,6 +138,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     this.context = context;
     this.localScanner = localScanner;
     this.collectionId = collectionId;
+    this.routeVersion = routeVersion;
     this.message = message;
     this.deadlineNanos = deadlineNanos;
     this.timeouts = timeouts;
@@ -151,6 +157,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       LocalScanner localScanner,
       PeerCursors peerCursors,
       int collectionId,
+      long routeVersion,
       SearchRequest message,
       Listener listener,
       long nowNanos) {
@@ -161,6 +168,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             context,
             localScanner,
             collectionId,
+            routeVersion,
             message,
             deadlineNanos,
             new CellTimeouts(context, message, deadlineNanos),
@@ -190,7 +198,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     homeLabel = homeLeaf.owner();
     coverage.setHomeLeaf(homeLeaf);
     queryNanos = getScanNanos();
-    if (isUnreadyReadReplica(homeLabel)) {
+    if (isUnreadyLearner(homeLabel)) {
       localScanner.recordDemand(homeLabel, demandCount);
       close();
       listener.onReply(new BusyReply(/* pauseMicros= */ 0, /* isReplicaUnready= */ true));
@@ -208,10 +216,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   /**
-   * Returns whether this node is a read replica of the cell, but waits for its copy or a
-   * confirmation. Forwarding its queries would flood the voters, for which it waits.
+   * Returns whether this node is a learner of the cell, but waits for its copy or a confirmation.
+   * Forwarding its queries would flood the voters, for which it waits.
    */
-  private boolean isUnreadyReadReplica(long label) {
+  private boolean isUnreadyLearner(long label) {
     Placement placement = context.map().getPlacement(label);
     return placement != null
         && LongArrayList.wrap(placement.learnerNodeIds()).contains(context.nodeId())
@@ -329,6 +337,21 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
     isPartialPossible &= read.failure.code() != ErrorCode.OVERLOADED;
     return !isPartialPossible;
+  }
+
+  @Override
+  public Message addRoute(ScanRequest request) {
+    return routeVersion == 0 && collectionId == CollectionSpec.DEFAULT_ID
+        ? request
+        : new RoutedScan(collectionId, routeVersion, request);
+  }
+
+  @Override
+  public void redirectQuery(CollectionChanged change) {
+    if (!isDone) {
+      close();
+      listener.onReply(change);
+    }
   }
 
   @Override
@@ -488,6 +511,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             context,
             localScanner,
             collectionId,
+            routeVersion,
             message,
             deadlineNanos,
             timeouts,
@@ -533,6 +557,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
                   context,
                   localScanner,
                   collectionId,
+                  routeVersion,
                   message,
                   deadlineNanos,
                   timeouts,

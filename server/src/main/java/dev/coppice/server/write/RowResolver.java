@@ -3,9 +3,10 @@ package dev.coppice.server.write;
 import dev.coppice.index.Row;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.ConditionEvaluator;
-import dev.coppice.payload.FieldReader;
 import dev.coppice.payload.Fields;
 import dev.coppice.payload.Payloads;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.server.idshard.ShardBatch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -47,20 +48,13 @@ final class RowResolver {
     if (message.payloads().isEmpty() || fields.equals(checkedFields)) {
       return null;
     }
-    var reader = new FieldReader(fields.list());
-    for (int row = 0; row < message.ids().length; row++) {
-      try {
-        reader.check(message.getPayload(row));
-      } catch (IllegalArgumentException e) {
-        return describeError(row, e);
-      }
+    try {
+      Limits.checkFieldTypes(message.ids(), message.payloads(), fields);
+    } catch (CoppiceException e) {
+      return e.getMessage();
     }
     checkedFields = fields;
     return null;
-  }
-
-  String describeError(int row, IllegalArgumentException cause) {
-    return "id=%s: %s".formatted(Long.toUnsignedString(message.ids()[row]), cause.getMessage());
   }
 
   /** Records and returns whether a row of a conditional request leaves {@code old} alone. */
