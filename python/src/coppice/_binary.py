@@ -3,6 +3,7 @@
 import json
 import math
 import struct
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -13,13 +14,14 @@ from coppice._results import QueryResult, parse_partial_info
 
 MEDIA_TYPE = "application/vnd.coppice.binary"
 # A node of 0.6.0 ignores the version, and returns results of version 1.
-ACCEPTED_MEDIA_TYPES = f"{MEDIA_TYPE}; version=2, */*"
+ACCEPTED_MEDIA_TYPES = f"{MEDIA_TYPE}; version=3, */*"
 
 _UPSERT_VERSION = 1
 _UPSERT_WITH_PAYLOADS_VERSION = 2
 _POINTS_VERSION = 1
 _QUERIES_VERSION = 2
-_RESULTS_VERSION = 2
+_QUERIES_WITH_OPTIONS_VERSION = 3
+_RESULTS_VERSION = 3
 _UPSERT_HEADER = struct.Struct("<4sIIIqI")
 _QUERIES_HEADER = struct.Struct("<4sIIIIIId")
 _RESULTS_HEADER = struct.Struct("<4sIII")
@@ -49,13 +51,15 @@ def decode_points(body: bytes) -> tuple[NDArray[np.uint64], NDArray[np.float32],
 
 
 def encode_queries(
-    queries: NDArray[Any], k: int, allow_partial: bool, timeout_ms: int, max_distance: float | None = None
+    queries: NDArray[Any], k: int, allow_partial: bool, timeout_ms: int, max_distance: float | None = None, options: Sequence[bytes] = ()
 ) -> bytes:
+    """`options` has no JSON object, one for all queries, or one for each."""
+    version = _QUERIES_WITH_OPTIONS_VERSION if options else _QUERIES_VERSION
     distance_limit = math.inf if max_distance is None else max_distance
     header = _QUERIES_HEADER.pack(
-        b"CPQU", _QUERIES_VERSION, *queries.shape, k, allow_partial, timeout_ms, distance_limit
+        b"CPQU", version, *queries.shape, k, allow_partial, timeout_ms, distance_limit
     )
-    return header + _encode_vectors(queries)
+    return header + _encode_vectors(queries) + (b"[%b]" % b",".join(options) if options else b"")
 
 
 def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
@@ -72,21 +76,22 @@ def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
     offset += distances.nbytes
     counts = np.frombuffer(body, "<u4", 3 * query_count, offset)
     offset += counts.nbytes
-    has_more_flags = b"\1" * query_count
+    has_more_flags: Sequence[bool | None] = [None] * query_count
     if version > 1:
-        has_more_flags = body[offset : offset + query_count]
+        has_more_flags = list(map(bool, body[offset : offset + query_count]))
         offset += query_count
-    incomplete = {fields["index"]: fields for fields in json.loads(body[offset:])}
+    fields_by_index = {fields["index"]: fields for fields in json.loads(body[offset:])}
 
     outcomes: list[QueryResult | CoppiceError] = []
     start = 0
-    for index, end in enumerate(np.cumsum(counts[::3]).tolist()):
-        fields = incomplete.get(index, {})
+    for index, (count, cell_count, node_count) in enumerate(counts.reshape(-1, 3).tolist()):
+        end = start + count
+        fields = fields_by_index.get(index, {})
         if "error" in fields:
             outcomes.append(create_error(fields["error"]))
         else:
             partial = parse_partial_info(fields)
-            outcomes.append(QueryResult(ids[start:end], distances[start:end], partial, bool(has_more_flags[index])))
+            outcomes.append(QueryResult(ids[start:end], distances[start:end], partial, has_more_flags[index], cell_count, node_count, fields))
         start = end
     return outcomes
 

@@ -9,7 +9,7 @@ import re
 import threading
 import time
 import weakref
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, overload
@@ -257,7 +257,7 @@ class Client:
         return _lookups.read_points(self._transport, "/v1/points/scroll", fields)
 
     def search(
-        self, queries: ArrayLike, k: int = 20, *, allow_partial: bool = False, max_distance: float | None = None
+        self, queries: ArrayLike, k: int = 20, *, allow_partial: bool = False, max_distance: float | None = None, filter: Mapping[str, Any] | Sequence[Mapping[str, Any] | None] | None = None, with_payload: bool | Iterable[str] = False, cursor: str | Sequence[str | None] | None = None, profile: bool = False, max_cells: int | None = None,
     ) -> SearchResult:
         """Returns the exact `k` nearest points of one vector, or of each row of a matrix.
 
@@ -266,11 +266,19 @@ class Client:
                 cells hold, and is listed in `SearchResult.partial`, instead of raising.
             max_distance: The greatest distance of a neighbor. A query may then have fewer than `k`,
                 and `SearchResult.has_more` says whether `k` has cut it off.
+            filter: Only the points that match it qualify. A list has one filter, or None, for each query.
+            with_payload: Whether to return the neighbors' payloads, or which of their top-level keys.
+            cursor: The `next_cursor` of the previous page. A list has one for each query.
+            profile: Whether to return the time and rows of each cell's scan.
+            max_cells: The most cells that a query reads, nearest first. It needs `allow_partial`.
         """
         array = convert_vectors("queries", queries, self._dimension)
-        options = _convert_search_options(k, allow_partial, max_distance)
-        results = _searcher.search_vectors(self._transport, np.atleast_2d(array), options)
-        return results[0].to_search_result() if array.ndim == 1 else stack_results(results)
+        matrix = np.atleast_2d(array)
+        options = _searcher.convert_options(len(matrix), k, allow_partial, max_distance, filter, with_payload, cursor, profile, max_cells)
+        results = _searcher.search_vectors(self._transport, matrix, options)
+        if array.ndim == 1:
+            return results[0].to_search_result(options.has_payloads)
+        return stack_results(results, options.has_payloads)
 
     def search_by_id(
         self,
@@ -278,18 +286,16 @@ class Client:
         k: int = 20,
         *,
         allow_partial: bool = False,
-        max_distance: float | None = None,
+        max_distance: float | None = None, filter: Mapping[str, Any] | None = None, with_payload: bool | Iterable[str] = False, cursor: str | None = None, profile: bool = False, max_cells: int | None = None,
     ) -> SearchResult:
-        """Searches around a stored point, which is one of its own neighbors.
+        """Searches around a stored point, which is one of its own neighbors if it matches `filter`.
 
         Raises:
             NotFoundError: No point has the id.
         """
-        return _searcher.search_point(
-            self._transport,
-            convert_integer("point_id", point_id, 0, MAX_ID),
-            _convert_search_options(k, allow_partial, max_distance),
-        ).to_search_result()
+        options = _searcher.convert_options(1, k, allow_partial, max_distance, filter, with_payload, cursor, profile, max_cells)
+        result = _searcher.search_point(self._transport, convert_integer("point_id", point_id, 0, MAX_ID), options)
+        return result.to_search_result(options.has_payloads)
 
     def get_collection(self, name: str) -> "Client":
         """Returns a client of the collection or alias `name`. It sends nothing, and shares the connections.
@@ -452,13 +458,6 @@ class Client:
                 or (node["state"] == "UNKNOWN" and node["http_url"] in known_urls)
             ]
             self._transport.set_discovered_urls(self._discovered_urls)
-
-
-def _convert_search_options(k: int, allow_partial: bool, max_distance: float | None) -> _searcher.SearchOptions:
-    if max_distance is not None and not (isinstance(max_distance, numbers.Real) and max_distance >= 0):
-        raise InvalidArgumentError(f"max_distance={max_distance!r} is not a number of at least 0")
-    limit = None if max_distance is None or max_distance == math.inf else float(max_distance)
-    return _searcher.SearchOptions(convert_integer("k", k, 1, _searcher.MAX_K), bool(allow_partial), limit)
 
 
 def _to_list(urls: str | Sequence[str]) -> list[str]:

@@ -26,7 +26,7 @@ def encode_payloads(payloads: Payloads, row_count: int) -> list[bytes]:
         raise InvalidArgumentError(f"ids has {row_count} elements, but payloads has {len(rows)}")
     encoded = []
     for index, row in enumerate(rows):
-        if not (isinstance(row, dict | Mapping) or _is_missing(row)):
+        if not (isinstance(row, dict | Mapping) or is_missing(row)):
             raise InvalidArgumentError(f"payloads[{index}] has type {type(row).__name__}; expected a mapping or None")
         text = encode_json(f"payloads[{index}]", row) if isinstance(row, dict | Mapping) else b"{}"
         if len(text) > MAX_PAYLOAD_BYTES:
@@ -90,18 +90,20 @@ def _is_nan(value: object) -> bool:
     return isinstance(value, float) and math.isnan(value)
 
 
-def _is_missing(value: object) -> bool:
+def is_missing(value: object) -> bool:
+    if isinstance(value, np.datetime64):
+        return bool(np.isnat(value))
     return value is None or _is_nan(value) or type(value).__name__ in ("NAType", "NaTType")
 
 
 def _convert_value(value: Any) -> Any:
     """Returns the JSON form of a value that the `json` module does not know."""
-    if _is_missing(value):
+    if is_missing(value):
         return None
     if isinstance(value, datetime.date | datetime.time):
         return value.isoformat()
     if isinstance(value, np.datetime64):
-        return None if np.isnat(value) else str(value)
+        return str(value)
     if isinstance(value, np.ndarray):
         return list(value)
     if isinstance(value, np.bool_ | np.integer | np.float16 | np.float32):

@@ -21,6 +21,15 @@ class PartialInfo:
     exact_within_distance: float
 
 
+@dataclass(frozen=True)
+class SearchStats:
+    """The work that a search caused. For a matrix of queries, these are sums."""
+
+    cells_visited: int = 0
+    nodes_visited: int = 0
+    vectors_scanned: int = 0
+
+
 @dataclass(frozen=True, eq=False)
 class SearchResult:
     """Neighbors, sorted by distance and then by id.
@@ -35,12 +44,20 @@ class SearchResult:
         partial: The queries whose result is partial, by row index. It is empty if all are exact.
         has_more: False only if no further point qualifies. With `max_distance`, true means that `k` has cut
             the result off, or that it is partial. For a matrix of queries it has one element per row.
+        payloads: With `with_payload`, a list with each neighbor's payload. For a matrix, one such list per row.
+        next_cursor: The `cursor` of the next page; None at the end, and for a partial result.
+            For a matrix, a list with one per row.
+        profile: With `profile`, a list with the time and rows of each cell's scan. For a matrix, one list per row.
     """
 
     ids: NDArray[np.uint64]
     distances: NDArray[np.float64]
     partial: Mapping[int, PartialInfo]
     has_more: bool | NDArray[np.bool_] = True
+    payloads: list[Any] | None = None
+    next_cursor: str | list[str | None] | None = None
+    stats: SearchStats = SearchStats()
+    profile: list[Any] | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,17 +65,29 @@ class QueryResult:
     """The neighbors of one query.
 
     Attributes:
-        has_more: The node's answer. A node of 0.6.0 gives none, which counts as true.
+        has_more: The node's answer. A node of 0.6.0 gives none.
+        details: Its fields `payloads`, `next_cursor`, `profile` and `vectors_scanned`, as far as it has them.
     """
 
     ids: NDArray[np.uint64]
     distances: NDArray[np.float64]
     partial: PartialInfo | None
-    has_more: bool
+    has_more: bool | None
+    cells_visited: int
+    nodes_visited: int
+    details: Mapping[str, Any]
 
-    def to_search_result(self) -> SearchResult:
-        partial = {0: self.partial} if self.partial else {}
-        return SearchResult(self.ids.copy(), self.distances.copy(), partial, self.has_more)
+    def to_search_result(self, has_payloads: bool) -> SearchResult:
+        return SearchResult(
+            self.ids.copy(),
+            self.distances.copy(),
+            {0: self.partial} if self.partial else {},
+            self.has_more is not False,
+            self.details.get("payloads", []) if has_payloads else None,
+            self.details.get("next_cursor"),
+            _sum_stats([self]),
+            self.details.get("profile"),
+        )
 
 
 def parse_partial_info(fields: Mapping[str, Any]) -> PartialInfo | None:
@@ -67,7 +96,15 @@ def parse_partial_info(fields: Mapping[str, Any]) -> PartialInfo | None:
     return PartialInfo(tuple(map(int, fields["missing_cells"])), fields["exact_within_distance"])
 
 
-def stack_results(results: Sequence[QueryResult]) -> SearchResult:
+def _sum_stats(results: Sequence[QueryResult]) -> SearchStats:
+    return SearchStats(
+        sum(result.cells_visited for result in results),
+        sum(result.nodes_visited for result in results),
+        sum(result.details.get("vectors_scanned", 0) for result in results),
+    )
+
+
+def stack_results(results: Sequence[QueryResult], has_payloads: bool) -> SearchResult:
     shape = (len(results), max((len(result.ids) for result in results), default=0))
     ids = np.full(shape, np.iinfo(np.uint64).max, dtype=np.uint64)
     distances = np.full(shape, np.inf)
@@ -75,4 +112,13 @@ def stack_results(results: Sequence[QueryResult]) -> SearchResult:
         ids[row, : len(result.ids)] = result.ids
         distances[row, : len(result.ids)] = result.distances
     partial = {row: result.partial for row, result in enumerate(results) if result.partial}
-    return SearchResult(ids, distances, partial, np.array([result.has_more for result in results], dtype=np.bool_))
+    return SearchResult(
+        ids,
+        distances,
+        partial,
+        np.array([result.has_more is not False for result in results], dtype=np.bool_),
+        [result.details.get("payloads", []) for result in results] if has_payloads else None,
+        [result.details.get("next_cursor") for result in results],
+        _sum_stats(results),
+        [result.details["profile"] for result in results if "profile" in result.details] or None,
+    )

@@ -2,10 +2,11 @@
 
 import json
 import math
+import numbers
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import CancelledError
-from dataclasses import asdict, dataclass, replace
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, TypeVar
 
@@ -13,7 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coppice import _binary
-from coppice._errors import TRANSIENT_CODES, CoppiceError
+from coppice._arguments import convert_integer
+from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError
+from coppice._payloads import encode_json
 from coppice._results import QueryResult, parse_partial_info
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import JSON_MEDIA_TYPE, NODE_TIMEOUT_S, Response, Transport
@@ -22,6 +25,7 @@ MAX_K = 10_000
 
 _MAX_QUERIES_PER_BATCH = 256
 _MAX_NEIGHBORS_PER_BATCH = 100_000
+_MAX_FIELD_BYTES_PER_BATCH = 1 << 20
 _CONGESTION_CODES = ("DEADLINE_EXCEEDED", "OVERLOADED")
 _WINDOW_DIVISOR = 8
 _MIN_REPEAT_TIMEOUT_S = 1.0
@@ -31,31 +35,97 @@ T = TypeVar("T", bound=QueryResult | CoppiceError)
 
 @dataclass(frozen=True)
 class SearchOptions:
-    """The fields of a search, under their names in the HTTP API."""
+    """The fields of some searches.
+
+    Attributes:
+        encoded_fields: The fields that need release 0.7.0, as no JSON object, one for all queries, or one for each.
+    """
 
     k: int
     allow_partial: bool
     max_distance: float | None
+    encoded_fields: Sequence[bytes] = ()
+    has_payloads: bool = False
+    has_cell_limit: bool = False
 
-    def add_extra_neighbor(self) -> "SearchOptions":
-        """Within `max_distance`, one more neighbor shows whether `k` cuts off, also on a node of 0.6.0."""
-        return self if self.max_distance is None else replace(self, k=min(self.k + 1, MAX_K))
+    def select_rows(self, rows: Sequence[int]) -> "SearchOptions":
+        if len(self.encoded_fields) <= 1:
+            return self
+        return replace(self, encoded_fields=[self.encoded_fields[row] for row in rows])
+
+
+def convert_options(
+    query_count: int,
+    k: int,
+    allow_partial: bool,
+    max_distance: float | None,
+    filter: Mapping[str, Any] | Sequence[Mapping[str, Any] | None] | None,
+    with_payload: bool | Iterable[str],
+    cursor: str | Sequence[str | None] | None,
+    profile: bool,
+    max_cells: int | None,
+) -> SearchOptions:
+    if max_distance is not None and not (isinstance(max_distance, numbers.Real) and max_distance >= 0):
+        raise InvalidArgumentError(f"max_distance={max_distance!r} is not a number of at least 0")
+    limit = None if max_distance is None or max_distance == math.inf else float(max_distance)
+    shared: dict[str, Any] = {}
+    if isinstance(with_payload, Iterable):
+        shared["with_payload"] = [with_payload] if isinstance(with_payload, str) else list(with_payload)
+    elif with_payload:
+        shared["with_payload"] = True
+    if profile:
+        shared["profile"] = True
+    if max_cells is not None:
+        shared["max_cells"] = convert_integer("max_cells", max_cells, 1, 2**31 - 1)
+    columns = {}
+    for name, value in (("filter", filter), ("cursor", cursor)):
+        if isinstance(value, Sequence) and not isinstance(value, str):
+            if len(value) != query_count:
+                raise InvalidArgumentError(f"{name} has {len(value)} elements for {query_count} queries")
+            columns[name] = value
+        elif value is not None:
+            shared[name] = value
+    rows = [shared | dict(zip(columns, values, strict=True)) for values in zip(*columns.values(), strict=True)]
+    encoded_fields = [encode_json("filter", row) for row in rows or ([shared] if shared else [])]
+    k = convert_integer("k", k, 1, MAX_K)
+    return SearchOptions(k, bool(allow_partial), limit, encoded_fields, "with_payload" in shared, "max_cells" in shared)
 
 
 def search_vectors(transport: Transport, queries: NDArray[Any], options: SearchOptions) -> list[QueryResult]:
-    batch_size = min(_MAX_QUERIES_PER_BATCH, _MAX_NEIGHBORS_PER_BATCH // options.k)
-    tasks = [
-        partial(_search_batch, transport, queries[start : start + batch_size], options.add_extra_neighbor())
-        for start in range(0, len(queries), batch_size)
-    ]
-    return [_trim_result(result, options) for batch in run_tasks(tasks, transport.concurrency) for result in batch]
+    results = _search_in_batches(transport, queries, options)
+    rows = [row for row, result in enumerate(results) if _needs_extra_neighbor(result, options)]
+    longer_results = _search_in_batches(transport, queries[rows], replace(options, k=options.k + 1)) if rows else []
+    for row, result in zip(rows, longer_results, strict=True):
+        results[row] = _trim_result(result, options.k)
+    return [_infer_end(result, options.k) for result in results]
 
 
 def search_point(transport: Transport, point_id: int, options: SearchOptions) -> QueryResult:
+    result = _send_point_search(transport, point_id, options)
+    if _needs_extra_neighbor(result, options):
+        longer_result = _send_point_search(transport, point_id, replace(options, k=options.k + 1))
+        result = _trim_result(longer_result, options.k, point_id)
+    return _infer_end(result, options.k)
+
+
+def _search_in_batches(transport: Transport, queries: NDArray[Any], options: SearchOptions) -> list[QueryResult]:
+    batch_size = min(_MAX_QUERIES_PER_BATCH, _MAX_NEIGHBORS_PER_BATCH // options.k)
+    if len(options.encoded_fields) > 1:
+        batch_size = max(1, min(batch_size, _MAX_FIELD_BYTES_PER_BATCH // max(map(len, options.encoded_fields))))
+    batches = [range(len(queries))[start : start + batch_size] for start in range(0, len(queries), batch_size)]
+    tasks = [
+        partial(_search_batch, transport, queries[rows.start : rows.stop], options.select_rows(rows)) for rows in batches
+    ]
+    return [result for batch in run_tasks(tasks, transport.concurrency) for result in batch]
+
+
+def _send_point_search(transport: Transport, point_id: int, options: SearchOptions) -> QueryResult:
+    search = {"id": point_id, "k": options.k, "allow_partial": options.allow_partial}
+    search |= json.loads(options.encoded_fields[0]) if options.encoded_fields else {}
+
     def create_body(timeout_s: float) -> bytes:
-        fields = asdict(options.add_extra_neighbor())
-        search = {"id": point_id, **{name: value for name, value in fields.items() if value is not None}}
-        return json.dumps({**search, "timeout_ms": math.ceil(timeout_s * 1000)}).encode()
+        limits = {"max_distance": options.max_distance, "timeout_ms": math.ceil(timeout_s * 1000)}
+        return json.dumps(search | {name: value for name, value in limits.items() if value is not None}).encode()
 
     def repeat_search(url: str, _: list[int], timeout_s: float) -> list[QueryResult]:
         reply = transport.send_to_node(url, "POST", "/v1/search", create_body(timeout_s), JSON_MEDIA_TYPE, timeout_s)
@@ -63,28 +133,43 @@ def search_point(transport: Transport, point_id: int, options: SearchOptions) ->
 
     start_time = time.monotonic()
     response = transport.read_response("POST", "/v1/search", create_body)
-    results = [_parse_result(response)]
-    result = _improve_partial_results(transport, response.url, results, start_time, repeat_search)[0]
-    return _trim_result(result, options, point_id)
+    result = _parse_result(response)
+    if options.has_cell_limit:
+        return result
+    return _improve_partial_results(transport, response.url, [result], start_time, repeat_search)[0]
 
 
-def _trim_result(result: QueryResult, options: SearchOptions, kept_id: int | None = None) -> QueryResult:
+def _needs_extra_neighbor(result: QueryResult, options: SearchOptions) -> bool:
+    """A node of 0.6.0 does not say whether `k` has cut a result off within `max_distance`."""
+    return result.has_more is None and options.max_distance is not None and len(result.ids) == options.k < MAX_K
+
+
+def _trim_result(result: QueryResult, k: int, kept_id: int | None = None) -> QueryResult:
     """Removes the extra neighbor, but not `kept_id`, which is last if all others tie with it."""
-    if len(result.ids) > options.k:
-        index = options.k - (int(result.ids[-1]) == kept_id)
-        return QueryResult(np.delete(result.ids, index), np.delete(result.distances, index), result.partial, True)
-    if result.has_more and not result.partial and len(result.ids) < options.add_extra_neighbor().k:
-        return replace(result, has_more=False)
-    return result
+    if len(result.ids) <= k:
+        return replace(result, has_more=result.partial is not None)
+    index = k - (int(result.ids[-1]) == kept_id)
+    ids, distances = np.delete(result.ids, index), np.delete(result.distances, index)
+    return replace(result, ids=ids, distances=distances, has_more=True, details={})
+
+
+def _infer_end(result: QueryResult, k: int) -> QueryResult:
+    is_short = result.has_more is None and not result.partial and len(result.ids) < k
+    return replace(result, has_more=False) if is_short else result
 
 
 def _parse_result(response: Response) -> QueryResult:
     fields = json.loads(response.body)
+    neighbors = fields.pop("neighbors")
+    stats = fields.get("stats", {})
     return QueryResult(
-        np.array([int(neighbor["id"]) for neighbor in fields["neighbors"]], dtype=np.uint64),
-        np.array([neighbor["distance"] for neighbor in fields["neighbors"]], dtype=np.float64),
+        np.array([int(neighbor["id"]) for neighbor in neighbors], dtype=np.uint64),
+        np.array([neighbor["distance"] for neighbor in neighbors], dtype=np.float64),
         parse_partial_info(fields),
-        fields.get("has_more", True),
+        fields.get("has_more"),
+        stats.get("cells_visited", 0),
+        stats.get("nodes_visited", 0),
+        fields | stats | {"payloads": [neighbor.get("payload") for neighbor in neighbors]},
     )
 
 
@@ -100,7 +185,7 @@ def _search_batch(
         for timeout_s in transport.generate_attempts():
             rows = [row for row in range(len(queries)) if row not in results][:window_size]
             start_time = time.monotonic()
-            outcomes = _send_queries(transport, queries[rows], options, timeout_s, round_start_time)
+            outcomes = _send_queries(transport, queries[rows], options.select_rows(rows), timeout_s, round_start_time)
             for row, outcome in zip(rows, outcomes, strict=True):
                 if isinstance(outcome, CoppiceError):
                     error = outcome
@@ -125,16 +210,17 @@ def _send_queries(
 ) -> list[QueryResult | CoppiceError]:
     """Makes one attempt. Returns the errors that a retry may avoid, and raises the others."""
 
-    def create_body(matrix: NDArray[Any], timeout_s: float) -> bytes:
+    def create_body(matrix: NDArray[Any], fields: Sequence[bytes], timeout_s: float) -> bytes:
         timeout_ms = math.ceil(timeout_s * 1000)
-        return _binary.encode_queries(matrix, options.k, options.allow_partial, timeout_ms, options.max_distance)
+        return _binary.encode_queries(matrix, options.k, options.allow_partial, timeout_ms, options.max_distance, fields)
 
     def repeat_search(url: str, rows: list[int], timeout_s: float) -> list[QueryResult | CoppiceError]:
-        body = create_body(queries[rows], timeout_s)
+        body = create_body(queries[rows], options.select_rows(rows).encoded_fields, timeout_s)
         reply = transport.send_to_node(url, "POST", "/v1/search/batch", body, _binary.MEDIA_TYPE, timeout_s)
         return _binary.decode_results(reply.body) if isinstance(reply, Response) else []
 
-    reply = transport.send("POST", "/v1/search/batch", create_body(queries, timeout_s), _binary.MEDIA_TYPE, timeout_s)
+    body = create_body(queries, options.encoded_fields, timeout_s)
+    reply = transport.send("POST", "/v1/search/batch", body, _binary.MEDIA_TYPE, timeout_s)
     if not isinstance(reply, Response):
         if not reply.is_transient:
             raise reply.error
@@ -143,6 +229,8 @@ def _send_queries(
     for outcome in outcomes:
         if isinstance(outcome, CoppiceError) and outcome.code not in TRANSIENT_CODES:
             raise outcome
+    if options.has_cell_limit:
+        return outcomes
     return _improve_partial_results(transport, reply.url, outcomes, start_time, repeat_search)
 
 

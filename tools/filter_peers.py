@@ -1,0 +1,236 @@
+"""FAISS and pgvector in filter_benchmark.py. Each gets its fastest setting with enough recall."""
+
+import math
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import faiss
+import numpy as np
+import psycopg
+
+from filter_data import EARTH_RADIUS_M, LAYOUTS, RADIUS_M, Case, Dataset, K, TileFilter, format_time
+
+RECALL_TARGET = 0.99
+REPEAT_COUNT = 3
+MAX_PASS_SECONDS = 10
+FAISS_FACTORIES = ("IVF1024,Flat", "IVF4096,Flat", "HNSW32")
+PARAMETER_STEP = 1.4
+PGVECTOR_EF_SEARCH = (20, 40, 80, 160, 320, 640, 1000)
+POSTGRES_SETTINGS = (
+    *("listen_addresses=", "shared_buffers=3GB", "maintenance_work_mem=3GB", "work_mem=256MB", "jit=off"),
+    *("fsync=off", "wal_level=minimal", "max_wal_senders=0", "random_page_cost=1.1"),
+    *("max_parallel_workers_per_gather=0", "max_parallel_maintenance_workers=0"),
+)
+
+Result = dict[str, Any]
+Search = Callable[[int], list[int]]
+"""Returns the neighbors of the query with this index."""
+
+
+class SettingSearch:
+    """Finds the fastest of some settings for one case, by the CPU time that `read_clock` reports."""
+
+    def __init__(self, dataset: Dataset, case: Case, read_clock: Callable[[], float]) -> None:
+        self.dataset = dataset
+        self.case = case
+        self.read_clock = read_clock
+        self.best_seconds = float(MAX_PASS_SECONDS)
+        self.best: tuple[str, float, Callable[[], Search]] | None = None
+
+    def try_ladder(self, settings: list[tuple[str, Callable[[], Search]]]) -> None:
+        """Tries settings of rising cost until one has enough recall, or is slower than the best so far."""
+        for name, create_search in settings:
+            search = create_search()
+            results = []
+            start_seconds = self.read_clock()
+            for index in range(len(self.case.filters)):
+                results.append(search(index))
+                if index % 16 == 15 and self.read_clock() - start_seconds > 1.5 * self.best_seconds:
+                    return
+            seconds = self.read_clock() - start_seconds
+            if (recall := self.dataset.measure_recall(self.case, results)) >= RECALL_TARGET:
+                if seconds < self.best_seconds:
+                    self.best_seconds, self.best = seconds, (name, recall, create_search)
+                return
+
+    def measure_best(self, duration_seconds: float) -> Result:
+        if self.best is None:
+            return {"qps_runs": []}
+        name, recall, create_search = self.best
+        search = create_search()
+        rates = []
+        for _ in range(REPEAT_COUNT):
+            start_seconds = self.read_clock()
+            count = 0
+            while count == 0 or self.read_clock() - start_seconds < duration_seconds:
+                count += len([search(index) for index in range(len(self.case.filters))])
+            rates.append(round(count / (self.read_clock() - start_seconds)))
+        return {"setting": name, "recall": round(recall, 4), "qps_runs": rates}
+
+
+def build_faiss(dataset: Dataset) -> None:
+    base = np.array(dataset.base)
+    for factory in FAISS_FACTORIES:
+        index = faiss.index_factory(base.shape[1], factory)
+        if factory.startswith("IVF"):
+            index.cp.max_points_per_centroid = 48
+        index.train(base)
+        index.add(base)
+        faiss.write_index(index, str(dataset.directory / f"{factory}.faiss"))
+
+
+def measure_faiss(dataset: Dataset, cases: list[Case], duration_seconds: float) -> Iterator[Result]:
+    """The selectors are built beforehand, so FAISS pays nothing for evaluating the filters."""
+    faiss.omp_set_num_threads(1)
+    indexes = {name: faiss.read_index(str(dataset.directory / f"{name}.faiss")) for name in FAISS_FACTORIES}
+    flat = faiss.IndexFlatL2(dataset.base.shape[1])
+    flat.add(np.array(dataset.base))
+    for case in cases:
+        yield measure_faiss_case(dataset, case, flat, indexes, duration_seconds)
+
+
+def measure_faiss_case(
+    dataset: Dataset, case: Case, flat: Any, indexes: dict[str, Any], duration_seconds: float
+) -> Result:
+    is_selective = max(case.match_counts) < len(dataset.base) / 10
+    row_lists, bitmaps = [], []
+    for tile_filter in case.filters:
+        rows = tile_filter.find_rows(dataset.columns[case.layout])
+        mask = np.zeros(len(dataset.base), np.bool_)
+        mask[rows] = True
+        bitmaps.append(np.packbits(mask, bitorder="little"))
+        if is_selective:
+            row_lists.append(rows)
+    by_bitmap = [faiss.IDSelectorBitmap(len(bitmap), faiss.swig_ptr(bitmap)) for bitmap in bitmaps]
+    by_list = [faiss.IDSelectorArray(len(rows), faiss.swig_ptr(rows)) for rows in row_lists]
+
+    def create_setting(name: str, index: Any, selectors: list[Any], kind: Any, **options: int) -> Any:
+        def create_search() -> Search:
+            parameters = [kind(sel=selector, **options) for selector in selectors]
+            if "efSearch" in options:  # FAISS 1.7.4 sizes the candidate queue by the index's own value.
+                index.hnsw.efSearch = options["efSearch"]
+            queries = dataset.queries[:, np.newaxis]
+            return lambda row: index.search(queries[row], K, params=parameters[row])[1][0].tolist()
+
+        return f"{name} {options or ''}".strip(), create_search
+
+    search = SettingSearch(dataset, case, time.thread_time)
+    if is_selective:
+        search.try_ladder([create_setting("Flat with a list of ids", flat, by_list, faiss.SearchParameters)])
+    ladder = sorted({math.ceil(PARAMETER_STEP**step) for step in range(26)})
+    for name, index in indexes.items():
+        if name.startswith("IVF"):
+            kind, options = faiss.SearchParametersIVF, [{"nprobe": n} for n in ladder if n <= index.nlist]
+        else:
+            kind, options = faiss.SearchParametersHNSW, [{"efSearch": n} for n in ladder if n >= K]
+        search.try_ladder([create_setting(name, index, by_bitmap, kind, **option) for option in options])
+    return search.measure_best(duration_seconds)
+
+
+@contextmanager
+def run_postgres(directory: Path, binary_directory: Path) -> Iterator[psycopg.Connection[Any]]:
+    """Runs a server that has only a Unix socket. PostgreSQL needs a user other than root."""
+    user = "nobody" if os.geteuid() == 0 else None
+    directory = directory.resolve()
+
+    def run_program(name: str, *arguments: object) -> None:
+        command = [binary_directory.resolve() / name, f"--pgdata={directory}", *map(str, arguments)]
+        subprocess.run(command, user=user, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+
+    if not directory.exists():
+        directory.mkdir()
+        if user:
+            shutil.chown(directory, user)
+        run_program("initdb", "--username=postgres", "--auth=trust")
+    settings = " ".join(f"-c {setting}" for setting in (*POSTGRES_SETTINGS, f"unix_socket_directories={directory}"))
+    run_program("pg_ctl", "start", f"--options={settings}", f"--log={directory}/server.log")
+    try:
+        with psycopg.connect(host=str(directory), user="postgres", autocommit=True) as connection:
+            yield connection
+    finally:
+        run_program("pg_ctl", "stop", "--mode=fast")
+
+
+def build_pgvector(dataset: Dataset, binary_directory: Path) -> None:
+    columns = ", ".join(f"{n}_location point, {n}_captured_at timestamptz, {n}_drive_id bigint" for n in LAYOUTS)
+    with run_postgres(dataset.directory / "postgres", binary_directory) as connection:
+        connection.execute("CREATE EXTENSION vector")
+        connection.execute(f"CREATE TABLE tiles (id bigint, embedding vector({dataset.base.shape[1]}), {columns})")
+        with connection.cursor().copy("COPY tiles FROM STDIN") as copy:
+            for row, tiles in enumerate(zip(*(dataset.tiles[layout].tolist() for layout in LAYOUTS), strict=True)):
+                values = [v for lat, lon, t, drive in tiles for v in (f"({lon},{lat})", format_time(t), drive)]
+                copy.write_row([row, format_vector(dataset.base[row]), *values])
+        for layout in LAYOUTS:
+            for method, name in (("gist", "location"), ("btree", "captured_at"), ("btree", "drive_id")):
+                connection.execute(f"CREATE INDEX ON tiles USING {method} ({layout}_{name})")
+        connection.execute("VACUUM ANALYZE tiles")
+        connection.execute("CREATE INDEX ON tiles USING hnsw (embedding vector_l2_ops)")
+
+
+def measure_pgvector(
+    dataset: Dataset, cases: list[Case], duration_seconds: float, binary_directory: Path
+) -> Iterator[Result]:
+    """Tries the exact plan over the indexes of the fields, and the HNSW index with an iterative scan."""
+    with run_postgres(dataset.directory / "postgres", binary_directory) as connection:
+        connection.execute("CREATE EXTENSION IF NOT EXISTS pg_prewarm")
+        connection.execute("SELECT pg_prewarm(oid) FROM pg_class WHERE relname LIKE 'tiles%'")
+        connection.execute("SET hnsw.iterative_scan = relaxed_order; SET hnsw.max_scan_tuples = 200000")
+        for case in cases:
+            yield measure_pgvector_case(dataset, case, connection, duration_seconds)
+
+
+def measure_pgvector_case(
+    dataset: Dataset, case: Case, connection: psycopg.Connection[Any], duration_seconds: float
+) -> Result:
+    schedstat = Path(f"/proc/{connection.info.backend_pid}/schedstat")
+    conditions = [create_sql_condition(tile_filter) for tile_filter in case.filters]
+    vectors = [format_vector(query) for query in dataset.queries]
+
+    def create_setting(ef_search: int | None) -> tuple[str, Callable[[], Search]]:
+        def create_search() -> Search:
+            # The sum hides the order from the HNSW index, and without sorting only that index can give it.
+            order = "embedding <-> %s::vector" if ef_search else "(embedding <-> %s::vector) + 0"
+            connection.execute(f"SET enable_sort = {not ef_search}; SET hnsw.ef_search = {ef_search or 1}")
+            connection.execute("DISCARD PLANS")
+            statement = f"SELECT id FROM tiles WHERE {conditions[0][0]} ORDER BY {order} LIMIT {K}"
+            return lambda row: [
+                found[0] for found in connection.execute(statement, [*conditions[row][1], vectors[row]], prepare=True)
+            ]
+
+        return f"HNSW ef_search={ef_search}" if ef_search else "exact, by the indexes of the fields", create_search
+
+    search = SettingSearch(dataset, case, lambda: int(schedstat.read_text().split()[0]) / 1e9)
+    ladders = [[create_setting(None)], [create_setting(ef_search) for ef_search in PGVECTOR_EF_SEARCH]]
+    for ladder in ladders if np.mean(case.match_counts) < len(dataset.base) / 100 else reversed(ladders):
+        search.try_ladder(ladder)
+    return search.measure_best(duration_seconds)
+
+
+def create_sql_condition(tile_filter: TileFilter) -> tuple[str, list[object]]:
+    location = f"{tile_filter.layout}_location"
+    terms: list[str] = []
+    parameters: list[object] = []
+    if bounds := tile_filter.get_bounds():
+        terms.append(f"{location} <@ %s::box")
+        parameters.append(f"({bounds[2]},{bounds[0]}),({bounds[3]},{bounds[1]})")
+    if tile_filter.time_range_s:
+        terms.append(f"{tile_filter.layout}_captured_at BETWEEN %s::timestamptz AND %s::timestamptz")
+        parameters += map(format_time, tile_filter.time_range_s)
+    if tile_filter.other_than_drive is not None:
+        terms.append(f"{tile_filter.layout}_drive_id <> %s::bigint")
+        parameters.append(tile_filter.other_than_drive)
+    if tile_filter.center:
+        haversine = f"sind(({location}[1] - %s) / 2) ^ 2 + cosd({location}[1]) * %s * sind(({location}[0] - %s) / 2) ^ 2"
+        terms.append(f"{haversine} <= {math.sin(RADIUS_M / EARTH_RADIUS_M / 2) ** 2}::float8")
+        parameters += [tile_filter.center[0], math.cos(math.radians(tile_filter.center[0])), tile_filter.center[1]]
+    return " AND ".join(terms), parameters
+
+
+def format_vector(vector: Any) -> str:
+    return ("[" + ",".join(["%.9g"] * len(vector)) + "]") % tuple(vector.tolist())
