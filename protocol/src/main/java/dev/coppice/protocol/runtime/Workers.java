@@ -17,13 +17,11 @@ public interface Workers {
     BACKGROUND,
     /** Copies, exports and the balancer, which must not queue behind a build. */
     COPY,
-    /** The geometry of rebuilds. It has the low priority of a build, in its own queue. */
-    PLANNING,
     /**
-     * What a split or another handoff waits for: its plan, and the builds that prepare both cells.
-     * A saturated node gives it a quarter of its time, because writes enlarge the donor meanwhile.
+     * The geometry of splits and rebuilds, and the builds of a split's new cell. It has the low
+     * priority of a build, in its own queue.
      */
-    HANDOFF,
+    PLANNING,
     /** Short reads that wait for the disk, so that the owner thread finds their pages cached. */
     PREFETCH
   }

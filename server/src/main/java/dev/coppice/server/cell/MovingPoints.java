@@ -101,7 +101,7 @@ public final class MovingPoints {
     isSelectionInUse = true;
     // A merge from before the handoff replaces segments, which then need classifying again.
     boolean areSegmentsFinal = !store.isLargeRewriteRunning();
-    runTask(current::precomputeRows, () -> onClassified(areSegmentsFinal));
+    runTask(Workers.Lane.PLANNING, current::precomputeRows, () -> onClassified(areSegmentsFinal));
   }
 
   private void onClassified(boolean areSegmentsFinal) {
@@ -126,7 +126,7 @@ public final class MovingPoints {
       return;
     }
     stage = Stage.COMPACTING;
-    runTask(
+    runTask(Workers.Lane.BACKGROUND,
         task,
         () -> {
           stage = Stage.PREPARED;
@@ -137,11 +137,11 @@ public final class MovingPoints {
   }
 
   /** Runs {@code onEnded} even if {@code task} fails. A full disk is left to later maintenance. */
-  private void runTask(Runnable task, Runnable onEnded) {
+  private void runTask(Workers.Lane lane, Runnable task, Runnable onEnded) {
     context
         .workers()
         .submit(
-            Workers.Lane.HANDOFF,
+            lane,
             () -> {
               try {
                 task.run();

@@ -160,7 +160,7 @@ final class OperationStarter {
       int maxCellSize = context.getSettings().maxCellSize();
       long pointCount = cell.getPoints().getRowCount();
       planInBackground(
-          Workers.Lane.HANDOFF,
+          Workers.Lane.PLANNING,
           (sample, random) ->
               SplitPlanner.planSizeSplit(
                   sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),

@@ -12,10 +12,7 @@ public final class ProcessPriority {
    * Against a busy thread of normal priority this gets about 10% of a core. A larger share lets two
    * segment builds saturate a node at 70% load (journal/jit-and-gc.md).
    */
-  static final int LOW_PRIORITY_NICE_VALUE = 10;
-
-  /** Against a busy thread of normal priority this gets about 25% of a core. */
-  static final int HANDOFF_NICE_VALUE = 5;
+  private static final int LOW_PRIORITY_NICE_VALUE = 10;
 
   /**
    * With both compilers running, the event loop keeps 70% of a core. A failure, like any other rare
@@ -45,7 +42,7 @@ public final class ProcessPriority {
     }
   }
 
-  static void lowerCurrentThread(int niceValue) {
-    Linux.setNiceValue(Linux.CURRENT_THREAD, niceValue);
+  static void lowerCurrentThread() {
+    Linux.setNiceValue(Linux.CURRENT_THREAD, LOW_PRIORITY_NICE_VALUE);
   }
 }

@@ -31,7 +31,6 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService backgroundPool;
   private final ExecutorService copyPool;
   private final ExecutorService planningPool;
-  private final ExecutorService handoffPool;
   private final ExecutorService prefetchPool;
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -59,21 +58,16 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     longScanPool = createLowPriorityPool(Lane.LONG_SCAN, "long-scan-");
     backgroundPool = createLowPriorityPool(Lane.BACKGROUND, "background-");
     planningPool = createLowPriorityPool(Lane.PLANNING, "planning-");
-    handoffPool = createLowPriorityPool(Lane.HANDOFF, "handoff-");
   }
 
   private ExecutorService createLowPriorityPool(Lane lane, String namePrefix) {
-    int niceValue =
-        lane == Lane.HANDOFF
-            ? ProcessPriority.HANDOFF_NICE_VALUE
-            : ProcessPriority.LOW_PRIORITY_NICE_VALUE;
     ThreadFactory threads = createThreadFactory(namePrefix);
     return Executors.newFixedThreadPool(
         getParallelism(lane),
         task ->
             threads.newThread(
                 () -> {
-                  ProcessPriority.lowerCurrentThread(niceValue);
+                  ProcessPriority.lowerCurrentThread();
                   ScopedValue.where(IS_LOW_PRIORITY, true).run(task);
                 }));
   }
@@ -99,7 +93,6 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
           case PLANNING -> planningPool;
-          case HANDOFF -> handoffPool;
           case PREFETCH -> prefetchPool;
         };
     executeUnlessClosed(
@@ -134,7 +127,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public int getParallelism(Lane lane) {
     return switch (lane) {
-      case SCAN, LONG_SCAN, HANDOFF -> coreCount;
+      case SCAN, LONG_SCAN -> coreCount;
       case LOG -> 1;
       case COPY, PLANNING -> 4;
       case PREFETCH -> 16;
@@ -179,7 +172,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
             backgroundPool,
             copyPool,
             planningPool,
-            handoffPool,
+            
             prefetchPool)
         .forEach(ExecutorService::close);
   }

@@ -126,7 +126,7 @@ public final class StoreMaintainer {
     }
     for (GroupCopy copy : List.copyOf(lastWriteNanos.keySet())) {
       startUrgentFlushes(copy);
-      if (runningCount >= parallelism || nowNanos < pausedUntilNanos) {
+      if ((runningCount >= parallelism && !copy.getMachine().isStaging()) || nowNanos < pausedUntilNanos) {
         continue;
       }
       long writeNanos = requireNonNull(lastWriteNanos.get(copy));
@@ -161,15 +161,17 @@ public final class StoreMaintainer {
 
   private void runTask(
       GroupCopy copy, PointStore store, MaintenanceTask task, boolean isLarge, long writeNanos) {
-    runningCount++;
+    // The split waits for these builds, so they must not queue behind the donor's.
+    boolean isStaging = copy.getMachine().isStaging();
+    runningCount += isStaging ? 0 : 1;
     largeRewriteCount += isLarge ? 1 : 0;
     context
         .workers()
         .submit(
-            copy.getMachine().isStaging() ? Workers.Lane.HANDOFF : Workers.Lane.BACKGROUND,
+            isStaging ? Workers.Lane.PLANNING : Workers.Lane.BACKGROUND,
             () -> tryRun(task),
             failure -> {
-              runningCount--;
+              runningCount -= isStaging ? 0 : 1;
               largeRewriteCount -= isLarge ? 1 : 0;
               lastWriteNanos.putIfAbsent(copy, writeNanos);
               finishTask(copy, store, task, failure);
