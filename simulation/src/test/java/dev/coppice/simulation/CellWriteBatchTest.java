@@ -50,7 +50,11 @@ final class CellWriteBatchTest {
     assertThat(results.get(0).applied().fencedIds()).containsExactly(POINT_ID);
     assertThat(results.get(2).applied().unownedLeafIds()).containsExactly(UNOWNED_LEAF_ID);
     assertThat(List.of(results.get(1), results.get(3), results.get(4)))
-        .allSatisfy(result -> {assertThat(result.applied().fencedIds()).isEmpty(); assertThat(result.applied().unownedLeafIds()).isEmpty();});
+        .allSatisfy(
+            result -> {
+              assertThat(result.applied().fencedIds()).isEmpty();
+              assertThat(result.applied().unownedLeafIds()).isEmpty();
+            });
     assertThat(replica.getCommitIndex()).isEqualTo(earlierIndex + 1);
     var cell = (Cell) replica.getMachine();
     assertThat(cell.getPoints().getRowCount()).isEqualTo(2);
@@ -60,7 +64,6 @@ final class CellWriteBatchTest {
   private static CellWrite createInsertion(
       long id, long version, long leafId, List<Watermark> watermarks) {
     var insertion = new Insertion(id, version, leafId, new float[] {1}, Row.NO_PAYLOAD);
-    return new CellWrite(
-        LABEL, watermarks, new PointChanges(List.of(insertion), List.of()), 0);
+    return new CellWrite(LABEL, watermarks, new PointChanges(List.of(insertion), List.of()), 0);
   }
 }

@@ -126,7 +126,8 @@ public final class MovingPoints {
       return;
     }
     stage = Stage.COMPACTING;
-    runTask(Workers.Lane.BACKGROUND,
+    runTask(
+        Workers.Lane.BACKGROUND,
         task,
         () -> {
           stage = Stage.PREPARED;

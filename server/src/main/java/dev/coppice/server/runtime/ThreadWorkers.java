@@ -165,15 +165,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    List.of(
-            scanPool,
-            longScanPool,
-            logThread,
-            backgroundPool,
-            copyPool,
-            planningPool,
-            
-            prefetchPool)
+    List.of(scanPool, longScanPool, logThread, backgroundPool, copyPool, planningPool, prefetchPool)
         .forEach(ExecutorService::close);
   }
 }

@@ -126,7 +126,8 @@ public final class StoreMaintainer {
     }
     for (GroupCopy copy : List.copyOf(lastWriteNanos.keySet())) {
       startUrgentFlushes(copy);
-      if ((runningCount >= parallelism && !copy.getMachine().isStaging()) || nowNanos < pausedUntilNanos) {
+      if ((runningCount >= parallelism && !copy.getMachine().isStaging())
+          || nowNanos < pausedUntilNanos) {
         continue;
       }
       long writeNanos = requireNonNull(lastWriteNanos.get(copy));
