@@ -35,7 +35,8 @@ import org.junit.jupiter.api.Test;
 class StatusBuilderTest {
   private static final long NOW_MILLIS = Duration.ofDays(1000).toMillis();
   private static final long FREE_BYTES = 100L << 30;
-  private static final NodeLoad LOAD = new NodeLoad(4, 0.25, 1000, 0, 0, 1, 4, 0, 8L << 30, 2, 0);
+  private static final NodeLoad LOAD =
+      new NodeLoad(4, 0.25, 1000, 0, 0, 1, 4, 0, 8L << 30, 2, 1 << 20, 3);
 
   private final ClusterMap map = new ClusterMap(1, new ClusterSettings(3, 1, 1000, true));
   private final Observations observations =
@@ -183,6 +184,18 @@ class StatusBuilderTest {
         .singleElement()
         .matches(problem -> problem.kind() == Kind.DIVERGED_DATA)
         .matches(problem -> problem.message().contains("db2"));
+  }
+
+  @Test
+  void omitsTheCacheFiguresThatAClientOf060CannotDecode() {
+    ClusterStatus status = StatusReplies.decode(StatusReplies.encode(buildStatus(true)));
+
+    assertThat(status.nodes())
+        .extracting(node -> node.load())
+        .isNotEmpty()
+        .allMatch(
+            load ->
+                load.queryRate() == 1000 && load.maxCacheBytes() == 0 && load.cacheCount() == 0);
   }
 
   /** A client of 0.6.0 could not decode the problem or its cause. */

@@ -91,6 +91,9 @@ final class ReadRouter {
           ? chooseAnyProxy(nowNanos)
           : NoDestination.ROUND_ENDED;
     }
+    if (triedPeers.isEmpty() && selector.isAwaitedCache(queue, replica, nowNanos)) {
+      return NoDestination.AWAIT_CREDIT;
+    }
     if (allowsProxy
         && !selector.isConnected(replica, nowNanos)
         && !selector.hasCaches(queue.groupId)) {
