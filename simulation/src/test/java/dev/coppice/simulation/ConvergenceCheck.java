@@ -1,5 +1,7 @@
 package dev.coppice.simulation;
 
+import dev.coppice.payload.Payloads;
+import dev.coppice.bench.history.CheckedPayloads;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -144,6 +146,9 @@ final class ConvergenceCheck {
                     point.getKey(),
                     Arrays.toString(vector),
                     Arrays.toString(expectedVector)));
+      }
+      if (row != null && workload.getHistory().hasPayloads && !Arrays.equals(row.payload(), CheckedPayloads.createPayload(row.id(), row.vector()))) {
+        throw new AssertionError("%s has id=%d with payload=%s".formatted(describeReplica(machine, replica), row.id(), Payloads.toJson(row.payload())));
       }
       expectedRowCount += isExpected ? 1 : 0;
     }

@@ -1,5 +1,7 @@
 package dev.coppice.simulation;
 
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
+import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryChecker;
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryEvent.Get;
@@ -13,6 +15,17 @@ import java.util.List;
 /** What the clients sent and received, on the global virtual clock. */
 final class History {
   private final List<HistoryEvent> events = new ArrayList<>();
+
+  /** Whether the clients write and read {@link CheckedPayloads}. */
+  final boolean hasPayloads;
+
+  History(boolean hasPayloads) {
+    this.hasPayloads = hasPayloads;
+  }
+
+  List<PayloadUpdate> getPayloadUpdates() {
+    return events.stream().filter(PayloadUpdate.class::isInstance).map(PayloadUpdate.class::cast).toList();
+  }
 
   void add(HistoryEvent event) {
     events.add(event);

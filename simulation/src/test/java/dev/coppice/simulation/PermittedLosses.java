@@ -1,5 +1,7 @@
 package dev.coppice.simulation;
 
+import dev.coppice.bench.oracle.Write.Outcome;
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.index.Row;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -59,6 +61,12 @@ final class PermittedLosses {
               new long[0],
               ids,
               "undone"));
+    }
+    // The row to which an id returns may have any revision that it has had.
+    for (PayloadUpdate update : history.getPayloadUpdates()) {
+      if (update.outcome() != Outcome.REFUSED && states.stream().anyMatch(state -> state.id() == update.id())) {
+        history.add(new PayloadUpdate(startNanos, endNanos, update.id(), update.revision(), Outcome.UNKNOWN, false, "undone"));
+      }
     }
   }
 

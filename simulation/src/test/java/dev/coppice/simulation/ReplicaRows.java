@@ -30,7 +30,7 @@ record ReplicaRows(long groupId, long lastVersion, List<Row> rows) {
     for (RowCursor cursor = snapshot.openCursor(); cursor.next(); ) {
       float[] vector = new float[dimension];
       cursor.copyVector(vector, 0);
-      rows.add(new Row(cursor.getId(), cursor.getVersion(), vector));
+      rows.add(new Row(cursor.getId(), cursor.getVersion(), vector, cursor.getPayload()));
     }
     snapshot.release();
     long lastVersion = replica.getMachine() instanceof IdShard shard ? shard.getLastVersion() : 0;

@@ -1,5 +1,18 @@
 package dev.coppice.simulation;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayList;
+import dev.coppice.payload.Filter;
+import dev.coppice.protocol.message.Projection;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.write.WriteCaller;
+import dev.coppice.client.PointBatch;
+import dev.coppice.bench.history.HistoryEvent.Export;
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
+import dev.coppice.bench.history.HistoryEvent;
+import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryEvent.Get;
 import dev.coppice.bench.history.HistoryEvent.Search;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
@@ -79,7 +92,7 @@ final class SimulatedClient {
     long startNanos = events.getNowNanos();
     this.<@Nullable Void>send(
         client ->
-            vectors.length == 0 ? client.delete(ids, null) : client.upsert(ids, vectors, null),
+            vectors.length == 0 ? client.delete(ids, null) : client.upsert(history.hasPayloads ? CheckedPayloads.createUpsert(ids, vectors) : new PointBatch(ids, vectors), null, WriteCaller.WAITING),
         (_, failure) -> {
           var write =
               WriteRequest.create(
@@ -96,14 +109,64 @@ final class SimulatedClient {
   void getPoint(long id, Consumer<Throwable> onFailure) {
     long startNanos = events.getNowNanos();
     send(
-        client -> client.get(id),
-        (vector, failure) -> {
+        client -> client.getPoint(id), (points, failure) -> {
           if (failure == null) {
-            history.add(new Get(startNanos, events.getNowNanos(), id, vector.orElse(new float[0])));
+            recordGets(startNanos, new long[] {id}, points);
           } else {
             onFailure.accept(failure);
           }
         });
+  }
+
+  void getPoints(long[] ids) {
+    long startNanos = events.getNowNanos();
+    send(
+        client -> client.getPoints(ids, Projection.ALL, LookupCaller.WAITING),
+        (points, failure) -> { if (failure == null) { recordGets(startNanos, ids, points); } });
+  }
+
+  private void recordGets(long startNanos, long[] ids, PointBatch points) {
+    Get.createAll(startNanos, events.getNowNanos(), ids, points).forEach(history::add);
+    if (history.hasPayloads) {
+      history.add(CheckedPayloads.createRead(startNanos, events.getNowNanos(), points));
+    }
+  }
+
+  /** Records the pages together as an export. */
+  void scrollAllPoints(int pageLimit) {
+    long startNanos = events.getNowNanos();
+    var pages = new ArrayList<PointBatch>();
+    send(
+        client -> readPages(client, Scroll.create(null, pageLimit), pages),
+        (_, failure) -> {
+          if (failure == null) {
+            history.add(Export.create(startNanos, events.getNowNanos(), pages));
+            pages.forEach(page -> history.add(CheckedPayloads.createRead(startNanos, events.getNowNanos(), page)));
+          }
+        });
+  }
+
+  private static CompletableFuture<Boolean> readPages(ClientCore client, Scroll scroll, List<PointBatch> pages) {
+    return client.scrollPoints(scroll, LookupCaller.WAITING).thenCompose(page -> {
+      pages.add(page.points());
+      return page.nextCursor() == null ? CompletableFuture.completedFuture(true) : readPages(client, scroll.withCursor(page.nextCursor()), pages);
+    });
+  }
+
+  void updatePayload(long id, int revision) {
+    long startNanos = events.getNowNanos();
+    var missingIds = new LongOpenHashSet();
+    this.<@Nullable Void>send(
+        client -> client.updatePayloads(CheckedPayloads.createUpdate(id, revision), null, WriteCaller.WAITING, missingIds),
+        (_, failure) -> history.add(PayloadUpdate.create(startNanos, events.getNowNanos(), id, revision, missingIds.contains(id), failure)));
+  }
+
+  void deleteByFilter(long id) {
+    long startNanos = events.getNowNanos();
+    var deletedCount = new AtomicLong();
+    send(
+        client -> client.delete(Filter.hasId(id), WriteCaller.WAITING, deletedCount::addAndGet),
+        (_, failure) -> history.add(HistoryEvent.createFilteredDelete(startNanos, events.getNowNanos(), clientIndex, id, deletedCount.get(), failure)));
   }
 
   void search(Query query) {
@@ -114,7 +177,7 @@ final class SimulatedClient {
   void search(Query query, Consumer<@Nullable SearchResult> onDone) {
     long startNanos = events.getNowNanos();
     send(
-        client -> client.search(query),
+        client -> client.search(history.hasPayloads ? query.withPayload() : query),
         (result, failure) -> {
           if (failure != null) {
             onDone.accept(null);
@@ -124,6 +187,7 @@ final class SimulatedClient {
             recordFailure(startNanos, "partial result, missingCells=" + partial.missingCells());
           }
           history.add(Search.create(startNanos, events.getNowNanos(), query, result));
+if (history.hasPayloads) { history.add(CheckedPayloads.createRead(startNanos, events.getNowNanos(), query, result)); }
           onDone.accept(result);
         });
   }
@@ -151,7 +215,7 @@ final class SimulatedClient {
               request
                   .apply(core.resultNow())
                   .whenComplete(
-                      (result, failure) -> process.defer(() -> complete.accept(result, failure)));
+                      (result, failure) -> process.defer(() -> complete.accept(result, failure == null ? null : CoppiceException.unwrapFailure(failure))));
         });
   }
 

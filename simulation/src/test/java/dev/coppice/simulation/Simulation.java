@@ -30,6 +30,9 @@ final class Simulation {
   /** In one of this many seeds all cells have caches, whatever the scenario. */
   private static final int CACHE_SEED_PERIOD = 5;
 
+  /** In one of this many seeds the points have payloads, and the clients also update and list them. */
+  private static final int PAYLOAD_SEED_PERIOD = 2;
+
   final Environment environment;
   final EventQueue events;
   final SimulatedCluster cluster;
@@ -62,7 +65,7 @@ final class Simulation {
                 ? null
                 : "the cluster has not formed",
         STARTUP_TIMEOUT_NANOS);
-    workload = new Workload(environment, cluster);
+    workload = new Workload(environment, cluster, seed % PAYLOAD_SEED_PERIOD == 1);
     operator = new Operator(environment, cluster);
     cacheChurn = new CacheChurn(events, cluster);
     faults = new FaultInjector(environment, cluster, workload);

@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.bench.history.CheckedPayloads;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
@@ -33,7 +34,7 @@ final class Workload {
   private final EventQueue events;
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
-  private final History history = new History();
+  private final History history;
   private final long[] ids;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final Map<SimulatedMachine, SimulatedClient> pinnedClients = new LinkedHashMap<>();
@@ -42,7 +43,8 @@ final class Workload {
   private boolean isRunning;
 
   /** Connects the clients to a cluster whose nodes are ready. */
-  Workload(Environment environment, SimulatedCluster cluster) {
+  Workload(Environment environment, SimulatedCluster cluster, boolean hasPayloads) {
+history = new History(hasPayloads);
     this.environment = environment;
     this.cluster = cluster;
     events = environment.events();
@@ -221,6 +223,10 @@ final class Workload {
 
   private void sendRandomRequest() {
     SimulatedClient client = chooseClient();
+    if (history.hasPayloads && random.nextInt(5) == 0) {
+      sendPayloadRequest(client);
+      return;
+    }
     switch (random.nextInt(12)) {
       case 0, 1, 2, 3 -> {
         long[] batch = drawIds(random.nextInt(1, 8));
@@ -236,6 +242,15 @@ final class Workload {
         }
       }
       default -> client.search(createQuery());
+    }
+  }
+
+  private void sendPayloadRequest(SimulatedClient client) {
+    switch (random.nextInt(8)) {
+      case 0 -> client.deleteByFilter(drawIds(1)[0]);
+      case 1 -> client.getPoints(drawIds(random.nextInt(1, 8)));
+      case 2 -> client.scrollAllPoints(random.nextInt(ids.length / 3, ids.length + 2));
+      default -> client.updatePayload(drawIds(1)[0], random.nextInt(1, CheckedPayloads.REVISION_BOUND));
     }
   }
 

@@ -1,5 +1,10 @@
 package dev.coppice.bench.history;
 
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.ArrayList;
+import dev.coppice.client.PointBatch;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.coppice.bench.oracle.Write.Outcome;
@@ -100,7 +105,20 @@ public sealed interface HistoryEvent {
   }
 
   /** A read of one id. {@code vector} is empty if the id was absent. */
-  record Get(long startNanos, long endNanos, long id, float[] vector) implements HistoryEvent {}
+  record Get(long startNanos, long endNanos, long id, float[] vector) implements HistoryEvent {
+    /** Returns the events of a get of {@code ids} that has found {@code points}. */
+    public static List<Get> createAll(long startNanos, long endNanos, long[] ids, PointBatch points) {
+      var gets = new ArrayList<Get>();
+      int dimension = points.getRowLength();
+      for (int row = 0; row < points.ids().length; row++) {
+        gets.add(new Get(startNanos, endNanos, points.ids()[row], Arrays.copyOfRange(points.vectors(), row * dimension, (row + 1) * dimension)));
+      }
+      for (long id : points.findMissingIds(ids)) {
+        gets.add(new Get(startNanos, endNanos, id, new float[0]));
+      }
+      return gets;
+    }
+}
 
   /**
    * A search and its result.
@@ -134,8 +152,17 @@ public sealed interface HistoryEvent {
   }
 
   /** All points of the cluster. */
-  record Export(long startNanos, long endNanos, long[] ids, float[] vectors)
-      implements HistoryEvent {}
+  record Export(long startNanos, long endNanos, long[] ids, float[] vectors) implements HistoryEvent {
+    public static Export create(long startNanos, long endNanos, List<PointBatch> batches) {
+      var ids = new LongArrayList();
+      var vectors = new FloatArrayList();
+      for (PointBatch batch : batches) {
+        ids.addElements(ids.size(), batch.ids());
+        vectors.addElements(vectors.size(), batch.vectors());
+      }
+      return new Export(startNanos, endNanos, ids.toLongArray(), vectors.toFloatArray());
+    }
+}
 
   /**
    * An update of the revision in one {@linkplain CheckedPayloads payload}.

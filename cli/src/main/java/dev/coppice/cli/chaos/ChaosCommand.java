@@ -82,7 +82,7 @@ public final class ChaosCommand implements Callable<Integer> {
                     basePort == null ? Ports.findFreeBasePort(2 * nodeCount) : basePort,
                     settings.applyTo(DEFAULT_SETTINGS))
                 .withChurn(true),
-            load.toLoadOptions(),
+            load.toLoadOptions(/* hasPayloads= */ true),
             faultKinds,
             load.getDuration());
     Path directory =

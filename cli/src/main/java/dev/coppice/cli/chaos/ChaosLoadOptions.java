@@ -36,10 +36,10 @@ final class ChaosLoadOptions {
     return Duration.ofSeconds(Arguments.checkRange("--duration", durationSeconds, 1, 86_400));
   }
 
-  RecordedLoad.Options toLoadOptions() {
+  RecordedLoad.Options toLoadOptions(boolean hasPayloads) {
     return new RecordedLoad.Options(
         Arguments.checkRange("--points", pointCount, 1, 1_000_000),
         Arguments.checkRange("--rate", requestRate, 1, 100_000),
-        seed);
+seed, hasPayloads);
   }
 }

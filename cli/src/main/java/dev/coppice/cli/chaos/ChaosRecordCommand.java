@@ -28,6 +28,9 @@ final class ChaosRecordCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The history file to create.")
   private Path historyPath;
 
+  @Option(names = "--payloads", description = "Also write, update and check payloads. Pass it to all recorders of a cluster, or to none.")
+  private boolean hasPayloads;
+
   @Option(
       names = "--until-eof",
       description = "Continue after --duration, until standard input has ended.")
@@ -39,7 +42,7 @@ final class ChaosRecordCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    RecordedLoad.Options options = loadOptions.toLoadOptions();
+    RecordedLoad.Options options = loadOptions.toLoadOptions(hasPayloads);
     Duration duration = loadOptions.getDuration();
     ClientOptions clientOptions = connection.toClientOptions();
     var inputTask =

@@ -27,8 +27,9 @@ public final class RecordedLoad implements AutoCloseable {
    * The size of a load. Recorders on one cluster share their ids, but need different seeds.
    *
    * @param requestRate the requests started per second, whether or not earlier ones have ended
+   * @param hasPayloads whether the points have payloads; all recorders of a cluster must agree
    */
-  public record Options(int pointCount, int requestRate, long seed) {}
+  public record Options(int pointCount, int requestRate, long seed, boolean hasPayloads) {}
 
   private final Options options;
   private final HistoryWriter history;
@@ -44,7 +45,7 @@ public final class RecordedLoad implements AutoCloseable {
     random = new SplittableRandom(options.seed());
     try {
       for (int index = 0; index < CLIENT_COUNT; index++) {
-        clients.add(new RecordingClient(CoppiceClient.connect(clientOptions), index, history));
+        clients.add(new RecordingClient(CoppiceClient.connect(clientOptions), index, history, options.hasPayloads()));
       }
       dimension = clients.getFirst().client().getSettings().dimension();
       mix = new RequestMix(clients, dimension, options.pointCount());

@@ -1,5 +1,12 @@
 package dev.coppice.cli.chaos;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.ArrayList;
+import dev.coppice.payload.Filter;
+import dev.coppice.client.write.WriteCaller;
+import dev.coppice.client.PointBatch;
+import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryWriter;
 import dev.coppice.client.CoppiceClient;
@@ -14,8 +21,9 @@ import java.util.function.LongFunction;
  * Sends blocking requests, and adds each with its result or error to a history. Thread-safe.
  *
  * @param index identifies the session of {@code client} in the history
+ * @param hasPayloads whether it writes and reads {@link CheckedPayloads}
  */
-record RecordingClient(CoppiceClient client, int index, HistoryWriter history) {
+record RecordingClient(CoppiceClient client, int index, HistoryWriter history, boolean hasPayloads) {
   /** Upserts the distinct {@code ids}, or deletes them if {@code vectors} is empty. */
   HistoryEvent.WriteRequest write(long[] ids, float[] vectors) {
     long startNanos = history.getNowNanos();
@@ -24,7 +32,7 @@ record RecordingClient(CoppiceClient client, int index, HistoryWriter history) {
       if (vectors.length == 0) {
         client.delete(ids);
       } else {
-        client.upsert(ids, vectors);
+        client.upsert(hasPayloads ? CheckedPayloads.createUpsert(ids, vectors) : new PointBatch(ids, vectors));
       }
     } catch (CoppiceException e) {
       failure = e;
@@ -36,35 +44,60 @@ record RecordingClient(CoppiceClient client, int index, HistoryWriter history) {
     return event;
   }
 
+  void updatePayload(long id, int revision) {
+    long startNanos = history.getNowNanos();
+    boolean isMissing = false;
+    CoppiceException failure = null;
+    try {
+      isMissing = client.updatePayloads(new long[] {id}, List.of(CheckedPayloads.createUpdate(id, revision).getPayloadJson(0))).length > 0;
+    } catch (CoppiceException e) {
+      failure = e;
+    }
+    history.add(HistoryEvent.PayloadUpdate.create(startNanos, history.getNowNanos(), id, revision, isMissing, failure));
+  }
+
+  void deleteByFilter(long id) {
+    long startNanos = history.getNowNanos();
+    var deletedCount = new AtomicLong();
+    Throwable failure = client.deleteAsync(Filter.hasId(id), WriteCaller.WAITING, deletedCount::addAndGet).handle((_, cause) -> cause).join();
+    history.add(HistoryEvent.createFilteredDelete(startNanos, history.getNowNanos(), index, id, deletedCount.get(), failure));
+  }
+
   HistoryEvent getPoint(long id) {
     return recordRead(
         startNanos -> {
-          Optional<float[]> vector = client.get(id);
-          return new HistoryEvent.Get(
-              startNanos, history.getNowNanos(), id, vector.orElse(new float[0]));
+          if (!hasPayloads) {
+            float[] vector = client.get(id).orElse(new float[0]);
+            return new HistoryEvent.Get(startNanos, history.getNowNanos(), id, vector);
+          }
+          PointBatch points = client.getPoints(id);
+          history.add(CheckedPayloads.createRead(startNanos, history.getNowNanos(), points));
+          return new HistoryEvent.Get(startNanos, history.getNowNanos(), id, points.vectors());
         });
   }
 
   HistoryEvent search(Query query) {
     return recordRead(
         startNanos -> {
-          var result = client.search(query);
-          return HistoryEvent.Search.create(startNanos, history.getNowNanos(), query, result);
+          var result = client.search(hasPayloads ? query.withPayload() : query);
+          long endNanos = history.getNowNanos();
+          if (hasPayloads) {
+            history.add(CheckedPayloads.createRead(startNanos, endNanos, query, result));
+          }
+          return HistoryEvent.Search.create(startNanos, endNanos, query, result);
         });
   }
 
   HistoryEvent exportPoints() {
     return recordRead(
         startNanos -> {
-          var ids = new LongArrayList();
-          var vectors = new FloatArrayList();
-          client.export(
-              batch -> {
-                ids.addElements(ids.size(), batch.ids());
-                vectors.addElements(vectors.size(), batch.vectors());
-              });
-          return new HistoryEvent.Export(
-              startNanos, history.getNowNanos(), ids.toLongArray(), vectors.toFloatArray());
+          var batches = new ArrayList<PointBatch>();
+          client.export(batches::add);
+          long endNanos = history.getNowNanos();
+          if (hasPayloads) {
+            batches.forEach(batch -> history.add(CheckedPayloads.createRead(startNanos, endNanos, batch)));
+          }
+          return HistoryEvent.Export.create(startNanos, endNanos, batches);
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.cli.chaos;
 
+import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.client.Query;
 import java.util.Arrays;
 import java.util.List;
@@ -49,7 +50,9 @@ final class RequestMix {
 
   void sendRequest(SplittableRandom random) {
     int percentile = random.nextInt(100);
-    if (percentile < 30) {
+    if (percentile < 8 && clients.getFirst().hasPayloads()) {
+      changeAndRead(random);
+    } else if (percentile < 30) {
       writeAndRead(random);
     } else if (percentile < 40) {
       pickClient(random).getPoint(pickId(random));
@@ -73,10 +76,25 @@ final class RequestMix {
     float[] oldVector = getRecentVector(ids[0]);
     float[] vectors = random.nextInt(5) == 0 ? new float[0] : generateVectors(ids, random);
     pickClient(random).write(ids, vectors);
+    readAfterWrite(ids[0], oldVector, random);
+  }
+
+  /** Sends one of the writes whose effect depends on the stored point. */
+  private void changeAndRead(SplittableRandom random) {
+    long id = pickId(random);
+    if (random.nextInt(20) == 0) {
+      pickClient(random).deleteByFilter(id);
+    } else {
+      pickClient(random).updatePayload(id, random.nextInt(1, CheckedPayloads.REVISION_BOUND));
+    }
+    readAfterWrite(id, getRecentVector(id), random);
+  }
+
+  private void readAfterWrite(long id, float[] oldVector, SplittableRandom random) {
     switch (random.nextInt(3)) {
-      case 0 -> pickClient(random).getPoint(ids[0]);
+      case 0 -> pickClient(random).getPoint(id);
       case 1 -> search(oldVector, random);
-      default -> search(getRecentVector(ids[0]), random);
+      default -> search(getRecentVector(id), random);
     }
   }
 

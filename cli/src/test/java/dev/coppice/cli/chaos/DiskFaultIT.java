@@ -63,7 +63,7 @@ class DiskFaultIT {
     load =
         new RecordedLoad(
             fixture.cluster.createClientOptions(),
-            new RecordedLoad.Options(POINT_COUNT, 50, 1),
+            new RecordedLoad.Options(POINT_COUNT, 50, 1, /* hasPayloads= */ true),
             fixture.history);
     load.insertPoints();
     sender = Thread.ofPlatform().daemon().start(() -> load.sendRequestsUntil(IS_DONE::get));
