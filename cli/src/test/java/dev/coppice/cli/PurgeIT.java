@@ -1,5 +1,8 @@
 package dev.coppice.cli;
 
+import java.util.function.IntFunction;
+import java.util.List;
+import dev.coppice.client.PointBatch;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,22 +37,25 @@ final class PurgeIT {
   private final float[] vectors = new float[POINT_COUNT * DIMENSION];
 
   @Test
-  void noFileHoldsADeletedOrOverwrittenVectorAfterAPurge() throws Exception {
+  void noFileHoldsADeletedOrOverwrittenVectorOrPayloadAfterAPurge() throws Exception {
     var random = new SplittableRandom(1);
     IntStream.range(0, vectors.length).forEach(index -> vectors[index] = random.nextFloat());
     var cluster = new TestCluster(directory);
     cluster.create(3, "--dimension", DIMENSION, "--max-cell-size", 4000, "--id-shards", 2);
     try (CoppiceClient client = cluster.connect()) {
-      client.upsert(LongStream.range(0, POINT_COUNT).toArray(), vectors);
+      client.upsert(PointBatch.create(LongStream.range(0, POINT_COUNT).toArray(), vectors, IntStream.range(0, POINT_COUNT).mapToObj(PurgeIT::createPayload).toList()));
       client.delete(LongStream.range(0, REMOVED_COUNT / 2).toArray());
       for (int id = REMOVED_COUNT / 2; id < REMOVED_COUNT; id++) {
         client.upsert(id, new float[DIMENSION]);
       }
-      assertThat(findStoredIds()).hasSize(2 * REMOVED_COUNT);
+      client.updatePayloads(new long[] {REMOVED_COUNT}, List.of("{\"note\": null}"));
+      assertThat(findStoredIds(this::encodeVector)).hasSize(2 * REMOVED_COUNT);
+      assertThat(findStoredIds(PurgeIT::createPayload)).hasSize(2 * REMOVED_COUNT);
 
       assertThat(cluster.run("purge").checkSuccess()).contains("Every node is purged");
 
-      assertThat(findStoredIds()).hasSize(REMOVED_COUNT).allMatch(id -> id >= REMOVED_COUNT);
+      assertThat(findStoredIds(this::encodeVector)).hasSize(REMOVED_COUNT).allMatch(id -> id >= REMOVED_COUNT);
+assertThat(findStoredIds(PurgeIT::createPayload)).hasSize(REMOVED_COUNT - 1).allMatch(id -> id > REMOVED_COUNT);
       cluster.killNodes(0, 1, 2);
       cluster.start();
       assertThat(client.get(0)).isEmpty();
@@ -60,14 +66,14 @@ final class PurgeIT {
     }
   }
 
-  /** Returns the removed ids, and as many others, whose first vector is in some file. */
-  private Set<Integer> findStoredIds() throws IOException {
+  /** Returns the removed ids, and as many others, whose first vector or payload is in some file. */
+  private Set<Integer> findStoredIds(IntFunction<String> encodeContent) throws IOException {
     var ids = new HashSet<Integer>();
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.filter(Files::isRegularFile).toList()) {
         String contents = readIfPresent(path);
         IntStream.range(0, 2 * REMOVED_COUNT)
-            .filter(id -> contents.contains(encodeVector(id)))
+            .filter(id -> contents.contains(encodeContent.apply(id)))
             .forEach(ids::add);
       }
     }
@@ -81,6 +87,8 @@ final class PurgeIT {
       return "";
     }
   }
+
+  private static String createPayload(int id) { return "{\"note\":\"number plate " + id + "\"}"; }
 
   private String encodeVector(int id) {
     ByteBuffer bytes = ByteBuffer.allocate(DIMENSION * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
