@@ -150,7 +150,18 @@ final class CellRebuild {
   }
 
   private CompletableFuture<?> stageMergedRows(List<Row> rows) {
-    return stagePage(rows.stream().map(row -> new Insertion(row, 0)).toList());
+    // Rows from logs and intents come in pages by count, which their payloads can make too large.
+    var pages = new ArrayList<List<Insertion>>();
+    long payloadBytes = Long.MAX_VALUE;
+    for (Row row : rows) {
+      if (payloadBytes >= caller.context.tuning().chunkBytes()) {
+        pages.add(new ArrayList<>());
+        payloadBytes = 0;
+      }
+      pages.getLast().add(new Insertion(row, 0));
+      payloadBytes += row.payload().length;
+    }
+    return Futures.forEach(caller.scheduler, pages, 1, this::stagePage);
   }
 
   private CompletableFuture<?> stagePage(List<Insertion> rows) {

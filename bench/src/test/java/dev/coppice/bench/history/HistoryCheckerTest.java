@@ -1,5 +1,8 @@
 package dev.coppice.bench.history;
 
+import dev.coppice.bench.history.HistoryEvent.PayloadRead;
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
+import dev.coppice.client.PointBatch;
 import static dev.coppice.bench.history.Promise.AVAILABILITY;
 import static dev.coppice.bench.history.Promise.DURABILITY;
 import static dev.coppice.bench.history.Promise.EXACT_QUERIES;
@@ -93,6 +96,33 @@ class HistoryCheckerTest {
     assertViolated(createUpsert(2, 3, 1, 9), createGet(4, 1, 1)).containsExactly(LAST_WRITE_WINS);
     assertViolated(createUpsert(7, 8, 1, 9), createGet(4, 1, 9)).containsExactly(LAST_WRITE_WINS);
     assertViolated(createGet(4, 1)).containsExactly(LAST_WRITE_WINS);
+  }
+
+  @Test
+  void rejectsAPayloadThatIsLostOrBelongsToAnotherVector() {
+    long[] ids = {1};
+    float[] vector = {1};
+    assertViolated(createPayloadRead(CheckedPayloads.createUpsert(ids, vector))).isEmpty();
+    for (byte[] payload : List.of(new byte[0], CheckedPayloads.createPayload(1, new float[] {9}), CheckedPayloads.createPayload(2, vector))) {
+      assertViolated(createPayloadRead(new PointBatch(ids, vector, List.of(payload)))).containsExactly(LAST_WRITE_WINS);
+    }
+  }
+
+  @Test
+  void rejectsAPayloadThatLacksAnUpdateOrKeepsAReplacedOne() {
+    var update = PayloadUpdate.create(2 * SECOND, 3 * SECOND, 1, 5, false, null);
+    var updated = new PayloadRead(8 * SECOND, 9 * SECOND, new long[] {1}, new int[] {5});
+    var original = new PayloadRead(8 * SECOND, 9 * SECOND, new long[] {1}, new int[] {0});
+    assertViolated(update, updated).isEmpty();
+    assertViolated(update, original).containsExactly(LAST_WRITE_WINS);
+    assertViolated(update, createUpsert(4, 5, 1, 1), original).isEmpty();
+    assertViolated(update, createUpsert(4, 5, 1, 1), updated).containsExactly(LAST_WRITE_WINS);
+  }
+
+  @Test
+  void rejectsAnUpdateThatMissesAStoredPoint() {
+    assertViolated(PayloadUpdate.create(2 * SECOND, 3 * SECOND, 4, 5, true, null)).isEmpty();
+    assertViolated(PayloadUpdate.create(2 * SECOND, 3 * SECOND, 1, 5, true, null)).containsExactly(LAST_WRITE_WINS);
   }
 
   @Test
@@ -262,6 +292,10 @@ class HistoryCheckerTest {
 
   private static HistoryEvent createGet(int start, long id, float... vector) {
     return new Get(start * SECOND, (start + 1) * SECOND, id, vector);
+  }
+
+  private static HistoryEvent createPayloadRead(PointBatch points) {
+    return CheckedPayloads.createRead(2 * SECOND, 3 * SECOND, points);
   }
 
   private static HistoryEvent createExport(long[] ids, float... vectors) {

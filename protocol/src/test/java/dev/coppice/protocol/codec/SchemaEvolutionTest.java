@@ -1,5 +1,6 @@
 package dev.coppice.protocol.codec;
 
+import dev.coppice.protocol.message.Extensible;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,8 @@ class SchemaEvolutionTest {
     record Item(int count) implements Earlier {}
 
     record Batch(List<Earlier> items, long checksum) implements Earlier {}
+
+    record Delete(long id) implements Earlier {}
   }
 
   sealed interface Later extends Message {
@@ -22,6 +25,10 @@ class SchemaEvolutionTest {
         implements Later {}
 
     record Batch(List<Later> items, long checksum) implements Later {}
+
+    record Delete(long id, @Added boolean isConditional) implements Later, Extensible {
+      @Override public boolean isExtended() { return isConditional; }
+    }
 
     @Added
     record Note(String text, List<Later> items) implements Later {}
@@ -52,6 +59,14 @@ class SchemaEvolutionTest {
   void earlierReleaseSkipsAddedComponentsAndListElements() {
     assertThat(transmit(BATCH, LATER, EARLIER))
         .isEqualTo(new Earlier.Batch(List.of(new Earlier.Item(2), new Earlier.Item(1)), 9));
+  }
+
+  @Test
+  void earlierReleaseRefusesARequestOnlyWhileItIsExtended() {
+    assertThat(transmit(new Later.Delete(1, false), LATER, EARLIER)).isEqualTo(new Earlier.Delete(1));
+    var extended = new Later.Delete(1, true);
+    assertThat(transmit(extended, LATER, EARLIER)).isInstanceOf(UnsupportedMessage.class);
+    assertThat(transmit(extended, LATER, LATER)).isEqualTo(extended);
   }
 
   @Test
