@@ -44,6 +44,10 @@ final class Simulation {
 
   /** Forms the cluster and connects the clients. */
   Simulation(Scenario scenario, long seed, Consumer<String> traceOutput) {
+    this(scenario, seed, /* hasPayloads= */ false, traceOutput);
+  }
+
+  private Simulation(Scenario scenario, long seed, boolean hasPayloads, Consumer<String> traceOutput) {
     events = new EventQueue(seed);
     RunParameters parameters =
         RunParameters.drawParameters(
@@ -65,7 +69,7 @@ final class Simulation {
                 ? null
                 : "the cluster has not formed",
         STARTUP_TIMEOUT_NANOS);
-    workload = new Workload(environment, cluster, seed % PAYLOAD_SEED_PERIOD == 1);
+    workload = new Workload(environment, cluster, hasPayloads);
     operator = new Operator(environment, cluster);
     cacheChurn = new CacheChurn(events, cluster);
     faults = new FaultInjector(environment, cluster, workload);
@@ -78,7 +82,7 @@ final class Simulation {
    * @throws AssertionError if a promise is broken or the cluster does not recover
    */
   static Coverage run(Scenario scenario, long seed, Consumer<String> traceOutput) {
-    var simulation = new Simulation(scenario, seed, traceOutput);
+    var simulation = new Simulation(scenario, seed, seed % PAYLOAD_SEED_PERIOD == 1, traceOutput);
     if (seed % UNCACHED_SEED_PERIOD == UNCACHED_SEED_PERIOD - 1) {
       simulation.reportPageFaults();
     }
