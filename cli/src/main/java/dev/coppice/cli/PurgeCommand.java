@@ -22,7 +22,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "purge",
     description = {
-      "Remove deleted and overwritten vectors and payloads from the files of every node, and wait for that.",
+      "Remove deleted and overwritten vectors and payloads from the files of every node, and wait"
+          + " for that.",
       "It also deletes the files that nodes have set aside as damaged. It fails if a node is down.",
       "It waits for running exports, however slow they are."
     },

@@ -1,12 +1,10 @@
 package dev.coppice.cli;
 
-import java.util.function.IntFunction;
-import java.util.List;
-import dev.coppice.client.PointBatch;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.PointBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -15,8 +13,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,7 +43,11 @@ final class PurgeIT {
     var cluster = new TestCluster(directory);
     cluster.create(3, "--dimension", DIMENSION, "--max-cell-size", 4000, "--id-shards", 2);
     try (CoppiceClient client = cluster.connect()) {
-      client.upsert(PointBatch.create(LongStream.range(0, POINT_COUNT).toArray(), vectors, IntStream.range(0, POINT_COUNT).mapToObj(PurgeIT::createPayload).toList()));
+      client.upsert(
+          PointBatch.create(
+              LongStream.range(0, POINT_COUNT).toArray(),
+              vectors,
+              IntStream.range(0, POINT_COUNT).mapToObj(PurgeIT::createPayload).toList()));
       client.delete(LongStream.range(0, REMOVED_COUNT / 2).toArray());
       for (int id = REMOVED_COUNT / 2; id < REMOVED_COUNT; id++) {
         client.upsert(id, new float[DIMENSION]);
@@ -54,8 +58,12 @@ final class PurgeIT {
 
       assertThat(cluster.run("purge").checkSuccess()).contains("Every node is purged");
 
-      assertThat(findStoredIds(this::encodeVector)).hasSize(REMOVED_COUNT).allMatch(id -> id >= REMOVED_COUNT);
-assertThat(findStoredIds(PurgeIT::createPayload)).hasSize(REMOVED_COUNT - 1).allMatch(id -> id > REMOVED_COUNT);
+      assertThat(findStoredIds(this::encodeVector))
+          .hasSize(REMOVED_COUNT)
+          .allMatch(id -> id >= REMOVED_COUNT);
+      assertThat(findStoredIds(PurgeIT::createPayload))
+          .hasSize(REMOVED_COUNT - 1)
+          .allMatch(id -> id > REMOVED_COUNT);
       cluster.killNodes(0, 1, 2);
       cluster.start();
       assertThat(client.get(0)).isEmpty();
@@ -88,7 +96,9 @@ assertThat(findStoredIds(PurgeIT::createPayload)).hasSize(REMOVED_COUNT - 1).all
     }
   }
 
-  private static String createPayload(int id) { return "{\"note\":\"number plate " + id + "\"}"; }
+  private static String createPayload(int id) {
+    return "{\"note\":\"number plate " + id + "\"}";
+  }
 
   private String encodeVector(int id) {
     ByteBuffer bytes = ByteBuffer.allocate(DIMENSION * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);

@@ -1,18 +1,18 @@
 package dev.coppice.simulation;
 
-import dev.coppice.payload.Payloads;
-import dev.coppice.bench.history.CheckedPayloads;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.geometry.CoverInvariants;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -147,8 +147,13 @@ final class ConvergenceCheck {
                     Arrays.toString(vector),
                     Arrays.toString(expectedVector)));
       }
-      if (row != null && workload.getHistory().hasPayloads && !Arrays.equals(row.payload(), CheckedPayloads.createPayload(row.id(), row.vector()))) {
-        throw new AssertionError("%s has id=%d with payload=%s".formatted(describeReplica(machine, replica), row.id(), Payloads.toJson(row.payload())));
+      if (row != null
+          && workload.getHistory().hasPayloads
+          && !Arrays.equals(row.payload(), CheckedPayloads.createPayload(row.id(), row.vector()))) {
+        throw new AssertionError(
+            "%s has id=%d with payload=%s"
+                .formatted(
+                    describeReplica(machine, replica), row.id(), Payloads.toJson(row.payload())));
       }
       expectedRowCount += isExpected ? 1 : 0;
     }

@@ -1,10 +1,10 @@
 package dev.coppice.simulation;
 
-import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
 import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryChecker;
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryEvent.Get;
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
 import dev.coppice.bench.history.HistoryEvent.Search;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.bench.history.HistoryReport;
@@ -24,7 +24,10 @@ final class History {
   }
 
   List<PayloadUpdate> getPayloadUpdates() {
-    return events.stream().filter(PayloadUpdate.class::isInstance).map(PayloadUpdate.class::cast).toList();
+    return events.stream()
+        .filter(PayloadUpdate.class::isInstance)
+        .map(PayloadUpdate.class::cast)
+        .toList();
   }
 
   void add(HistoryEvent event) {

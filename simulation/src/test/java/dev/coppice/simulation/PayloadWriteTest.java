@@ -55,7 +55,11 @@ final class PayloadWriteTest {
       upsert(first, payload, 7);
       String expected = payload.isEmpty() ? "{}" : payload;
       assertThat(getPayloads(7)).containsExactly(expected);
-      assertThat(cluster.await(() -> second.search(Query.create(new float[1], 2).withPayload())).payloads()).containsExactly(expected);
+      assertThat(
+              cluster
+                  .await(() -> second.search(Query.create(new float[1], 2).withPayload()))
+                  .payloads())
+          .containsExactly(expected);
     }
   }
 
@@ -67,7 +71,13 @@ final class PayloadWriteTest {
         () ->
             CompletableFuture.allOf(
                 IntStream.range(0, 20)
-                    .mapToObj(index -> startUpdate(index % 2 == 0 ? first : second, "{\"k" + index + "\":null}", null, 7))
+                    .mapToObj(
+                        index ->
+                            startUpdate(
+                                index % 2 == 0 ? first : second,
+                                "{\"k" + index + "\":null}",
+                                null,
+                                7))
                     .toArray(CompletableFuture<?>[]::new)));
     assertThat(getPayloads(7).getFirst().split(",", -1)).hasSize(21);
   }
@@ -77,25 +87,30 @@ final class PayloadWriteTest {
     startCluster(1);
     upsert(first, "{\"job\":1}", 7);
     var identity = new WriteIdentity("caller", 1);
-    assertThat(cluster.await(() -> startUpdate(first, "{\"job\":2}", identity, 7, 8))).containsExactly(8);
+    assertThat(cluster.await(() -> startUpdate(first, "{\"job\":2}", identity, 7, 8)))
+        .containsExactly(8);
     upsert(second, "{\"job\":3}", 7, 8);
     restartNodes();
 
-    assertThat(cluster.await(() -> startUpdate(first, "{\"job\":2}", identity, 7, 8))).containsExactly(8);
+    assertThat(cluster.await(() -> startUpdate(first, "{\"job\":2}", identity, 7, 8)))
+        .containsExactly(8);
     assertThat(getPayloads(7, 8)).containsOnly("{\"job\":3}");
-    assertThatThrownBy(() -> cluster.await(() -> startUpdate(first, "{\"job\":4}", identity, 7, 8))).hasMessageContaining("for a different write");
+    assertThatThrownBy(() -> cluster.await(() -> startUpdate(first, "{\"job\":4}", identity, 7, 8)))
+        .hasMessageContaining("for a different write");
   }
 
   @Test
   void theShardRefusesAWrongTypeAndAMergedPayloadAboveTheLimit() {
     startCluster(1);
-    assertThatThrownBy(() -> upsert(first, "{\"job\":\"one\"}", 7, 8)).hasMessageContainingAll("2 ids were refused", "job");
+    assertThatThrownBy(() -> upsert(first, "{\"job\":\"one\"}", 7, 8))
+        .hasMessageContainingAll("2 ids were refused", "job");
     assertThat(getPayloads(7, 8)).isEmpty();
 
     String text = "x".repeat(40_000);
     upsert(first, "{\"a\":\"" + text + "\"}", 7);
     upsert(first, "", 8);
-    assertThatThrownBy(() -> cluster.await(() -> startUpdate(first, "{\"b\":\"" + text + "\"}", null, 7, 8)))
+    assertThatThrownBy(
+            () -> cluster.await(() -> startUpdate(first, "{\"b\":\"" + text + "\"}", null, 7, 8)))
         .cause()
         .isInstanceOfSatisfying(
             WriteException.class,
@@ -103,7 +118,8 @@ final class PayloadWriteTest {
               assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
               assertThat(failure.getRefusedIds()).containsExactly(7);
             });
-    assertThat(getPayloads(7, 8)).containsExactly("{\"a\":\"" + text + "\"}", "{\"b\":\"" + text + "\"}");
+    assertThat(getPayloads(7, 8))
+        .containsExactly("{\"a\":\"" + text + "\"}", "{\"b\":\"" + text + "\"}");
   }
 
   @Test
@@ -111,7 +127,8 @@ final class PayloadWriteTest {
     startCluster(4);
     upsert(first, "{\"job\":1}", LongStream.range(0, 100).toArray());
     delayWritesOfFirstClient(1, 1);
-    CompletableFuture<Long> delete = cluster.await(() -> CompletableFuture.completedFuture(startDelete(first)));
+    CompletableFuture<Long> delete =
+        cluster.await(() -> CompletableFuture.completedFuture(startDelete(first)));
     cluster.events.runFor(SECONDS.toNanos(1) / 4);
     upsert(second, "{\"job\":2}", LongStream.range(0, 30).toArray());
     assertThat(delete).isNotDone();
@@ -126,8 +143,10 @@ final class PayloadWriteTest {
     long[] ids = LongStream.range(0, 100).toArray();
     upsert(first, "{\"job\":1}", ids);
     delayWritesOfFirstClient(100, 62);
-    assertThatThrownBy(() -> cluster.await(() -> startDelete(first))).hasMessageContaining("safe to repeat");
-    assertThatThrownBy(() -> cluster.await(() -> startUpdate(first, "{\"late\":true}", null, ids))).hasMessageContaining("100 have an unknown outcome");
+    assertThatThrownBy(() -> cluster.await(() -> startDelete(first)))
+        .hasMessageContaining("safe to repeat");
+    assertThatThrownBy(() -> cluster.await(() -> startUpdate(first, "{\"late\":true}", null, ids)))
+        .hasMessageContaining("100 have an unknown outcome");
     upsert(second, "{\"job\":1}", ids);
     cluster.runSeconds(120);
 
@@ -144,24 +163,36 @@ final class PayloadWriteTest {
     var random = new SplittableRandom(1);
     var jobsById = new TreeMap<Long, Integer>(Long::compareUnsigned);
     for (int round = 0; round < 6; round++) {
-      long[] ids = LongStream.concat(LongStream.of(0, -1, Long.MIN_VALUE), random.longs(900, -3000, 3000)).toArray();
+      long[] ids =
+          LongStream.concat(LongStream.of(0, -1, Long.MIN_VALUE), random.longs(900, -3000, 3000))
+              .toArray();
       int job = round % 3;
-      upsert(first, "{\"job\":%d,\"text\":\"%s\"}".formatted(job, "x".repeat(random.nextInt(400))), ids);
+      upsert(
+          first,
+          "{\"job\":%d,\"text\":\"%s\"}".formatted(job, "x".repeat(random.nextInt(400))),
+          ids);
       Arrays.stream(ids).forEach(id -> jobsById.put(id, job));
       long[] deletedIds = random.longs(200, -3000, 3000).toArray();
       cluster.await(() -> first.delete(deletedIds, null));
       Arrays.stream(deletedIds).forEach(jobsById::remove);
       cluster.runSeconds(round);
 
-      List<Long> expectedIds = jobsById.keySet().stream().filter(id -> jobsById.get(id) == 1).toList();
+      List<Long> expectedIds =
+          jobsById.keySet().stream().filter(id -> jobsById.get(id) == 1).toList();
       assertThat(scrollIds(FIRST_JOB, 1 + random.nextInt(300))).isEqualTo(expectedIds);
-      assertThat(cluster.await(() -> second.countPoints(FIRST_JOB, LookupCaller.WAITING))).isEqualTo(expectedIds.size());
-      assertThat(cluster.await(() -> second.countPoints(null, LookupCaller.WAITING))).isEqualTo(jobsById.size());
-      assertThat(cluster.await(() -> second.getPoints(ids, Projection.ALL, LookupCaller.WAITING)).ids())
+      assertThat(cluster.await(() -> second.countPoints(FIRST_JOB, LookupCaller.WAITING)))
+          .isEqualTo(expectedIds.size());
+      assertThat(cluster.await(() -> second.countPoints(null, LookupCaller.WAITING)))
+          .isEqualTo(jobsById.size());
+      assertThat(
+              cluster
+                  .await(() -> second.getPoints(ids, Projection.ALL, LookupCaller.WAITING))
+                  .ids())
           .isEqualTo(Arrays.stream(ids).distinct().filter(jobsById::containsKey).toArray());
     }
     assertThat(scrollIds(null, jobsById.size())).containsExactlyElementsOf(jobsById.keySet());
-    assertThat(cluster.await(() -> startDelete(first))).isEqualTo(Collections.frequency(jobsById.values(), 1));
+    assertThat(cluster.await(() -> startDelete(first)))
+        .isEqualTo(Collections.frequency(jobsById.values(), 1));
     assertThat(scrollIds(FIRST_JOB, 1)).isEmpty();
   }
 
@@ -175,10 +206,16 @@ final class PayloadWriteTest {
     for (int start = 0; start < 300; start += 10) {
       upsert(second, payload, LongStream.range(start, start + 10).toArray());
     }
-    cluster.waitUntil(() -> servers.getFirst().node.getContext().map().getTree(0).getNodeCount() > 4);
+    cluster.waitUntil(
+        () -> servers.getFirst().node.getContext().map().getTree(0).getNodeCount() > 4);
     cluster.runSeconds(10);
 
-    assertThat(cluster.await(() -> second.search(Query.create(new float[1], 400).withPayload())).payloads()).hasSize(300).containsOnly(payload);
+    assertThat(
+            cluster
+                .await(() -> second.search(Query.create(new float[1], 400).withPayload()))
+                .payloads())
+        .hasSize(300)
+        .containsOnly(payload);
     assertThat(scrollIds(null, 1000)).hasSize(300);
   }
 
@@ -188,7 +225,8 @@ final class PayloadWriteTest {
     upsert(first, "{\"job\":1}", 7);
     var request = new ExportRequest(0, 0, null, /* acceptsPayloads= */ false);
     assertThat(cluster.await(() -> cluster.call(ADDRESSES.getFirst(), request)))
-        .isInstanceOfSatisfying(ErrorReply.class, error -> assertThat(error.message()).contains("would drop"));
+        .isInstanceOfSatisfying(
+            ErrorReply.class, error -> assertThat(error.message()).contains("would drop"));
   }
 
   @Test
@@ -197,8 +235,11 @@ final class PayloadWriteTest {
     first = cluster.connect(ADDRESSES);
     second = first;
     upsert(first, "", 7);
-    assertThatThrownBy(() -> upsert(first, "{\"a\":1}", 7)).hasMessageContaining("finish the upgrade");
-    assertThatThrownBy(() -> cluster.await(() -> first.delete(Filter.hasId(7), WriteCaller.WAITING, _ -> {}))).hasMessageContaining("finish the upgrade");
+    assertThatThrownBy(() -> upsert(first, "{\"a\":1}", 7))
+        .hasMessageContaining("finish the upgrade");
+    assertThatThrownBy(
+            () -> cluster.await(() -> first.delete(Filter.hasId(7), WriteCaller.WAITING, _ -> {})))
+        .hasMessageContaining("finish the upgrade");
     assertThat(cluster.await(() -> first.getPoint(7)).getPayloadJson(0)).isEqualTo("{}");
   }
 
@@ -207,7 +248,9 @@ final class PayloadWriteTest {
     servers = new ArrayList<>(cluster.foundCluster(ADDRESSES, 3));
     first = cluster.connect(ADDRESSES);
     second = cluster.connect(ADDRESSES);
-    cluster.await(() -> first.changeCatalog(new DeclareField("default", new Field("job", FieldType.INTEGER))));
+    cluster.await(
+        () ->
+            first.changeCatalog(new DeclareField("default", new Field("job", FieldType.INTEGER))));
   }
 
   private void restartNodes() {
@@ -218,7 +261,8 @@ final class PayloadWriteTest {
 
   private void delayWritesOfFirstClient(int delaySeconds, int durationSeconds) {
     cluster.network.addRule(
-        (source, _, type) -> source.equals("client0") && type.contains("Write") ? SECONDS.toNanos(delaySeconds) : 0,
+        (source, _, type) ->
+            source.equals("client0") && type.contains("Write") ? SECONDS.toNanos(delaySeconds) : 0,
         SECONDS.toNanos(durationSeconds));
   }
 
@@ -231,10 +275,14 @@ final class PayloadWriteTest {
   }
 
   /** Yields the missing ids. */
-  private static CompletableFuture<long[]> startUpdate(ClientCore client, String payload, WriteIdentity identity, long... ids) {
+  private static CompletableFuture<long[]> startUpdate(
+      ClientCore client, String payload, WriteIdentity identity, long... ids) {
     var missingIds = new LongOpenHashSet();
-    PointBatch updates = PointBatch.create(ids, new float[0], Collections.nCopies(ids.length, payload));
-    return client.updatePayloads(updates, identity, WriteCaller.WAITING, missingIds).thenApply(_ -> missingIds.toLongArray());
+    PointBatch updates =
+        PointBatch.create(ids, new float[0], Collections.nCopies(ids.length, payload));
+    return client
+        .updatePayloads(updates, identity, WriteCaller.WAITING, missingIds)
+        .thenApply(_ -> missingIds.toLongArray());
   }
 
   private static CompletableFuture<Long> startDelete(ClientCore client) {
@@ -242,7 +290,8 @@ final class PayloadWriteTest {
   }
 
   private List<String> getPayloads(long... ids) {
-    PointBatch points = cluster.await(() -> second.getPoints(ids, Projection.PAYLOADS, LookupCaller.WAITING));
+    PointBatch points =
+        cluster.await(() -> second.getPoints(ids, Projection.PAYLOADS, LookupCaller.WAITING));
     return IntStream.range(0, points.ids().length).mapToObj(points::getPayloadJson).toList();
   }
 

@@ -1,8 +1,8 @@
 package dev.coppice.simulation;
 
-import dev.coppice.bench.oracle.Write.Outcome;
 import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
+import dev.coppice.bench.oracle.Write.Outcome;
 import dev.coppice.index.Row;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -64,8 +64,17 @@ final class PermittedLosses {
     }
     // The row to which an id returns may have any revision that it has had.
     for (PayloadUpdate update : history.getPayloadUpdates()) {
-      if (update.outcome() != Outcome.REFUSED && states.stream().anyMatch(state -> state.id() == update.id())) {
-        history.add(new PayloadUpdate(startNanos, endNanos, update.id(), update.revision(), Outcome.UNKNOWN, false, "undone"));
+      if (update.outcome() != Outcome.REFUSED
+          && states.stream().anyMatch(state -> state.id() == update.id())) {
+        history.add(
+            new PayloadUpdate(
+                startNanos,
+                endNanos,
+                update.id(),
+                update.revision(),
+                Outcome.UNKNOWN,
+                false,
+                "undone"));
       }
     }
   }

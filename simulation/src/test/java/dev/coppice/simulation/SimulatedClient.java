@@ -1,29 +1,29 @@
 package dev.coppice.simulation;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.ArrayList;
-import dev.coppice.payload.Filter;
-import dev.coppice.protocol.message.Projection;
-import dev.coppice.client.lookup.Scroll;
-import dev.coppice.client.lookup.LookupCaller;
-import dev.coppice.client.write.WriteCaller;
-import dev.coppice.client.PointBatch;
-import dev.coppice.bench.history.HistoryEvent.Export;
-import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
-import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.CheckedPayloads;
+import dev.coppice.bench.history.HistoryEvent;
+import dev.coppice.bench.history.HistoryEvent.Export;
 import dev.coppice.bench.history.HistoryEvent.Get;
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
 import dev.coppice.bench.history.HistoryEvent.Search;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.client.ClientCore;
+import dev.coppice.client.PointBatch;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.write.WriteCaller;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.runtime.Role;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -92,7 +92,14 @@ final class SimulatedClient {
     long startNanos = events.getNowNanos();
     this.<@Nullable Void>send(
         client ->
-            vectors.length == 0 ? client.delete(ids, null) : client.upsert(history.hasPayloads ? CheckedPayloads.createUpsert(ids, vectors) : new PointBatch(ids, vectors), null, WriteCaller.WAITING),
+            vectors.length == 0
+                ? client.delete(ids, null)
+                : client.upsert(
+                    history.hasPayloads
+                        ? CheckedPayloads.createUpsert(ids, vectors)
+                        : new PointBatch(ids, vectors),
+                    null,
+                    WriteCaller.WAITING),
         (_, failure) -> {
           var write =
               WriteRequest.create(
@@ -109,7 +116,8 @@ final class SimulatedClient {
   void getPoint(long id, Consumer<Throwable> onFailure) {
     long startNanos = events.getNowNanos();
     send(
-        client -> client.getPoint(id), (points, failure) -> {
+        client -> client.getPoint(id),
+        (points, failure) -> {
           if (failure == null) {
             recordGets(startNanos, new long[] {id}, points);
           } else {
@@ -122,7 +130,11 @@ final class SimulatedClient {
     long startNanos = events.getNowNanos();
     send(
         client -> client.getPoints(ids, Projection.ALL, LookupCaller.WAITING),
-        (points, failure) -> { if (failure == null) { recordGets(startNanos, ids, points); } });
+        (points, failure) -> {
+          if (failure == null) {
+            recordGets(startNanos, ids, points);
+          }
+        });
   }
 
   private void recordGets(long startNanos, long[] ids, PointBatch points) {
@@ -141,24 +153,43 @@ final class SimulatedClient {
         (_, failure) -> {
           if (failure == null) {
             history.add(Export.create(startNanos, events.getNowNanos(), pages));
-            pages.forEach(page -> history.add(CheckedPayloads.createRead(startNanos, events.getNowNanos(), page)));
+            pages.forEach(
+                page ->
+                    history.add(
+                        CheckedPayloads.createRead(startNanos, events.getNowNanos(), page)));
           }
         });
   }
 
-  private static CompletableFuture<Boolean> readPages(ClientCore client, Scroll scroll, List<PointBatch> pages) {
-    return client.scrollPoints(scroll, LookupCaller.WAITING).thenCompose(page -> {
-      pages.add(page.points());
-      return page.nextCursor() == null ? CompletableFuture.completedFuture(true) : readPages(client, scroll.withCursor(page.nextCursor()), pages);
-    });
+  private static CompletableFuture<Boolean> readPages(
+      ClientCore client, Scroll scroll, List<PointBatch> pages) {
+    return client
+        .scrollPoints(scroll, LookupCaller.WAITING)
+        .thenCompose(
+            page -> {
+              pages.add(page.points());
+              return page.nextCursor() == null
+                  ? CompletableFuture.completedFuture(true)
+                  : readPages(client, scroll.withCursor(page.nextCursor()), pages);
+            });
   }
 
   void updatePayload(long id, int revision) {
     long startNanos = events.getNowNanos();
     var missingIds = new LongOpenHashSet();
     this.<@Nullable Void>send(
-        client -> client.updatePayloads(CheckedPayloads.createUpdate(id, revision), null, WriteCaller.WAITING, missingIds),
-        (_, failure) -> history.add(PayloadUpdate.create(startNanos, events.getNowNanos(), id, revision, missingIds.contains(id), failure)));
+        client ->
+            client.updatePayloads(
+                CheckedPayloads.createUpdate(id, revision), null, WriteCaller.WAITING, missingIds),
+        (_, failure) ->
+            history.add(
+                PayloadUpdate.create(
+                    startNanos,
+                    events.getNowNanos(),
+                    id,
+                    revision,
+                    missingIds.contains(id),
+                    failure)));
   }
 
   void deleteByFilter(long id) {
@@ -166,7 +197,15 @@ final class SimulatedClient {
     var deletedCount = new AtomicLong();
     send(
         client -> client.delete(Filter.hasId(id), WriteCaller.WAITING, deletedCount::addAndGet),
-        (_, failure) -> history.add(HistoryEvent.createFilteredDelete(startNanos, events.getNowNanos(), clientIndex, id, deletedCount.get(), failure)));
+        (_, failure) ->
+            history.add(
+                HistoryEvent.createFilteredDelete(
+                    startNanos,
+                    events.getNowNanos(),
+                    clientIndex,
+                    id,
+                    deletedCount.get(),
+                    failure)));
   }
 
   void search(Query query) {
@@ -187,7 +226,10 @@ final class SimulatedClient {
             recordFailure(startNanos, "partial result, missingCells=" + partial.missingCells());
           }
           history.add(Search.create(startNanos, events.getNowNanos(), query, result));
-if (history.hasPayloads) { history.add(CheckedPayloads.createRead(startNanos, events.getNowNanos(), query, result)); }
+          if (history.hasPayloads) {
+            history.add(
+                CheckedPayloads.createRead(startNanos, events.getNowNanos(), query, result));
+          }
           onDone.accept(result);
         });
   }
@@ -215,7 +257,14 @@ if (history.hasPayloads) { history.add(CheckedPayloads.createRead(startNanos, ev
               request
                   .apply(core.resultNow())
                   .whenComplete(
-                      (result, failure) -> process.defer(() -> complete.accept(result, failure == null ? null : CoppiceException.unwrapFailure(failure))));
+                      (result, failure) ->
+                          process.defer(
+                              () ->
+                                  complete.accept(
+                                      result,
+                                      failure == null
+                                          ? null
+                                          : CoppiceException.unwrapFailure(failure))));
         });
   }
 

@@ -30,7 +30,9 @@ final class Simulation {
   /** In one of this many seeds all cells have caches, whatever the scenario. */
   private static final int CACHE_SEED_PERIOD = 5;
 
-  /** In one of this many seeds the points have payloads, and the clients also update and list them. */
+  /**
+   * In one of this many seeds the points have payloads, and the clients also update and list them.
+   */
   private static final int PAYLOAD_SEED_PERIOD = 2;
 
   final Environment environment;
@@ -47,7 +49,8 @@ final class Simulation {
     this(scenario, seed, /* hasPayloads= */ false, traceOutput);
   }
 
-  private Simulation(Scenario scenario, long seed, boolean hasPayloads, Consumer<String> traceOutput) {
+  private Simulation(
+      Scenario scenario, long seed, boolean hasPayloads, Consumer<String> traceOutput) {
     events = new EventQueue(seed);
     RunParameters parameters =
         RunParameters.drawParameters(

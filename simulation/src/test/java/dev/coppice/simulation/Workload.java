@@ -1,8 +1,8 @@
 package dev.coppice.simulation;
 
-import dev.coppice.bench.history.CheckedPayloads;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.Ids;
@@ -44,7 +44,7 @@ final class Workload {
 
   /** Connects the clients to a cluster whose nodes are ready. */
   Workload(Environment environment, SimulatedCluster cluster, boolean hasPayloads) {
-history = new History(hasPayloads);
+    history = new History(hasPayloads);
     this.environment = environment;
     this.cluster = cluster;
     events = environment.events();
@@ -250,7 +250,8 @@ history = new History(hasPayloads);
       case 0 -> client.deleteByFilter(drawIds(1)[0]);
       case 1 -> client.getPoints(drawIds(random.nextInt(1, 8)));
       case 2 -> client.scrollAllPoints(random.nextInt(ids.length / 3, ids.length + 2));
-      default -> client.updatePayload(drawIds(1)[0], random.nextInt(1, CheckedPayloads.REVISION_BOUND));
+      default ->
+          client.updatePayload(drawIds(1)[0], random.nextInt(1, CheckedPayloads.REVISION_BOUND));
     }
   }
 

@@ -1,17 +1,17 @@
 package dev.coppice.bench.history;
 
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
-import java.util.ArrayList;
-import dev.coppice.client.PointBatch;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.coppice.bench.oracle.Write.Outcome;
+import dev.coppice.client.PointBatch;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.client.WriteException;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -107,18 +107,24 @@ public sealed interface HistoryEvent {
   /** A read of one id. {@code vector} is empty if the id was absent. */
   record Get(long startNanos, long endNanos, long id, float[] vector) implements HistoryEvent {
     /** Returns the events of a get of {@code ids} that has found {@code points}. */
-    public static List<Get> createAll(long startNanos, long endNanos, long[] ids, PointBatch points) {
+    public static List<Get> createAll(
+        long startNanos, long endNanos, long[] ids, PointBatch points) {
       var gets = new ArrayList<Get>();
       int dimension = points.getRowLength();
       for (int row = 0; row < points.ids().length; row++) {
-        gets.add(new Get(startNanos, endNanos, points.ids()[row], Arrays.copyOfRange(points.vectors(), row * dimension, (row + 1) * dimension)));
+        gets.add(
+            new Get(
+                startNanos,
+                endNanos,
+                points.ids()[row],
+                Arrays.copyOfRange(points.vectors(), row * dimension, (row + 1) * dimension)));
       }
       for (long id : points.findMissingIds(ids)) {
         gets.add(new Get(startNanos, endNanos, id, new float[0]));
       }
       return gets;
     }
-}
+  }
 
   /**
    * A search and its result.
@@ -152,7 +158,8 @@ public sealed interface HistoryEvent {
   }
 
   /** All points of the cluster. */
-  record Export(long startNanos, long endNanos, long[] ids, float[] vectors) implements HistoryEvent {
+  record Export(long startNanos, long endNanos, long[] ids, float[] vectors)
+      implements HistoryEvent {
     public static Export create(long startNanos, long endNanos, List<PointBatch> batches) {
       var ids = new LongArrayList();
       var vectors = new FloatArrayList();
@@ -162,7 +169,7 @@ public sealed interface HistoryEvent {
       }
       return new Export(startNanos, endNanos, ids.toLongArray(), vectors.toFloatArray());
     }
-}
+  }
 
   /**
    * An update of the revision in one {@linkplain CheckedPayloads payload}.

@@ -1,8 +1,5 @@
 package dev.coppice.bench.history;
 
-import dev.coppice.bench.history.HistoryEvent.PayloadRead;
-import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
-import dev.coppice.client.PointBatch;
 import static dev.coppice.bench.history.Promise.AVAILABILITY;
 import static dev.coppice.bench.history.Promise.DURABILITY;
 import static dev.coppice.bench.history.Promise.EXACT_QUERIES;
@@ -16,10 +13,13 @@ import dev.coppice.bench.history.HistoryEvent.Export;
 import dev.coppice.bench.history.HistoryEvent.FailedRead;
 import dev.coppice.bench.history.HistoryEvent.Fault;
 import dev.coppice.bench.history.HistoryEvent.Get;
+import dev.coppice.bench.history.HistoryEvent.PayloadRead;
+import dev.coppice.bench.history.HistoryEvent.PayloadUpdate;
 import dev.coppice.bench.history.HistoryEvent.Search;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.bench.history.HistoryReport.FaultSummary;
 import dev.coppice.bench.oracle.Write.Outcome;
+import dev.coppice.client.PointBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,8 +103,13 @@ class HistoryCheckerTest {
     long[] ids = {1};
     float[] vector = {1};
     assertViolated(createPayloadRead(CheckedPayloads.createUpsert(ids, vector))).isEmpty();
-    for (byte[] payload : List.of(new byte[0], CheckedPayloads.createPayload(1, new float[] {9}), CheckedPayloads.createPayload(2, vector))) {
-      assertViolated(createPayloadRead(new PointBatch(ids, vector, List.of(payload)))).containsExactly(LAST_WRITE_WINS);
+    for (byte[] payload :
+        List.of(
+            new byte[0],
+            CheckedPayloads.createPayload(1, new float[] {9}),
+            CheckedPayloads.createPayload(2, vector))) {
+      assertViolated(createPayloadRead(new PointBatch(ids, vector, List.of(payload))))
+          .containsExactly(LAST_WRITE_WINS);
     }
   }
 
@@ -122,7 +127,8 @@ class HistoryCheckerTest {
   @Test
   void rejectsAnUpdateThatMissesAStoredPoint() {
     assertViolated(PayloadUpdate.create(2 * SECOND, 3 * SECOND, 4, 5, true, null)).isEmpty();
-    assertViolated(PayloadUpdate.create(2 * SECOND, 3 * SECOND, 1, 5, true, null)).containsExactly(LAST_WRITE_WINS);
+    assertViolated(PayloadUpdate.create(2 * SECOND, 3 * SECOND, 1, 5, true, null))
+        .containsExactly(LAST_WRITE_WINS);
   }
 
   @Test

@@ -40,6 +40,7 @@ final class ChaosLoadOptions {
     return new RecordedLoad.Options(
         Arguments.checkRange("--points", pointCount, 1, 1_000_000),
         Arguments.checkRange("--rate", requestRate, 1, 100_000),
-seed, hasPayloads);
+        seed,
+        hasPayloads);
   }
 }

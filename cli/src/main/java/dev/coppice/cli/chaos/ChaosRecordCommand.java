@@ -28,7 +28,11 @@ final class ChaosRecordCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The history file to create.")
   private Path historyPath;
 
-  @Option(names = "--payloads", description = "Also write, update and check payloads. Pass it to all recorders of a cluster, or to none.")
+  @Option(
+      names = "--payloads",
+      description =
+          "Also write, update and check payloads. Pass it to all recorders of a cluster, or to"
+              + " none.")
   private boolean hasPayloads;
 
   @Option(

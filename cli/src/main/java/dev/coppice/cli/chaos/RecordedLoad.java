@@ -45,7 +45,9 @@ public final class RecordedLoad implements AutoCloseable {
     random = new SplittableRandom(options.seed());
     try {
       for (int index = 0; index < CLIENT_COUNT; index++) {
-        clients.add(new RecordingClient(CoppiceClient.connect(clientOptions), index, history, options.hasPayloads()));
+        clients.add(
+            new RecordingClient(
+                CoppiceClient.connect(clientOptions), index, history, options.hasPayloads()));
       }
       dimension = clients.getFirst().client().getSettings().dimension();
       mix = new RequestMix(clients, dimension, options.pointCount());

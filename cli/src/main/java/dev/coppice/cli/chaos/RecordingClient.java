@@ -1,20 +1,17 @@
 package dev.coppice.cli.chaos;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
-import java.util.ArrayList;
-import dev.coppice.payload.Filter;
-import dev.coppice.client.write.WriteCaller;
-import dev.coppice.client.PointBatch;
 import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryWriter;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.PointBatch;
 import dev.coppice.client.Query;
+import dev.coppice.client.write.WriteCaller;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.message.CoppiceException;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Optional;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 
 /**
@@ -23,7 +20,8 @@ import java.util.function.LongFunction;
  * @param index identifies the session of {@code client} in the history
  * @param hasPayloads whether it writes and reads {@link CheckedPayloads}
  */
-record RecordingClient(CoppiceClient client, int index, HistoryWriter history, boolean hasPayloads) {
+record RecordingClient(
+    CoppiceClient client, int index, HistoryWriter history, boolean hasPayloads) {
   /** Upserts the distinct {@code ids}, or deletes them if {@code vectors} is empty. */
   HistoryEvent.WriteRequest write(long[] ids, float[] vectors) {
     long startNanos = history.getNowNanos();
@@ -32,7 +30,10 @@ record RecordingClient(CoppiceClient client, int index, HistoryWriter history, b
       if (vectors.length == 0) {
         client.delete(ids);
       } else {
-        client.upsert(hasPayloads ? CheckedPayloads.createUpsert(ids, vectors) : new PointBatch(ids, vectors));
+        client.upsert(
+            hasPayloads
+                ? CheckedPayloads.createUpsert(ids, vectors)
+                : new PointBatch(ids, vectors));
       }
     } catch (CoppiceException e) {
       failure = e;
@@ -49,18 +50,31 @@ record RecordingClient(CoppiceClient client, int index, HistoryWriter history, b
     boolean isMissing = false;
     CoppiceException failure = null;
     try {
-      isMissing = client.updatePayloads(new long[] {id}, List.of(CheckedPayloads.createUpdate(id, revision).getPayloadJson(0))).length > 0;
+      isMissing =
+          client.updatePayloads(
+                      new long[] {id},
+                      List.of(CheckedPayloads.createUpdate(id, revision).getPayloadJson(0)))
+                  .length
+              > 0;
     } catch (CoppiceException e) {
       failure = e;
     }
-    history.add(HistoryEvent.PayloadUpdate.create(startNanos, history.getNowNanos(), id, revision, isMissing, failure));
+    history.add(
+        HistoryEvent.PayloadUpdate.create(
+            startNanos, history.getNowNanos(), id, revision, isMissing, failure));
   }
 
   void deleteByFilter(long id) {
     long startNanos = history.getNowNanos();
     var deletedCount = new AtomicLong();
-    Throwable failure = client.deleteAsync(Filter.hasId(id), WriteCaller.WAITING, deletedCount::addAndGet).handle((_, cause) -> cause).join();
-    history.add(HistoryEvent.createFilteredDelete(startNanos, history.getNowNanos(), index, id, deletedCount.get(), failure));
+    Throwable failure =
+        client
+            .deleteAsync(Filter.hasId(id), WriteCaller.WAITING, deletedCount::addAndGet)
+            .handle((_, cause) -> cause)
+            .join();
+    history.add(
+        HistoryEvent.createFilteredDelete(
+            startNanos, history.getNowNanos(), index, id, deletedCount.get(), failure));
   }
 
   HistoryEvent getPoint(long id) {
@@ -95,7 +109,8 @@ record RecordingClient(CoppiceClient client, int index, HistoryWriter history, b
           client.export(batches::add);
           long endNanos = history.getNowNanos();
           if (hasPayloads) {
-            batches.forEach(batch -> history.add(CheckedPayloads.createRead(startNanos, endNanos, batch)));
+            batches.forEach(
+                batch -> history.add(CheckedPayloads.createRead(startNanos, endNanos, batch)));
           }
           return HistoryEvent.Export.create(startNanos, endNanos, batches);
         });

@@ -47,7 +47,11 @@ final class FaultTestCluster implements AutoCloseable {
       cluster.start();
       history = new HistoryWriter(historyPath);
       recorder =
-          new RecordingClient(CoppiceClient.connect(cluster.createClientOptions()), -1, history, /* hasPayloads= */ true);
+          new RecordingClient(
+              CoppiceClient.connect(cluster.createClientOptions()),
+              -1,
+              history,
+              /* hasPayloads= */ true);
     } catch (Exception e) {
       proxied.close();
       throw e;

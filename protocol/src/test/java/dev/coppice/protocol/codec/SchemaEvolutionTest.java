@@ -1,9 +1,9 @@
 package dev.coppice.protocol.codec;
 
-import dev.coppice.protocol.message.Extensible;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.protocol.message.Extensible;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Envelope;
 import java.util.List;
@@ -27,7 +27,10 @@ class SchemaEvolutionTest {
     record Batch(List<Later> items, long checksum) implements Later {}
 
     record Delete(long id, @Added boolean isConditional) implements Later, Extensible {
-      @Override public boolean isExtended() { return isConditional; }
+      @Override
+      public boolean isExtended() {
+        return isConditional;
+      }
     }
 
     @Added
@@ -63,7 +66,8 @@ class SchemaEvolutionTest {
 
   @Test
   void earlierReleaseRefusesARequestOnlyWhileItIsExtended() {
-    assertThat(transmit(new Later.Delete(1, false), LATER, EARLIER)).isEqualTo(new Earlier.Delete(1));
+    assertThat(transmit(new Later.Delete(1, false), LATER, EARLIER))
+        .isEqualTo(new Earlier.Delete(1));
     var extended = new Later.Delete(1, true);
     assertThat(transmit(extended, LATER, EARLIER)).isInstanceOf(UnsupportedMessage.class);
     assertThat(transmit(extended, LATER, LATER)).isEqualTo(extended);
