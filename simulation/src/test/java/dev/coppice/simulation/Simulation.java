@@ -85,7 +85,12 @@ final class Simulation {
    * @throws AssertionError if a promise is broken or the cluster does not recover
    */
   static Coverage run(Scenario scenario, long seed, Consumer<String> traceOutput) {
-    var simulation = new Simulation(scenario, seed, seed % PAYLOAD_SEED_PERIOD == 1, traceOutput);
+    return run(scenario, seed, seed % PAYLOAD_SEED_PERIOD == 1, traceOutput);
+  }
+
+  /** Like the other form, for a test whose seeds depend on {@code hasPayloads}. */
+  static Coverage run(Scenario scenario, long seed, boolean hasPayloads, Consumer<String> traceOutput) {
+    var simulation = new Simulation(scenario, seed, hasPayloads, traceOutput);
     if (seed % UNCACHED_SEED_PERIOD == UNCACHED_SEED_PERIOD - 1) {
       simulation.reportPageFaults();
     }
