@@ -89,7 +89,8 @@ final class Simulation {
   }
 
   /** Like the other form, for a test whose seeds depend on {@code hasPayloads}. */
-  static Coverage run(Scenario scenario, long seed, boolean hasPayloads, Consumer<String> traceOutput) {
+  static Coverage run(
+      Scenario scenario, long seed, boolean hasPayloads, Consumer<String> traceOutput) {
     var simulation = new Simulation(scenario, seed, hasPayloads, traceOutput);
     if (seed % UNCACHED_SEED_PERIOD == UNCACHED_SEED_PERIOD - 1) {
       simulation.reportPageFaults();
