@@ -95,7 +95,8 @@ final class KnownWaitTest {
             .filter(
                 seed ->
                     KnownWait.REBOOTS_BESIDE_DEMOTED_VOTER.hasOccurred(
-                        Simulation.run(Scenario.ABSENT_VOTER, seed, /* hasPayloads= */ false, _ -> {})))
+                        Simulation.run(
+                            Scenario.ABSENT_VOTER, seed, /* hasPayloads= */ false, _ -> {})))
             .findFirst();
 
     expectFailure(() -> assertThat(waitingSeed).isEmpty());

@@ -128,7 +128,8 @@ final class PayloadWriteTest {
     upsert(first, "{\"job\":1}", LongStream.range(0, 100).toArray());
     delayWritesOfFirstClient(1, 1);
     CompletableFuture<Long> delete =
-        CompletableFuture.completedFuture(first).thenComposeAsync(PayloadWriteTest::startDelete, cluster.clientProcess);
+        CompletableFuture.completedFuture(first)
+            .thenComposeAsync(PayloadWriteTest::startDelete, cluster.clientProcess);
     cluster.events.runFor(SECONDS.toNanos(1) / 4);
     upsert(second, "{\"job\":2}", LongStream.range(0, 30).toArray());
     assertThat(delete).isNotDone();
