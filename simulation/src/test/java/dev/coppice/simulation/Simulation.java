@@ -30,6 +30,11 @@ final class Simulation {
   /** In one of this many seeds all cells have caches, whatever the scenario. */
   private static final int CACHE_SEED_PERIOD = 5;
 
+  /**
+   * In one of this many seeds the points have payloads, and the clients also update and list them.
+   */
+  private static final int PAYLOAD_SEED_PERIOD = 2;
+
   final Environment environment;
   final EventQueue events;
   final SimulatedCluster cluster;
@@ -41,6 +46,11 @@ final class Simulation {
 
   /** Forms the cluster and connects the clients. */
   Simulation(Scenario scenario, long seed, Consumer<String> traceOutput) {
+    this(scenario, seed, /* hasPayloads= */ false, traceOutput);
+  }
+
+  private Simulation(
+      Scenario scenario, long seed, boolean hasPayloads, Consumer<String> traceOutput) {
     events = new EventQueue(seed);
     RunParameters parameters =
         RunParameters.drawParameters(
@@ -62,7 +72,7 @@ final class Simulation {
                 ? null
                 : "the cluster has not formed",
         STARTUP_TIMEOUT_NANOS);
-    workload = new Workload(environment, cluster);
+    workload = new Workload(environment, cluster, hasPayloads);
     operator = new Operator(environment, cluster);
     cacheChurn = new CacheChurn(events, cluster);
     faults = new FaultInjector(environment, cluster, workload);
@@ -75,7 +85,13 @@ final class Simulation {
    * @throws AssertionError if a promise is broken or the cluster does not recover
    */
   static Coverage run(Scenario scenario, long seed, Consumer<String> traceOutput) {
-    var simulation = new Simulation(scenario, seed, traceOutput);
+    return run(scenario, seed, seed % PAYLOAD_SEED_PERIOD == 1, traceOutput);
+  }
+
+  /** Like the other form, for a test whose seeds depend on {@code hasPayloads}. */
+  static Coverage run(
+      Scenario scenario, long seed, boolean hasPayloads, Consumer<String> traceOutput) {
+    var simulation = new Simulation(scenario, seed, hasPayloads, traceOutput);
     if (seed % UNCACHED_SEED_PERIOD == UNCACHED_SEED_PERIOD - 1) {
       simulation.reportPageFaults();
     }
