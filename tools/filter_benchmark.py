@@ -75,7 +75,7 @@ def measure_coppice(dataset: Dataset, cases: list[Case], duration_seconds: float
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as load:
 
             def run_case(case: Case, seconds: float) -> tuple[int, list[list[int]]]:
-                assert load.stdin and load.stdout
+                assert load.stdout is not None
                 filter_file.write_text("".join(json.dumps(entry.to_json()) + "\n" for entry in case.filters))
                 earlier_seconds = read_cpu_seconds(node["pid"])
                 print(seconds, filter_file, file=load.stdin, flush=True)

@@ -156,7 +156,9 @@ def create_tiles(base: NDArray[np.float32], random: np.random.Generator) -> Tile
     drive_ids, centroids = assign_clusters(base, max(CITY_COUNT, len(base) // TILES_PER_DRIVE))
     cities = random.uniform((-50, -170), (60, 170), (CITY_COUNT, 2))[assign_clusters(centroids, CITY_COUNT)[0]]
     offsets = (base - centroids[drive_ids]) @ random.normal(size=(base.shape[1], 2)).astype(np.float32)
-    offsets_m = random.normal(0, CITY_DEVIATION_M, cities.shape)[drive_ids] + DRIVE_DEVIATION_M * offsets / offsets.std()
+    offsets_m = (
+        random.normal(0, CITY_DEVIATION_M, cities.shape)[drive_ids] + DRIVE_DEVIATION_M * offsets / offsets.std()
+    )
     degrees = np.degrees(offsets_m / EARTH_RADIUS_M)
     tiles = np.empty(len(base), TILE_TYPE)
     tiles["lat"] = np.round(cities[drive_ids, 0] + degrees[:, 0], 6)

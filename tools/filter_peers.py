@@ -140,7 +140,7 @@ def run_postgres(directory: Path, binary_directory: Path) -> Iterator[psycopg.Co
     directory = directory.resolve()
 
     def run_program(name: str, *arguments: object) -> None:
-        command = [binary_directory.resolve() / name, f"--pgdata={directory}", *map(str, arguments)]
+        command = [str(binary_directory.resolve() / name), f"--pgdata={directory}", *map(str, arguments)]
         subprocess.run(command, user=user, cwd=directory, check=True, stdout=subprocess.DEVNULL)
 
     if not directory.exists():
@@ -226,7 +226,8 @@ def create_sql_condition(tile_filter: TileFilter) -> tuple[str, list[object]]:
         terms.append(f"{tile_filter.layout}_drive_id <> %s::bigint")
         parameters.append(tile_filter.other_than_drive)
     if tile_filter.center:
-        haversine = f"sind(({location}[1] - %s) / 2) ^ 2 + cosd({location}[1]) * %s * sind(({location}[0] - %s) / 2) ^ 2"
+        lon, lat = f"{location}[0]", f"{location}[1]"
+        haversine = f"sind(({lat} - %s) / 2) ^ 2 + cosd({lat}) * %s * sind(({lon} - %s) / 2) ^ 2"
         terms.append(f"{haversine} <= {math.sin(RADIUS_M / EARTH_RADIUS_M / 2) ** 2}::float8")
         parameters += [tile_filter.center[0], math.cos(math.radians(tile_filter.center[0])), tile_filter.center[1]]
     return " AND ".join(terms), parameters

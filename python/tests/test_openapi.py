@@ -26,6 +26,13 @@ REQUESTS: list[tuple[str, str, str, Any, int]] = [
     ("post", "/v1/points/scroll", "", {"limit": 1, "with_vector": False}, 200),
     ("post", "/v1/points/delete", "", {"filter": {"must": [{"has_id": [1]}]}}, 200),
     ("post", "/v1/search", "", {"id": int(ID), "allow_partial": True, "timeout_ms": 9000}, 200),
+    (
+        "post",
+        "/v1/search",
+        "",
+        {"id": ID, "filter": {"must": [{"has_id": [ID]}]}, "with_payload": True, "profile": True},
+        200,
+    ),
     ("post", "/v1/search/batch", "", {"searches": [{"vector": VECTOR, "k": 1}, {"id": 1}]}, 200),
     ("post", "/v1/points/delete", "", {"ids": [ID], "client_id": "openapi", "sequence": 1}, 200),
     ("get", "/v1/points/{id}", ID, None, 404),

@@ -51,14 +51,17 @@ def decode_points(body: bytes) -> tuple[NDArray[np.uint64], NDArray[np.float32],
 
 
 def encode_queries(
-    queries: NDArray[Any], k: int, allow_partial: bool, timeout_ms: int, max_distance: float | None = None, options: Sequence[bytes] = ()
+    queries: NDArray[Any],
+    k: int,
+    allow_partial: bool,
+    timeout_ms: int,
+    max_distance: float | None = None,
+    options: Sequence[bytes] = (),
 ) -> bytes:
     """`options` has no JSON object, one for all queries, or one for each."""
     version = _QUERIES_WITH_OPTIONS_VERSION if options else _QUERIES_VERSION
     distance_limit = math.inf if max_distance is None else max_distance
-    header = _QUERIES_HEADER.pack(
-        b"CPQU", version, *queries.shape, k, allow_partial, timeout_ms, distance_limit
-    )
+    header = _QUERIES_HEADER.pack(b"CPQU", version, *queries.shape, k, allow_partial, timeout_ms, distance_limit)
     return header + _encode_vectors(queries) + (b"[%b]" % b",".join(options) if options else b"")
 
 
@@ -91,7 +94,11 @@ def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
             outcomes.append(create_error(fields["error"]))
         else:
             partial = parse_partial_info(fields)
-            outcomes.append(QueryResult(ids[start:end], distances[start:end], partial, has_more_flags[index], cell_count, node_count, fields))
+            outcomes.append(
+                QueryResult(
+                    ids[start:end], distances[start:end], partial, has_more_flags[index], cell_count, node_count, fields
+                )
+            )
         start = end
     return outcomes
 

@@ -2,8 +2,6 @@
 
 import copy
 import json
-import math
-import numbers
 import os
 import re
 import threading
@@ -257,7 +255,17 @@ class Client:
         return _lookups.read_points(self._transport, "/v1/points/scroll", fields)
 
     def search(
-        self, queries: ArrayLike, k: int = 20, *, allow_partial: bool = False, max_distance: float | None = None, filter: Mapping[str, Any] | Sequence[Mapping[str, Any] | None] | None = None, with_payload: bool | Iterable[str] = False, cursor: str | Sequence[str | None] | None = None, profile: bool = False, max_cells: int | None = None,
+        self,
+        queries: ArrayLike,
+        k: int = 20,
+        *,
+        allow_partial: bool = False,
+        max_distance: float | None = None,
+        filter: Mapping[str, Any] | Sequence[Mapping[str, Any] | None] | None = None,
+        with_payload: bool | Iterable[str] = False,
+        cursor: str | Sequence[str | None] | None = None,
+        profile: bool = False,
+        max_cells: int | None = None,
     ) -> SearchResult:
         """Returns the exact `k` nearest points of one vector, or of each row of a matrix.
 
@@ -274,7 +282,9 @@ class Client:
         """
         array = convert_vectors("queries", queries, self._dimension)
         matrix = np.atleast_2d(array)
-        options = _searcher.convert_options(len(matrix), k, allow_partial, max_distance, filter, with_payload, cursor, profile, max_cells)
+        options = _searcher.convert_options(
+            len(matrix), k, allow_partial, max_distance, filter, with_payload, cursor, profile, max_cells
+        )
         results = _searcher.search_vectors(self._transport, matrix, options)
         if array.ndim == 1:
             return results[0].to_search_result(options.has_payloads)
@@ -286,14 +296,21 @@ class Client:
         k: int = 20,
         *,
         allow_partial: bool = False,
-        max_distance: float | None = None, filter: Mapping[str, Any] | None = None, with_payload: bool | Iterable[str] = False, cursor: str | None = None, profile: bool = False, max_cells: int | None = None,
+        max_distance: float | None = None,
+        filter: Mapping[str, Any] | None = None,
+        with_payload: bool | Iterable[str] = False,
+        cursor: str | None = None,
+        profile: bool = False,
+        max_cells: int | None = None,
     ) -> SearchResult:
         """Searches around a stored point, which is one of its own neighbors if it matches `filter`.
 
         Raises:
             NotFoundError: No point has the id.
         """
-        options = _searcher.convert_options(1, k, allow_partial, max_distance, filter, with_payload, cursor, profile, max_cells)
+        options = _searcher.convert_options(
+            1, k, allow_partial, max_distance, filter, with_payload, cursor, profile, max_cells
+        )
         result = _searcher.search_point(self._transport, convert_integer("point_id", point_id, 0, MAX_ID), options)
         return result.to_search_result(options.has_payloads)
 

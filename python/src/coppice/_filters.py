@@ -47,7 +47,7 @@ class Filter(Mapping[str, Any]):
 
     def _combine(self, clause: str, other: Mapping[str, Any]) -> "Filter":
         """Extends a list that an operand already is, so that a long chain stays within the limit on depth."""
-        entries = []
+        entries: list[Any] = []
         for operand in (self._fields, dict(other)):
             entries += operand[clause] if list(operand) == [clause] and operand[clause] is not None else [operand]
         return Filter({clause: entries})

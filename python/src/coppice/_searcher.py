@@ -114,7 +114,8 @@ def _search_in_batches(transport: Transport, queries: NDArray[Any], options: Sea
         batch_size = max(1, min(batch_size, _MAX_FIELD_BYTES_PER_BATCH // max(map(len, options.encoded_fields))))
     batches = [range(len(queries))[start : start + batch_size] for start in range(0, len(queries), batch_size)]
     tasks = [
-        partial(_search_batch, transport, queries[rows.start : rows.stop], options.select_rows(rows)) for rows in batches
+        partial(_search_batch, transport, queries[rows.start : rows.stop], options.select_rows(rows))
+        for rows in batches
     ]
     return [result for batch in run_tasks(tasks, transport.concurrency) for result in batch]
 
@@ -212,7 +213,9 @@ def _send_queries(
 
     def create_body(matrix: NDArray[Any], fields: Sequence[bytes], timeout_s: float) -> bytes:
         timeout_ms = math.ceil(timeout_s * 1000)
-        return _binary.encode_queries(matrix, options.k, options.allow_partial, timeout_ms, options.max_distance, fields)
+        return _binary.encode_queries(
+            matrix, options.k, options.allow_partial, timeout_ms, options.max_distance, fields
+        )
 
     def repeat_search(url: str, rows: list[int], timeout_s: float) -> list[QueryResult | CoppiceError]:
         body = create_body(queries[rows], options.select_rows(rows).encoded_fields, timeout_s)

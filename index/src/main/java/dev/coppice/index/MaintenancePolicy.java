@@ -100,7 +100,8 @@ final class MaintenancePolicy {
   }
 
   /** Returns the next merge or compaction, or null. Every member must have a live row. */
-  @Nullable Plan planRewrite(List<StoreMember> members, Fields fields, boolean isIdle, boolean canRewriteLarge) {
+  @Nullable Plan planRewrite(
+      List<StoreMember> members, Fields fields, boolean isIdle, boolean canRewriteLarge) {
     Mode mode = getMode(isIdle);
     List<StoreMember> merged = chooseSegments(members, 0, mode, canRewriteLarge);
     if (merged.size() > 1) {
@@ -109,8 +110,10 @@ final class MaintenancePolicy {
     for (StoreMember member : members) {
       boolean isWasteful =
           (member.deletions.getCount()
-                  >= Math.max(
-                      getMinFlushRowCount(), mode.maxDeletedFraction * member.source.getRowCount()) || member.lacksColumns(fields))
+                      >= Math.max(
+                          getMinFlushRowCount(),
+                          mode.maxDeletedFraction * member.source.getRowCount())
+                  || member.lacksColumns(fields))
               && (canRewriteLarge || !isLarge(member.getLiveRowCount()));
       if (!member.isBuffer() && (isWasteful || (isSearchable && !member.hasCodes()))) {
         return new Plan(List.of(member), isSearchable);

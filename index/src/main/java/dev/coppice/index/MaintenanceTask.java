@@ -1,15 +1,15 @@
 package dev.coppice.index;
 
-import java.util.TreeMap;
-import dev.coppice.payload.Fields;
-import dev.coppice.payload.Field;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.SegmentWriter;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.Fields;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +30,16 @@ public final class MaintenanceTask implements Runnable {
   private volatile boolean isCancelled;
 
   MaintenanceTask(
-      int dimension, boolean isSearchable, SegmentCatalog catalog, Fields fields, MaintenancePolicy.Plan plan) {
-    this(dimension, isSearchable, catalog, fields,
+      int dimension,
+      boolean isSearchable,
+      SegmentCatalog catalog,
+      Fields fields,
+      MaintenancePolicy.Plan plan) {
+    this(
+        dimension,
+        isSearchable,
+        catalog,
+        fields,
         plan,
         plan.inputs().stream().map(StoreMember::getView).toList());
   }
@@ -40,7 +48,8 @@ public final class MaintenanceTask implements Runnable {
   MaintenanceTask(
       int dimension,
       boolean isSearchable,
-      SegmentCatalog catalog, Fields fields,
+      SegmentCatalog catalog,
+      Fields fields,
       MaintenancePolicy.Plan plan,
       List<RowView> views) {
     this.dimension = dimension;
@@ -61,7 +70,10 @@ public final class MaintenanceTask implements Runnable {
     var fieldsByKey = new TreeMap<String, Field>();
     for (RowView view : views) {
       if (view.source() instanceof Segment segment) {
-        segment.getColumns().getStoredFields().forEach(field -> fieldsByKey.put(field.key(), field));
+        segment
+            .getColumns()
+            .getStoredFields()
+            .forEach(field -> fieldsByKey.put(field.key(), field));
       }
     }
     fields.list().forEach(field -> fieldsByKey.put(field.key(), field));

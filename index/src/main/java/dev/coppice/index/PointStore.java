@@ -1,6 +1,5 @@
 package dev.coppice.index;
 
-import dev.coppice.payload.Fields;
 import static dev.coppice.index.segment.RowSource.NO_ROW;
 
 import dev.coppice.index.segment.DeletionBitmap;
@@ -8,6 +7,7 @@ import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
+import dev.coppice.payload.Fields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -460,7 +460,12 @@ public final class PointStore {
     return inputs.isEmpty()
         ? null
         : new MaintenanceTask(
-            dimension, isSearchable, catalog, fields, new MaintenancePolicy.Plan(inputs, true), views);
+            dimension,
+            isSearchable,
+            catalog,
+            fields,
+            new MaintenancePolicy.Plan(inputs, true),
+            views);
   }
 
   /**

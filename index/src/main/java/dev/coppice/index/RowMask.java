@@ -112,7 +112,9 @@ final class RowMask {
     return (int) (getWord(row >>> 6) >>> row) & 1;
   }
 
-  /** Returns the bits of the rows from {@code 64 * index}. Only those of selected rows are valid. */
+  /**
+   * Returns the bits of the rows from {@code 64 * index}. Only those of selected rows are valid.
+   */
   long getWord(int index) {
     return isFiltered ? words[index] : ~deletions.getWord(index);
   }
@@ -134,7 +136,8 @@ final class RowMask {
     return matchers.isEmpty() ? Matcher.Constant.ALL : matchers.get(viewIndex);
   }
 
-  private static CorruptSegmentException createCorruption(RowView view, DamagedDataException cause) {
+  private static CorruptSegmentException createCorruption(
+      RowView view, DamagedDataException cause) {
     return new CorruptSegmentException(((Segment) view.source()).getFileId(), cause);
   }
 }

@@ -1,11 +1,11 @@
 package dev.coppice.index;
 
-import dev.coppice.index.segment.Segment;
-import dev.coppice.payload.Fields;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
+import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
+import dev.coppice.payload.Fields;
 import org.jspecify.annotations.Nullable;
 
 /** A segment or write buffer within one store, with that store's deletions. */
@@ -32,7 +32,9 @@ final class StoreMember {
 
   /** Returns whether this is a segment with payloads whose file has no column for some field. */
   boolean lacksColumns(Fields fields) {
-    return source instanceof Segment segment && segment.getPayloadBytes() > 0 && !segment.getColumns().getStoredFields().containsAll(fields.list());
+    return source instanceof Segment segment
+        && segment.getPayloadBytes() > 0
+        && !segment.getColumns().getStoredFields().containsAll(fields.list());
   }
 
   int getLiveRowCount() {

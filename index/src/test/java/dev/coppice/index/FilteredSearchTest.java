@@ -48,7 +48,16 @@ class FilteredSearchTest {
   private long nextVersion;
 
   @ParameterizedTest
-  @CsvSource({"1, BLOBS, 9000", "2, SHEETS, 9000", "3, LATTICE, 3000", "4, NEAR_DUPLICATES, 3000", "5, HEAVY_TAILS, 3000", "6, IDENTICAL, 1000", "7, MIXED_MAGNITUDES, 1000", "8, DECAYING, 300"})
+  @CsvSource({
+    "1, BLOBS, 9000",
+    "2, SHEETS, 9000",
+    "3, LATTICE, 3000",
+    "4, NEAR_DUPLICATES, 3000",
+    "5, HEAVY_TAILS, 3000",
+    "6, IDENTICAL, 1000",
+    "7, MIXED_MAGNITUDES, 1000",
+    "8, DECAYING, 300"
+  })
   void resultsAreExactInEveryStateOfTheStore(long seed, VectorFamily family, int count) {
     createGenerators(seed, family, count);
     insertPoints(count / 3);
@@ -74,7 +83,9 @@ class FilteredSearchTest {
     checkSearches("after a split");
 
     Snapshot snapshot = store.acquireSnapshot();
-    store = PointStore.open(DIMENSION, true, new SegmentCatalog(files), OPTIONS, snapshot.createManifest());
+    store =
+        PointStore.open(
+            DIMENSION, true, new SegmentCatalog(files), OPTIONS, snapshot.createManifest());
     checkSearches("after a restart");
   }
 
@@ -124,7 +135,8 @@ class FilteredSearchTest {
   private void createGenerators(long seed, VectorFamily family, int count) {
     random = new SplittableRandom(seed + SEED_OFFSET);
     // An id can have several versions, as a point has while it moves.
-    ids = LongStream.range(0, 4L * count).map(index -> index * 0x9E3779B97F4A7C15L).boxed().toList();
+    ids =
+        LongStream.range(0, 4L * count).map(index -> index * 0x9E3779B97F4A7C15L).boxed().toList();
     generator = new RandomFilters(random, ids);
     sampler = family.createSampler(DIMENSION, 4, seed + SEED_OFFSET);
   }
@@ -132,7 +144,9 @@ class FilteredSearchTest {
   private void insertPoints(int count) {
     for (int index = 0; index < count; index++) {
       Payload payload = generator.createPayload();
-      var row = new Row(ids.get(random.nextInt(ids.size())), ++nextVersion, sampler.get(), payload.toBytes());
+      var row =
+          new Row(
+              ids.get(random.nextInt(ids.size())), ++nextVersion, sampler.get(), payload.toBytes());
       store.insert(row);
       points.add(new Point(row, payload));
     }
@@ -140,18 +154,30 @@ class FilteredSearchTest {
 
   private void assertEverySegmentHasColumns() {
     Snapshot snapshot = store.acquireSnapshot();
-    assertThat(snapshot.getViews()).isNotEmpty().allSatisfy(view -> assertThat(((Segment) view.source()).getColumns().getStoredFields()).isEqualTo(RandomFilters.FIELDS.list()));
+    assertThat(snapshot.getViews())
+        .isNotEmpty()
+        .allSatisfy(
+            view ->
+                assertThat(((Segment) view.source()).getColumns().getStoredFields())
+                    .isEqualTo(RandomFilters.FIELDS.list()));
     snapshot.release();
   }
 
   private void checkSearches(String state) {
     Snapshot snapshot = store.acquireSnapshot();
     for (int batchSize : new int[] {1, 1, 1, 1, 2, 30}) {
-      List<Search> searches = Stream.generate(() -> createSearch(1 << (3 * random.nextInt(4)))).limit(batchSize).toList();
-      List<Neighbors> results = searcher.search(snapshot, searches.stream().map(Search::query).toList()).neighbors();
+      List<Search> searches =
+          Stream.generate(() -> createSearch(1 << (3 * random.nextInt(4))))
+              .limit(batchSize)
+              .toList();
+      List<Neighbors> results =
+          searcher.search(snapshot, searches.stream().map(Search::query).toList()).neighbors();
       for (int index = 0; index < batchSize; index++) {
         Search search = searches.get(index);
-        assertHits(results.get(index), findExpectedHits(search), state + ", filter=" + search.filter().json());
+        assertHits(
+            results.get(index),
+            findExpectedHits(search),
+            state + ", filter=" + search.filter().json());
       }
     }
     snapshot.release();
@@ -159,10 +185,23 @@ class FilteredSearchTest {
 
   private Search createSearch(int k) {
     float[] vector = sampler.get();
-    Case filter = random.nextInt(8) == 0 ? new Case("{}", (_, _) -> true) : generator.createFilter();
-    double squaredRadius = random.nextInt(4) == 0 ? choosePosition(vector).squaredDistance() : Double.POSITIVE_INFINITY;
-    NeighborPosition after = random.nextInt(3) == 0 ? choosePosition(vector) : NeighborPosition.START;
-    return new Search(new ScanQuery(vector, k, squaredRadius, filter.toFilter().bind(RandomFilters.FIELDS), after, PayloadSelection.ALL), filter);
+    Case filter =
+        random.nextInt(8) == 0 ? new Case("{}", (_, _) -> true) : generator.createFilter();
+    double squaredRadius =
+        random.nextInt(4) == 0
+            ? choosePosition(vector).squaredDistance()
+            : Double.POSITIVE_INFINITY;
+    NeighborPosition after =
+        random.nextInt(3) == 0 ? choosePosition(vector) : NeighborPosition.START;
+    return new Search(
+        new ScanQuery(
+            vector,
+            k,
+            squaredRadius,
+            filter.toFilter().bind(RandomFilters.FIELDS),
+            after,
+            PayloadSelection.ALL),
+        filter);
   }
 
   private NeighborPosition choosePosition(float[] vector) {
@@ -173,21 +212,31 @@ class FilteredSearchTest {
     return new NeighborPosition(Distance.computeSquaredDistance(vector, row.vector()), row.id());
   }
 
-
   private List<Hit> findExpectedHits(Search search) {
     ScanQuery query = search.query();
-    Comparator<Hit> order = Comparator.comparingDouble(Hit::squaredDistance).thenComparing(Hit::id, Long::compareUnsigned);
+    Comparator<Hit> order =
+        Comparator.comparingDouble(Hit::squaredDistance)
+            .thenComparing(Hit::id, Long::compareUnsigned);
     var cursor = new Hit(query.after().id(), query.after().squaredDistance(), null);
     List<Hit> hits =
         points.stream()
             .filter(point -> search.filter().oracle().test(point.row().id(), point.payload()))
             .map(Point::row)
-            .map(row -> new Hit(row.id(), Distance.computeSquaredDistance(query.vector(), row.vector()), row.payload()))
-            .filter(hit -> hit.squaredDistance() <= query.squaredRadius() && order.compare(hit, cursor) > 0)
+            .map(
+                row ->
+                    new Hit(
+                        row.id(),
+                        Distance.computeSquaredDistance(query.vector(), row.vector()),
+                        row.payload()))
+            .filter(
+                hit ->
+                    hit.squaredDistance() <= query.squaredRadius()
+                        && order.compare(hit, cursor) > 0)
             .sorted(order)
             .toList();
     var seenIds = new HashSet<Long>();
-    List<Hit> nearest = hits.stream().filter(hit -> seenIds.add(hit.id())).limit(query.k()).toList();
+    List<Hit> nearest =
+        hits.stream().filter(hit -> seenIds.add(hit.id())).limit(query.k()).toList();
     // Either of two versions with equal distances may give the payload, so neither is expected.
     var tiedHits = new HashSet<Long>();
     for (int index = 1; index < hits.size(); index++) {
@@ -195,12 +244,19 @@ class FilteredSearchTest {
         tiedHits.add(hits.get(index).id());
       }
     }
-    return nearest.stream().map(hit -> tiedHits.contains(hit.id()) ? new Hit(hit.id(), hit.squaredDistance(), null) : hit).toList();
+    return nearest.stream()
+        .map(
+            hit ->
+                tiedHits.contains(hit.id()) ? new Hit(hit.id(), hit.squaredDistance(), null) : hit)
+        .toList();
   }
 
   private static void assertHits(Neighbors actual, List<Hit> expected, String description) {
-    assertThat(actual.ids()).as("%s", description).isEqualTo(expected.stream().mapToLong(Hit::id).toArray());
-    assertThat(actual.squaredDistances()).isEqualTo(expected.stream().mapToDouble(Hit::squaredDistance).toArray());
+    assertThat(actual.ids())
+        .as("%s", description)
+        .isEqualTo(expected.stream().mapToLong(Hit::id).toArray());
+    assertThat(actual.squaredDistances())
+        .isEqualTo(expected.stream().mapToDouble(Hit::squaredDistance).toArray());
     for (int index = 0; index < expected.size(); index++) {
       if (expected.get(index).payload() != null) {
         assertThat(actual.payloads().get(index)).isEqualTo(expected.get(index).payload());

@@ -1,6 +1,5 @@
 package dev.coppice.node;
 
-import dev.coppice.protocol.cluster.CollectionRecord;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;

@@ -1,7 +1,6 @@
 package dev.coppice.payload;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -45,7 +44,7 @@ public final class ConditionEvaluator {
   }
 
   private static LongPredicate compileField(Condition.OnField condition, FieldValues values) {
-    ValueTest test = ValueTest.compile(condition);
+    ValuePredicate test = ValuePredicate.compile(condition);
     return _ -> test.matches(values, 0, values.getEntryCount());
   }
 }

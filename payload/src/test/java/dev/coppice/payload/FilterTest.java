@@ -30,7 +30,8 @@ class FilterTest {
       encoded.forEach(FIELDS::check);
       for (int round = 0; round < 60; round++) {
         Case filter = generator.createFilter();
-        var evaluator = new ConditionEvaluator(Filter.parse(filter.toFilter().toJson()).bind(FIELDS));
+        var evaluator =
+            new ConditionEvaluator(Filter.parse(filter.toFilter().toJson()).bind(FIELDS));
         for (int row = 0; row < ids.size(); row++) {
           assertThat(evaluator.matches(ids.get(row), encoded.get(row)))
               .as("seed=%d, filter=%s, payload=%s", seed, filter.json(), payloads.get(row).json())
@@ -43,20 +44,22 @@ class FilterTest {
   @Test
   void buildersMeanWhatTheirNamesSay() {
     byte[] payload =
-        Payloads.normalize("{\"integer\":[1,9],\"float\":0.1,\"keyword\":\"a\",\"datetime\":\"2026-03-01T02:00:00+02:00\",\"geo\":{\"lat\":10,\"lon\":-179}}");
+        Payloads.normalize(
+            "{\"integer\":[1,9],\"float\":0.1,\"keyword\":\"a\",\"datetime\":\"2026-03-01T02:00:00+02:00\",\"geo\":{\"lat\":10,\"lon\":-179}}");
     Instant time = Instant.parse("2026-03-01T00:00:00Z");
-    assertThat(List.of(
-            Filter.allOf(Filter.greaterThan("integer", 8), Filter.lessThan("integer", 1.5)),
-            Filter.anyOf(Filter.isEmpty("float"), Filter.equalTo("float", 0.1)),
-            Filter.not(Filter.between("integer", 2, 8)),
-            Filter.not(Filter.equalTo("boolean", true)),
-            Filter.not(Filter.anyOf()),
-            Filter.allOf(Filter.atLeast("datetime", time), Filter.atMost("datetime", time)),
-            Filter.in("keyword", List.of("b", "a")),
-            Filter.withinRadius("geo", 10, 180, 110_000),
-            Filter.not(Filter.withinRadius("geo", 10, 180, 109_000)),
-            Filter.withinBox("geo", 10, 170, 0, -179),
-            Filter.hasId(-1)))
+    assertThat(
+            List.of(
+                Filter.allOf(Filter.greaterThan("integer", 8), Filter.lessThan("integer", 1.5)),
+                Filter.anyOf(Filter.isEmpty("float"), Filter.equalTo("float", 0.1)),
+                Filter.not(Filter.between("integer", 2, 8)),
+                Filter.not(Filter.equalTo("boolean", true)),
+                Filter.not(Filter.anyOf()),
+                Filter.allOf(Filter.atLeast("datetime", time), Filter.atMost("datetime", time)),
+                Filter.in("keyword", List.of("b", "a")),
+                Filter.withinRadius("geo", 10, 180, 110_000),
+                Filter.not(Filter.withinRadius("geo", 10, 180, 109_000)),
+                Filter.withinBox("geo", 10, 170, 0, -179),
+                Filter.hasId(-1)))
         .allMatch(filter -> new ConditionEvaluator(filter.bind(FIELDS)).matches(-1, payload));
   }
 
@@ -87,17 +90,21 @@ class FilterTest {
           {"key":"integer","range":{"gt":1e99999999999}}         | exceeds limits
           """)
   void invalidFilterIsRefused(String json, String expectedMessage) {
-    assertThatIllegalArgumentException().isThrownBy(() -> Filter.parse(json).bind(FIELDS)).withMessageContaining(expectedMessage);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Filter.parse(json).bind(FIELDS))
+        .withMessageContaining(expectedMessage);
   }
 
   @Test
   void undeclaredKeyIsRefused() {
-    assertThatExceptionOfType(UndeclaredFieldException.class).isThrownBy(() -> Filter.isEmpty("other").bind(FIELDS));
+    assertThatExceptionOfType(UndeclaredFieldException.class)
+        .isThrownBy(() -> Filter.isEmpty("other").bind(FIELDS));
   }
 
   @Test
   void onlyEmptyListsAndNestedFiltersHaveNoCondition() {
-    assertThat(List.of("{}", "{\"must\":[{\"must_not\":[]}],\"should\":null}")).noneMatch(json -> Filter.parse(json).hasCondition());
+    assertThat(List.of("{}", "{\"must\":[{\"must_not\":[]}],\"should\":null}"))
+        .noneMatch(json -> Filter.parse(json).hasCondition());
     assertThat(Filter.not(Filter.hasId()).hasCondition()).isTrue();
   }
 
@@ -107,14 +114,17 @@ class FilterTest {
     String box = Filter.withinBox("geo", 1, 0, 0, 1).toJson();
     int depth = Filter.MAX_DEPTH;
     Filter.parse("{\"must\":[".repeat(depth) + box + "]}".repeat(depth)).bind(FIELDS);
-    assertRefused("{\"must\":[".repeat(depth + 1) + "{\"has_id\":[]}" + "]}".repeat(depth + 1), "32 levels");
+    assertRefused(
+        "{\"must\":[".repeat(depth + 1) + "{\"has_id\":[]}" + "]}".repeat(depth + 1), "32 levels");
     assertRefused("{\"must\":[".repeat(1_000_000), "32 levels");
     Filter.parse(createList("should", box, Filter.MAX_CONDITIONS)).bind(FIELDS);
     assertRefused(createList("should", box, Filter.MAX_CONDITIONS + 1), "4096 conditions");
     Filter.parse(createList("has_id", "1", Filter.MAX_VALUES)).bind(FIELDS);
     assertRefused(createList("has_id", "1", Filter.MAX_VALUES + 1), "100000 values");
     assertRefused(createList("has_id", "1", 50 * Filter.MAX_VALUES), "100000 values");
-    assertThat(Filter.parse("{\"key\":\"integer\",\"range\":{\"gt\":1e-999999999,\"lt\":1e999999999}}").bind(FIELDS))
+    assertThat(
+            Filter.parse("{\"key\":\"integer\",\"range\":{\"gt\":1e-999999999,\"lt\":1e999999999}}")
+                .bind(FIELDS))
         .isEqualTo(new Condition.InRange(FIELDS.find("integer"), 1, Long.MAX_VALUE));
   }
 
@@ -123,6 +133,8 @@ class FilterTest {
   }
 
   private static void assertRefused(String json, String expectedMessage) {
-    assertThatIllegalArgumentException().isThrownBy(() -> Filter.parse(json).bind(FIELDS)).withMessageContaining(expectedMessage);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Filter.parse(json).bind(FIELDS))
+        .withMessageContaining(expectedMessage);
   }
 }

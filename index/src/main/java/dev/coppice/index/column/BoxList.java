@@ -20,7 +20,8 @@ public final class BoxList {
   }
 
   boolean isTallerThanWide(int box) {
-    return (long) edges[4 * box + 1] - edges[4 * box] > (long) edges[4 * box + 3] - edges[4 * box + 2];
+    return (long) edges[4 * box + 1] - edges[4 * box]
+        > (long) edges[4 * box + 3] - edges[4 * box + 2];
   }
 
   public int size() {

@@ -3,14 +3,14 @@ package dev.coppice.index.column;
 import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldReader;
 import dev.coppice.payload.FieldValues;
-import dev.coppice.payload.ValueTest;
+import dev.coppice.payload.ValuePredicate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * The values of one field in a write buffer. Each payload is parsed when a filter first needs it, so
- * writes pay nothing. Thread-safe.
+ * The values of one field in a write buffer. Each payload is parsed when a filter first needs it,
+ * so writes pay nothing. Thread-safe.
  */
 public final class BufferColumn {
   private final FieldReader reader;
@@ -25,8 +25,10 @@ public final class BufferColumn {
     this.readPayload = readPayload;
   }
 
-  /** Clears the bits in {@code words[from..to)} of the rows that fail. All those rows must exist. */
-  public synchronized void retainMatches(ValueTest test, long[] words, int from, int to) {
+  /**
+   * Clears the bits in {@code words[from..to)} of the rows that fail. All those rows must exist.
+   */
+  public synchronized void retainMatches(ValuePredicate test, long[] words, int from, int to) {
     for (int word = from; word < to; word++) {
       int endRow = (word + 1) * Long.SIZE - Long.numberOfLeadingZeros(words[word]);
       for (int row = starts.size() - 1; row < endRow; row++) {

@@ -14,7 +14,8 @@ public abstract sealed class Chunks {
   public static final int SIZE = Long.SIZE;
   public static final int BYTES = SIZE * Integer.BYTES;
 
-  private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
   /** Returns chunks of a file that is known to be intact now. Each later read is verified. */
@@ -26,7 +27,10 @@ public abstract sealed class Chunks {
     return new HeapChunks(values);
   }
 
-  /** Returns a bit for each of a chunk's {@code values} from {@code min} up to {@code max}, which wrap around if {@code min > max}. */
+  /**
+   * Returns a bit for each of a chunk's {@code values} from {@code min} up to {@code max}, which
+   * wrap around if {@code min > max}.
+   */
   public static long findInRange(int[] values, int min, int max) {
     // After the shift, one signed comparison tests both ends.
     int shift = Integer.MIN_VALUE - min;

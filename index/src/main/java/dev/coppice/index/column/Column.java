@@ -27,7 +27,8 @@ public abstract sealed class Column permits SortedColumn, GeoColumn {
     var columns = new ArrayList<Column>();
     for (int chunk = 0; chunk < chunks.getCount(); ) {
       ColumnLayout layout = ColumnLayout.read(chunks, chunk, rowCount);
-      columns.add(layout.isGeo() ? new GeoColumn(chunks, layout) : new SortedColumn(chunks, layout));
+      columns.add(
+          layout.isGeo() ? new GeoColumn(chunks, layout) : new SortedColumn(chunks, layout));
       chunk = layout.getEndChunk();
     }
     return columns;

@@ -35,8 +35,10 @@ public final class ColumnBuilder {
   }
 
   /** Returns the encoded column of each field. It parses each payload once. */
-  public static List<int[]> encodeColumns(List<Field> fields, int rowCount, IntFunction<byte[]> readPayload) {
-    List<ColumnBuilder> builders = fields.stream().map(field -> new ColumnBuilder(field, rowCount)).toList();
+  public static List<int[]> encodeColumns(
+      List<Field> fields, int rowCount, IntFunction<byte[]> readPayload) {
+    List<ColumnBuilder> builders =
+        fields.stream().map(field -> new ColumnBuilder(field, rowCount)).toList();
     var reader = new FieldReader(fields);
     for (int row = 0; row < rowCount && !fields.isEmpty(); row++) {
       reader.read(readPayload.apply(row));
@@ -60,8 +62,13 @@ public final class ColumnBuilder {
       entryRows.add(row);
       entryKeys.add(
           switch (field.type()) {
-            case GEO -> joinWords(quantizeDegrees(values.getDouble(index)), quantizeDegrees(values.getDouble(index + 1)));
-            case KEYWORD -> keysByKeyword.computeIfAbsent(values.getKeywords().get(index), (String keyword) -> addText(keyword));
+            case GEO ->
+                joinWords(
+                    quantizeDegrees(values.getDouble(index)),
+                    quantizeDegrees(values.getDouble(index + 1)));
+            case KEYWORD ->
+                keysByKeyword.computeIfAbsent(
+                    values.getKeywords().get(index), (String keyword) -> addText(keyword));
             case INTEGER, FLOAT, BOOLEAN, DATETIME -> values.getKey(index);
           });
     }
@@ -76,7 +83,9 @@ public final class ColumnBuilder {
   private int[] encode() {
     int entryCount = entryKeys.size();
     boolean hasCodes = !isMultiValued && entryCount > rowCount / MAX_ROWS_PER_ENTRY_WITH_CODES;
-    var layout = new ColumnLayout(field, rowCount, entryCount, hasCodes, Math.ceilDiv(texts.size(), Chunks.SIZE), 0);
+    var layout =
+        new ColumnLayout(
+            field, rowCount, entryCount, hasCodes, Math.ceilDiv(texts.size(), Chunks.SIZE), 0);
     long[] keys = entryKeys.elements();
     int[] order = new int[entryCount];
     Arrays.setAll(order, index -> index);
@@ -87,7 +96,11 @@ public final class ColumnBuilder {
     }
     int[] words = new int[Math.multiplyExact(layout.getEndChunk(), Chunks.SIZE)];
     layout.writeHeader(words);
-    Arrays.fill(words, layout.getCodeChunk(0) * Chunks.SIZE, layout.getTextChunk() * Chunks.SIZE, ColumnLayout.ABSENT);
+    Arrays.fill(
+        words,
+        layout.getCodeChunk(0) * Chunks.SIZE,
+        layout.getTextChunk() * Chunks.SIZE,
+        ColumnLayout.ABSENT);
     for (int slot = 0; slot < layout.getLeafCount() * Chunks.SIZE; slot++) {
       int position = Math.min(slot, entryCount - 1);
       long key = keys[order[position]];

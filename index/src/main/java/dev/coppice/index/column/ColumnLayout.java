@@ -29,7 +29,12 @@ import java.util.zip.CRC32C;
  * @param hasCodes false if a row has several values, or if few rows have one
  */
 record ColumnLayout(
-    Field field, int rowCount, int entryCount, boolean hasCodes, int textChunkCount, int firstChunk) {
+    Field field,
+    int rowCount,
+    int entryCount,
+    boolean hasCodes,
+    int textChunkCount,
+    int firstChunk) {
   static final int ABSENT = Integer.MIN_VALUE;
 
   private static final int HEADER_CHUNK_COUNT = 2;
@@ -37,11 +42,20 @@ record ColumnLayout(
   private static final int TYPE_INDEX = 3;
 
   static ColumnLayout read(Chunks chunks, int firstChunk, int rowCount) {
-    int[] header = Arrays.copyOf(chunks.read(firstChunk, new int[Chunks.SIZE]), HEADER_CHUNK_COUNT * Chunks.SIZE);
-    System.arraycopy(chunks.read(firstChunk + 1, new int[Chunks.SIZE]), 0, header, Chunks.SIZE, Chunks.SIZE);
+    int[] header =
+        Arrays.copyOf(
+            chunks.read(firstChunk, new int[Chunks.SIZE]), HEADER_CHUNK_COUNT * Chunks.SIZE);
+    System.arraycopy(
+        chunks.read(firstChunk + 1, new int[Chunks.SIZE]), 0, header, Chunks.SIZE, Chunks.SIZE);
     String type = decodeText(header, TYPE_INDEX);
     String key = decodeText(header, TYPE_INDEX + encodeText(type).length);
-    return new ColumnLayout(new Field(key, FieldType.parse(type)), rowCount, header[0], header[1] != 0, header[2], firstChunk);
+    return new ColumnLayout(
+        new Field(key, FieldType.parse(type)),
+        rowCount,
+        header[0],
+        header[1] != 0,
+        header[2],
+        firstChunk);
   }
 
   void writeHeader(int[] target) {
@@ -85,7 +99,10 @@ record ColumnLayout(
     return getTextChunk() + textChunkCount;
   }
 
-  /** Rounds down to units of 10^-7 degrees, which are about 1 cm. The result never decreases with the argument. */
+  /**
+   * Rounds down to units of 10^-7 degrees, which are about 1 cm. The result never decreases with
+   * the argument.
+   */
   static int quantizeDegrees(double degrees) {
     return (int) Math.floor(degrees * 1e7);
   }
@@ -99,7 +116,8 @@ record ColumnLayout(
     int[] words = new int[1 + Math.ceilDiv(bytes.length, Integer.BYTES)];
     words[0] = bytes.length;
     for (int index = 0; index < bytes.length; index++) {
-      words[1 + index / Integer.BYTES] |= (bytes[index] & 0xFF) << (Byte.SIZE * (index % Integer.BYTES));
+      words[1 + index / Integer.BYTES] |=
+          (bytes[index] & 0xFF) << (Byte.SIZE * (index % Integer.BYTES));
     }
     return words;
   }

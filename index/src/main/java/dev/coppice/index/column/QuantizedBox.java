@@ -36,7 +36,8 @@ public record QuantizedBox(int south, int north, int west, int east) {
     int east = quantizeDegrees(box.east()) - 1;
     return box.west() <= box.east() && west > east
         ? EMPTY
-        : new QuantizedBox(quantizeDegrees(box.south()) + 1, quantizeDegrees(box.north()) - 1, west, east);
+        : new QuantizedBox(
+            quantizeDegrees(box.south()) + 1, quantizeDegrees(box.north()) - 1, west, east);
   }
 
   /** Returns whether the box crosses the antimeridian. */

@@ -35,13 +35,18 @@ final class CircleBounds {
     cosine = Math.cos(latitude);
     sine = Math.sin(latitude);
     double angle = radiusMeters / GeoCircle.EARTH_RADIUS_METERS;
-    innerHaversine = computeHaversine(Math.clamp(angle - MARGIN_RADIANS, 0, Math.PI)) * (1 - RELATIVE_MARGIN);
-    outerHaversine = computeHaversine(Math.min(angle + MARGIN_RADIANS, Math.PI)) * (1 + RELATIVE_MARGIN);
+    innerHaversine =
+        computeHaversine(Math.clamp(angle - MARGIN_RADIANS, 0, Math.PI)) * (1 - RELATIVE_MARGIN);
+    outerHaversine =
+        computeHaversine(Math.min(angle + MARGIN_RADIANS, Math.PI)) * (1 + RELATIVE_MARGIN);
   }
 
   static Region createRegion(Location center, double radiusMeters) {
     var bounds = new CircleBounds(center, radiusMeters);
-    return new Region(QuantizedBox.enclose(new GeoCircle(center, radiusMeters).getBounds()), bounds.inscribeBox(center), bounds);
+    return new Region(
+        QuantizedBox.enclose(new GeoCircle(center, radiusMeters).getBounds()),
+        bounds.inscribeBox(center),
+        bounds);
   }
 
   /** Gives each term of the haversine half of the limit, by sin(x) <= x and |cos'(x)| <= 1. */
@@ -70,11 +75,16 @@ final class CircleBounds {
     }
     double minCosine = linearCosine > 2 * heightTerm ? linearCosine - 2 * heightTerm : 0;
     double third = 1.0 / 3;
-    if (heightTerm * (1 - heightTerm * third) + cosine * minCosine * widthTerm * (1 - widthTerm * third) > outerHaversine) {
+    if (heightTerm * (1 - heightTerm * third)
+            + cosine * minCosine * widthTerm * (1 - widthTerm * third)
+        > outerHaversine) {
       return Side.OUTSIDE;
     }
-    double haversine = computeHaversine(height) + cosine * Math.cos(latitude + height) * computeHaversine(width);
-    return haversine < innerHaversine ? Side.INSIDE : haversine > outerHaversine ? Side.OUTSIDE : Side.UNKNOWN;
+    double haversine =
+        computeHaversine(height) + cosine * Math.cos(latitude + height) * computeHaversine(width);
+    return haversine < innerHaversine
+        ? Side.INSIDE
+        : haversine > outerHaversine ? Side.OUTSIDE : Side.UNKNOWN;
   }
 
   private static double computeHaversine(double angle) {

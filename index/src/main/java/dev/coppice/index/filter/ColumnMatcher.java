@@ -29,7 +29,8 @@ abstract class ColumnMatcher implements Matcher {
     this.context = context;
     this.maxCount = maxCount;
     buffers = context.buffers();
-    remainingBudget = column.hasCodes() ? maxCount + context.view().getWordCount() / WORDS_PER_ENTRY : -1;
+    remainingBudget =
+        column.hasCodes() ? maxCount + context.view().getWordCount() / WORDS_PER_ENTRY : -1;
   }
 
   /** Returns those of the {@code candidates} from row {@code 64 * word} whose codes match. */

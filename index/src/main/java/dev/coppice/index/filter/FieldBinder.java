@@ -12,7 +12,7 @@ import dev.coppice.index.segment.SegmentColumns;
 import dev.coppice.index.segment.WriteBuffer;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.ConditionEvaluator;
-import dev.coppice.payload.ValueTest;
+import dev.coppice.payload.ValuePredicate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the matcher of a condition on one field. What it derives from the condition is kept. */
 final class FieldBinder implements FilterPlan.Binder {
   private final Condition.OnField condition;
-  private @Nullable ValueTest valueTest;
+  private @Nullable ValuePredicate valuePredicate;
   private @Nullable List<Keyword> keywords;
   private @Nullable Region region;
   private @Nullable ConditionEvaluator evaluator;
@@ -38,10 +38,11 @@ final class FieldBinder implements FilterPlan.Binder {
     }
     return switch (source) {
       case WriteBuffer buffer -> {
-        if (valueTest == null) {
-          valueTest = ValueTest.compile(condition);
+        if (valuePredicate == null) {
+          valuePredicate = ValuePredicate.compile(condition);
         }
-        yield new BufferMatcher(buffer.getColumn(condition.field()), valueTest, context.view().rowCount());
+        yield new BufferMatcher(
+            buffer.getColumn(condition.field()), valuePredicate, context.view().rowCount());
       }
       case Segment segment -> {
         Matcher matcher = bindColumn(context, segment.getColumns());
@@ -55,7 +56,8 @@ final class FieldBinder implements FilterPlan.Binder {
     Column column = columns.getColumn(condition.field());
     return switch (column) {
       case GeoColumn locations ->
-          RegionMatcher.create(context, locations, getRegion(), row -> matchesPayload(columns.readPayload(row)));
+          RegionMatcher.create(
+              context, locations, getRegion(), row -> matchesPayload(columns.readPayload(row)));
       case SortedColumn sorted -> bindRanges(context, sorted);
     };
   }
@@ -65,7 +67,8 @@ final class FieldBinder implements FilterPlan.Binder {
     switch (condition) {
       case Condition.InRange range -> builder.addKeys(range.minKey(), range.maxKey());
       case Condition.InKeys set -> addEachKey(builder, set.keys());
-      case Condition.InKeywords set -> addEachKey(builder, findKeys(set, column, context.buffers()));
+      case Condition.InKeywords set ->
+          addEachKey(builder, findKeys(set, column, context.buffers()));
       case Condition.IsEmpty _ -> builder.addKeys(Long.MIN_VALUE, Long.MAX_VALUE);
       case Condition.InBox _, Condition.InCircle _ -> {}
     }
@@ -95,7 +98,8 @@ final class FieldBinder implements FilterPlan.Binder {
       region =
           switch (condition) {
             case Condition.InBox box -> Region.ofBox(box.box());
-            case Condition.InCircle circle -> CircleBounds.createRegion(circle.center(), circle.radiusMeters());
+            case Condition.InCircle circle ->
+                CircleBounds.createRegion(circle.center(), circle.radiusMeters());
             default -> Region.EVERYWHERE;
           };
     }
@@ -109,7 +113,8 @@ final class FieldBinder implements FilterPlan.Binder {
     return evaluator.matches(0, payload);
   }
 
-  private record BufferMatcher(BufferColumn column, ValueTest test, int rowCount) implements Matcher {
+  private record BufferMatcher(BufferColumn column, ValuePredicate test, int rowCount)
+      implements Matcher {
     @Override
     public long getMaxCount() {
       return rowCount;

@@ -26,8 +26,8 @@ public final class FilterPlan {
   }
 
   /**
-   * Returns the matcher of a view that has rows. Bounds and a few lookups often decide it, and it is
-   * then a {@link Constant}.
+   * Returns the matcher of a view that has rows. Bounds and a few lookups often decide it, and it
+   * is then a {@link Constant}.
    */
   public Matcher bind(RowView view, FilterBuffers buffers) {
     var context = new MatchContext(view, buffers, conditionCount > MAX_LAZY_CONDITION_COUNT);
@@ -43,7 +43,8 @@ public final class FilterPlan {
       }
       case Condition.Any(List<Condition> conditions) -> {
         List<Binder> children = compileAll(conditions);
-        yield context -> Matchers.unite(bindUntil(Constant.ALL, children, context), context.buffers());
+        yield context ->
+            Matchers.unite(bindUntil(Constant.ALL, children, context), context.buffers());
       }
       case Condition.Not(Condition negated) -> {
         Binder child = compile(negated);
@@ -68,7 +69,8 @@ public final class FilterPlan {
   }
 
   /** Returns the matchers of {@code children}, or only {@code decisive} if it is among them. */
-  private static List<Matcher> bindUntil(Constant decisive, List<Binder> children, MatchContext context) {
+  private static List<Matcher> bindUntil(
+      Constant decisive, List<Binder> children, MatchContext context) {
     var matchers = new ArrayList<Matcher>(children.size());
     for (Binder child : children) {
       matchers.add(child.bind(context));

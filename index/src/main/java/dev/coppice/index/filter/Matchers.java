@@ -15,16 +15,22 @@ final class Matchers {
   static Matcher intersect(List<Matcher> children) {
     children.removeIf(child -> child == Constant.ALL);
     children.sort(Comparator.comparingLong(Matcher::getMaxCount));
-    return children.isEmpty() ? Constant.ALL : children.size() == 1 ? children.getFirst() : new Intersection(children);
+    return children.isEmpty()
+        ? Constant.ALL
+        : children.size() == 1 ? children.getFirst() : new Intersection(children);
   }
 
   static Matcher unite(List<Matcher> children, FilterBuffers buffers) {
     children.removeIf(child -> child == Constant.NONE);
-    return children.isEmpty() ? Constant.NONE : children.size() == 1 ? children.getFirst() : new Union(children, buffers);
+    return children.isEmpty()
+        ? Constant.NONE
+        : children.size() == 1 ? children.getFirst() : new Union(children, buffers);
   }
 
   static Matcher negate(Matcher child, FilterBuffers buffers) {
-    return child == Constant.ALL ? Constant.NONE : child == Constant.NONE ? Constant.ALL : new Complement(child, buffers);
+    return child == Constant.ALL
+        ? Constant.NONE
+        : child == Constant.NONE ? Constant.ALL : new Complement(child, buffers);
   }
 
   /** Returns a matcher that calls {@code child} once, for all rows, when it is first used. */
@@ -39,7 +45,8 @@ final class Matchers {
   }
 
   /** Clears the bits of the rows that match {@code child}. */
-  private static void removeMatches(Matcher child, FilterBuffers buffers, long[] words, int from, int to) {
+  private static void removeMatches(
+      Matcher child, FilterBuffers buffers, long[] words, int from, int to) {
     long[] matches = buffers.pushBitmap(to);
     System.arraycopy(words, from, matches, from, to - from);
     child.retainMatches(matches, from, to);

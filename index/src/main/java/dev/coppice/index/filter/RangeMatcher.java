@@ -33,7 +33,8 @@ final class RangeMatcher extends ColumnMatcher {
     Builder addKeys(long minKey, long maxKey) {
       FilterBuffers buffers = context.buffers();
       int lastEnd = ranges.isEmpty() ? 0 : ranges.topInt();
-      int start = Math.max(lastEnd, column.countKeysBelow(minKey, buffers.highWords, buffers.lowWords));
+      int start =
+          Math.max(lastEnd, column.countKeysBelow(minKey, buffers.highWords, buffers.lowWords));
       int end = column.countKeysUpTo(maxKey, buffers.highWords, buffers.lowWords);
       if (start < end) {
         if (start == lastEnd && !ranges.isEmpty()) {
@@ -51,7 +52,9 @@ final class RangeMatcher extends ColumnMatcher {
       if (entryCount == 0) {
         return Constant.NONE;
       }
-      return column.hasCodes() && entryCount == context.view().rowCount() ? Constant.ALL : new RangeMatcher(this);
+      return column.hasCodes() && entryCount == context.view().rowCount()
+          ? Constant.ALL
+          : new RangeMatcher(this);
     }
   }
 

@@ -16,7 +16,12 @@ final class RegionMatcher extends ColumnMatcher {
   private final IntArrayList leaves;
   private final IntPredicate matchesPayload;
 
-  private RegionMatcher(MatchContext context, GeoColumn column, Region region, IntArrayList leaves, IntPredicate matchesPayload) {
+  private RegionMatcher(
+      MatchContext context,
+      GeoColumn column,
+      Region region,
+      IntArrayList leaves,
+      IntPredicate matchesPayload) {
     super(context, column, (long) leaves.size() * Chunks.SIZE);
     this.column = column;
     this.region = region;
@@ -25,17 +30,21 @@ final class RegionMatcher extends ColumnMatcher {
   }
 
   /** {@code matchesPayload} decides for a row whose location is too near the boundary. */
-  static Matcher create(MatchContext context, GeoColumn column, Region region, IntPredicate matchesPayload) {
+  static Matcher create(
+      MatchContext context, GeoColumn column, Region region, IntPredicate matchesPayload) {
     IntArrayList leaves = column.findLeaves(region.outer());
     // Most leaves that span the space between clusters of locations have none in the region.
     if (leaves.size() <= MAX_INSPECTED_LEAF_COUNT) {
       FilterBuffers buffers = context.buffers();
-      leaves.removeIf((int leaf) -> {
-        column.readKeys(leaf, buffers.highWords, buffers.lowWords);
-        return region.outer().findLocations(buffers.highWords, buffers.lowWords) == 0;
-      });
+      leaves.removeIf(
+          (int leaf) -> {
+            column.readKeys(leaf, buffers.highWords, buffers.lowWords);
+            return region.outer().findLocations(buffers.highWords, buffers.lowWords) == 0;
+          });
     }
-    return leaves.isEmpty() ? Constant.NONE : new RegionMatcher(context, column, region, leaves, matchesPayload);
+    return leaves.isEmpty()
+        ? Constant.NONE
+        : new RegionMatcher(context, column, region, leaves, matchesPayload);
   }
 
   @Override
@@ -73,12 +82,15 @@ final class RegionMatcher extends ColumnMatcher {
     int[] latitudes = buffers.highWords;
     int[] longitudes = buffers.lowWords;
     long matches = candidates & region.outer().findLocations(latitudes, longitudes);
-    long undecided = matches == 0 ? 0 : matches & ~region.inner().findLocations(latitudes, longitudes);
+    long undecided =
+        matches == 0 ? 0 : matches & ~region.inner().findLocations(latitudes, longitudes);
     CircleBounds circle = region.circle();
     for (; undecided != 0; undecided &= undecided - 1) {
       int index = Long.numberOfTrailingZeros(undecided);
-      Side side = circle == null ? Side.UNKNOWN : circle.findSide(latitudes[index], longitudes[index]);
-      if (side == Side.OUTSIDE || (side == Side.UNKNOWN && !matchesPayload.test(getRow.applyAsInt(index)))) {
+      Side side =
+          circle == null ? Side.UNKNOWN : circle.findSide(latitudes[index], longitudes[index]);
+      if (side == Side.OUTSIDE
+          || (side == Side.UNKNOWN && !matchesPayload.test(getRow.applyAsInt(index)))) {
         matches &= ~(1L << index);
       }
     }

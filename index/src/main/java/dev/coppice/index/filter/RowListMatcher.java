@@ -1,7 +1,5 @@
 package dev.coppice.index.filter;
 
-import dev.coppice.index.column.Chunks;
-import dev.coppice.index.column.Column;
 import dev.coppice.index.column.DamagedDataException;
 import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
@@ -27,7 +25,9 @@ record RowListMatcher(int[] rows) implements Matcher {
         throw new DamagedDataException("the lookup of id=" + Long.toUnsignedString(id));
       }
     }
-    return rows.isEmpty() ? Constant.NONE : new RowListMatcher(rows.intStream().sorted().distinct().toArray());
+    return rows.isEmpty()
+        ? Constant.NONE
+        : new RowListMatcher(rows.intStream().sorted().distinct().toArray());
   }
 
   @Override

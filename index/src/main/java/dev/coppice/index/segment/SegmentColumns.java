@@ -1,16 +1,16 @@
 package dev.coppice.index.segment;
 
-import dev.coppice.payload.Payloads;
-import org.jspecify.annotations.Nullable;
 import dev.coppice.index.column.Chunks;
 import dev.coppice.index.column.Column;
 import dev.coppice.index.column.ColumnBuilder;
 import dev.coppice.index.column.DamagedDataException;
 import dev.coppice.payload.Field;
+import dev.coppice.payload.Payloads;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of a segment. Its file has those of the fields that were declared when it was
@@ -25,7 +25,7 @@ public final class SegmentColumns {
 
   SegmentColumns(@Nullable PayloadSection payloads, SectionTable table, int rowCount) {
     this.payloads = payloads;
- this.rowCount = rowCount;
+    this.rowCount = rowCount;
     List<Column> columns =
         table.hasSection(SectionType.COLUMNS)
             ? Column.openAll(Chunks.ofFile(table.getSection(SectionType.COLUMNS)), rowCount)
@@ -41,7 +41,8 @@ public final class SegmentColumns {
   static void write(SectionTable table, List<int[]> columns) {
     long offset = 0;
     for (int[] column : columns) {
-      MemorySegment.copy(column, 0, table.getSection(SectionType.COLUMNS), FileLayouts.INT, offset, column.length);
+      MemorySegment.copy(
+          column, 0, table.getSection(SectionType.COLUMNS), FileLayouts.INT, offset, column.length);
       offset += (long) column.length * Integer.BYTES;
     }
   }
@@ -54,7 +55,8 @@ public final class SegmentColumns {
     Column column = columnsByField.get(field);
     return column != null
         ? column
-        : columnsByField.computeIfAbsent(field, _ -> ColumnBuilder.buildColumn(field, rowCount, this::readPayload));
+        : columnsByField.computeIfAbsent(
+            field, _ -> ColumnBuilder.buildColumn(field, rowCount, this::readPayload));
   }
 
   /** Returns the payload of a row, or throws a {@link DamagedDataException}. */

@@ -1,10 +1,10 @@
 package dev.coppice.index.segment;
 
 import dev.coppice.index.column.ColumnBuilder;
-import dev.coppice.payload.Field;
 import dev.coppice.index.part.PartEncoder;
 import dev.coppice.index.part.PartEncoder.EncodedPart;
 import dev.coppice.index.part.SupportTable;
+import dev.coppice.payload.Field;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -51,7 +51,8 @@ public final class SegmentWriter {
    *     release 0.6.0 reads; rows with payloads need the current one
    * @param columnFields those that get a column, if any row has a payload
    */
-  public MemorySegment buildFile(boolean hasCodes, boolean hasSectionTable, List<Field> columnFields, Arena arena) {
+  public MemorySegment buildFile(
+      boolean hasCodes, boolean hasSectionTable, List<Field> columnFields, Arena arena) {
     List<EncodedPart> parts = hasCodes ? encodeParts() : List.of();
     Map<SectionType, Long> sizes = new EnumMap<>(getRowSectionSizes(dimension, order.length));
     sizes.putAll(PartSections.getSizes(parts));
@@ -59,7 +60,11 @@ public final class SegmentWriter {
     if (payloadBytes > 0) {
       sizes.put(SectionType.PAYLOADS, PayloadSection.getByteCount(order.length, payloadBytes));
     }
-    List<int[]> columns = ColumnBuilder.encodeColumns(payloadBytes > 0 ? columnFields : List.of(), order.length, row -> readPayload(order[row]));
+    List<int[]> columns =
+        ColumnBuilder.encodeColumns(
+            payloadBytes > 0 ? columnFields : List.of(),
+            order.length,
+            row -> readPayload(order[row]));
     if (!columns.isEmpty()) {
       sizes.put(SectionType.COLUMNS, SegmentColumns.getByteCount(columns));
     }

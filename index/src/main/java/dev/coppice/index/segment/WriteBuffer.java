@@ -1,15 +1,15 @@
 package dev.coppice.index.segment;
 
 import dev.coppice.index.column.BufferColumn;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import dev.coppice.payload.Field;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.payload.Field;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package dev.coppice.server.cache;
 
-import dev.coppice.protocol.cluster.CollectionRecord;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.Placement;

@@ -1,10 +1,10 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.StoreManifest;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;

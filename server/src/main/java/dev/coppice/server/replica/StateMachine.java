@@ -1,7 +1,7 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.payload.Fields;
 import dev.coppice.index.PointStore;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.message.Message;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -1,6 +1,5 @@
 package dev.coppice.server.replica.maintenance;
 
-import dev.coppice.protocol.cluster.CollectionRecord;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.replica.GroupCopy;
@@ -63,7 +63,8 @@ public final class StoreMaintainer {
   /** Examines the idle cells of a collection again, since a new field needs a column. */
   public void checkFields(CollectionRecord collection, Iterable<? extends GroupCopy> copies) {
     for (GroupCopy copy : copies) {
-      if (Ids.isCell(copy.getGroupId()) && Ids.getCollectionId(copy.getGroupId()) == collection.getId()) {
+      if (Ids.isCell(copy.getGroupId())
+          && Ids.getCollectionId(copy.getGroupId()) == collection.getId()) {
         changedCopies.add(copy);
         lastWriteNanos.putIfAbsent(copy, context.nanoTime());
         schedulePoll();
