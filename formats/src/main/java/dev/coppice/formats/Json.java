@@ -1,5 +1,6 @@
 package dev.coppice.formats;
 
+import java.util.Map;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -32,11 +33,10 @@ public final class Json {
   }
 
   /**
-   * Reads a record that has the key "version", and whose components are required unless {@code
-   * optionalKeys} names them. Those default to 0.
+   * Reads a record that has the key "version", and whose components are required unless {@code defaults} has their keys.
    */
   public static <T> T readVersionedFile(
-      Path path, int expectedVersion, Class<T> type, String... optionalKeys) throws IOException {
+      Path path, int expectedVersion, Class<T> type, Map<String, Object> defaults) throws IOException {
     try {
       JsonNode tree = MAPPER.readTree(Files.readAllBytes(path));
       if (tree.path("version").asInt(0) != expectedVersion) {
@@ -44,9 +44,7 @@ public final class Json {
             "%s has version=%s; this release reads version=%d"
                 .formatted(path, tree.get("version"), expectedVersion));
       }
-      for (String key : optionalKeys) {
-        ((ObjectNode) tree).putIfAbsent(key, MAPPER.getNodeFactory().numberNode(0));
-      }
+      defaults.forEach((key, value) -> ((ObjectNode) tree).putIfAbsent(key, MAPPER.valueToTree(value)));
       return MAPPER
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)

@@ -131,8 +131,7 @@ public final class ExportCommand implements Callable<Integer> {
                 output,
                 client.getCollectionKey(),
                 client.getSettings().dimension(),
-                client.getSettings().shardCount(),
-                isResumed);
+                client.getSettings().shardCount(), client.getFields(), isResumed);
         ProgressBar progress = startProgress(client)) {
       int keptPartCount = client.getSettings().shardCount() - writer.findMissingParts().size();
       progress.stepTo(writer.getPointCount());

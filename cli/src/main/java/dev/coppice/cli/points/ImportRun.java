@@ -1,5 +1,6 @@
 package dev.coppice.cli.points;
 
+import dev.coppice.payload.Field;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -81,6 +82,12 @@ final class ImportRun {
           .checkRowsAreStored(source, Math.max(0, addedRowCount - verifiedRowCount), addedRowCount);
     }
     long skippedRowCount = addedRowCount;
+    for (Field field : source.getFields().list()) {
+      if (client.getFields().find(field.key()) == null) {
+        progress.setExtraMessage("declaring fields");
+        client.declareField(field.key(), field.type());
+      }
+    }
     progress.setExtraMessage("creating cells");
     importer.partition(sample, rowCount);
     progress.setExtraMessage("").stepTo(skippedRowCount);
@@ -130,7 +137,7 @@ final class ImportRun {
     var sampler =
         new RowSampler(
             rowCount, importer.getSampleSize(rowCount), client.getSettings().dimension());
-    Fields fields = client.getFields();
+    Fields fields = source.getFields().list().stream().reduce(client.getFields(), Fields::with, (first, _) -> first);
     source.forEachBatch(
         0,
         batch -> {

@@ -1,5 +1,6 @@
 package dev.coppice.cli.points;
 
+import dev.coppice.payload.Fields;
 import static dev.coppice.protocol.message.ErrorCode.OVERLOADED;
 import static dev.coppice.protocol.message.ErrorCode.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,7 +28,7 @@ final class PartExporterTest {
         };
     var progress = new AtomicLong();
 
-    try (var writer = new PartWriter(directory.resolve("parts"), 1, 1, 1, false)) {
+    try (var writer = new PartWriter(directory.resolve("parts"), 1, 1, 1, Fields.NONE, false)) {
       new PartExporter(source, writer, progress::addAndGet).exportParts(1);
 
       assertThat(writer.getPointCount()).isEqualTo(1);

@@ -15,7 +15,7 @@ import tools.jackson.core.JacksonException;
  * as written, unless its key is declared with another type: {@code 00123} and {@code NA} stay as
  * they are.
  */
-final class CsvValues {
+public final class CsvValues {
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,4})?");
 
@@ -25,7 +25,7 @@ final class CsvValues {
   private CsvValues() {}
 
   /** Returns JSON text, or null for an empty field. */
-  static @Nullable String convertField(String field, @Nullable FieldType type) {
+  public static @Nullable String convertField(String field, @Nullable FieldType type) {
     if (type == null || type == FieldType.KEYWORD) {
       return field.isEmpty() ? null : PayloadLayout.quoteText(field);
     }

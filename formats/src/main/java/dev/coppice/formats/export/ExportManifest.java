@@ -1,5 +1,10 @@
 package dev.coppice.formats.export;
 
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Field;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.coppice.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +20,7 @@ import java.util.stream.Stream;
  *
  * @param startedAt the parts reflect every write that was acknowledged before this time
  * @param parts the durable parts; the export is complete when there are {@code partCount}
+ * @param fields the type of each declared field; absent up to release 0.6.0
  */
 public record ExportManifest(
     int version,
@@ -22,7 +28,7 @@ public record ExportManifest(
     String startedAt,
     int dimension,
     int partCount,
-    List<Part> parts) {
+    List<Part> parts, Map<String, String> fields) {
   public static final String FILE_NAME = "manifest.json";
   public static final int VERSION = 1;
 
@@ -47,7 +53,7 @@ public record ExportManifest(
       throw new IllegalArgumentException(
           "%s is not an export: it has no %s".formatted(directory, FILE_NAME));
     }
-    ExportManifest manifest = Json.readVersionedFile(path, VERSION, ExportManifest.class);
+    ExportManifest manifest = Json.readVersionedFile(path, VERSION, ExportManifest.class, Map.of("fields", Map.of()));
     long validCount =
         manifest.parts.stream()
             .mapToInt(Part::index)
@@ -72,7 +78,17 @@ public record ExportManifest(
   }
 
   public ExportManifest withParts(List<Part> newParts) {
-    return new ExportManifest(version, clusterId, startedAt, dimension, partCount, newParts);
+    return new ExportManifest(version, clusterId, startedAt, dimension, partCount, newParts, fields);
+  }
+
+  public static Map<String, String> formatFields(Fields fields) {
+    var types = new TreeMap<String, String>();
+    fields.list().forEach(field -> types.put(field.key(), field.type().toString()));
+    return types;
+  }
+
+  public Fields parseFields() {
+    return Fields.of(fields.entrySet().stream().map(entry -> new Field(entry.getKey(), FieldType.parse(entry.getValue()))).toArray(Field[]::new));
   }
 
   public long countPoints() {

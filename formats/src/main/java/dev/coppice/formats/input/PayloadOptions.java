@@ -42,6 +42,12 @@ public record PayloadOptions(
     return storesOtherColumns || !columns.isEmpty() || !geoColumns.isEmpty();
   }
 
+  /** Returns these options for a file that lacks the columns {@code names}. */
+  public PayloadOptions withoutColumns(List<String> names) {
+    List<String> remaining = columns.stream().filter(column -> names.stream().noneMatch(column::equalsIgnoreCase)).toList();
+    return new PayloadOptions(remaining, geoColumns, storesOtherColumns, fields);
+  }
+
   /** Returns the names of the columns that the options mention. */
   public Stream<String> streamNames() {
     return Stream.concat(

@@ -48,18 +48,18 @@ public record ReadOptions(
   }
 
   public static ReadOptions createDefault(int dimension) {
-    return createDefault(dimension, PayloadOptions.DEFAULT);
-  }
-
-  private static ReadOptions createDefault(int dimension, PayloadOptions payloads) {
     return new ReadOptions(
         dimension, null, null, false, null, "train", null, null, null, List.of(), false, null,
-        false, payloads);
+        false, PayloadOptions.DEFAULT);
+  }
+
+  public ReadOptions withPayloads(PayloadOptions newPayloads) {
+    return new ReadOptions(dimension, format, idsFile, ignoresIds, dataset, defaultDataset, hasHeader, idColumn, vectorColumn, ignoredColumns, ignoresOtherColumns, componentOrder, roundsIntegers, newPayloads);
   }
 
   /** Returns whether no option says how to read the file. */
   public boolean isDefault() {
-    return !payloads.selectsColumns() && equals(createDefault(dimension, payloads));
+    return !payloads.selectsColumns() && equals(createDefault(dimension).withPayloads(payloads));
   }
 
   public boolean hasColumnNames() {

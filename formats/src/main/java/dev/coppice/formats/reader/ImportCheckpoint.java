@@ -1,5 +1,6 @@
 package dev.coppice.formats.reader;
 
+import java.util.Map;
 import dev.coppice.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +34,7 @@ public record ImportCheckpoint(
       return initial;
     }
     ImportCheckpoint saved =
-        Json.readVersionedFile(path, VERSION, ImportCheckpoint.class, "recovery_id");
+        Json.readVersionedFile(path, VERSION, ImportCheckpoint.class, Map.of("recovery_id", 0));
     if (saved.clusterId.equals(initial.clusterId) && saved.recoveryId != recoveryId) {
       throw new IllegalArgumentException(
           "--checkpoint=%s precedes a recovery, which may have lost its rows; delete it to import from the first row"

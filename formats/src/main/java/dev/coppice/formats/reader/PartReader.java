@@ -1,5 +1,6 @@
 package dev.coppice.formats.reader;
 
+import dev.coppice.payload.Fields;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.export.ExportManifest;
 import dev.coppice.formats.export.ExportTrailer;
@@ -44,6 +45,11 @@ public final class PartReader implements PointSource {
   @Override
   public SourceSummary getSummary() {
     return new SourceSummary(getRowCount(), "the export", List.of(), false, null);
+  }
+
+  @Override
+  public Fields getFields() {
+    return manifest.parseFields();
   }
 
   @Override

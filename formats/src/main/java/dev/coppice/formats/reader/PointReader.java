@@ -53,6 +53,7 @@ public final class PointReader implements PointSource {
 
   private final Path path;
   private final ReadOptions options;
+  private final boolean allowsEmpty;
   private final Columns columns;
   private final Matrix matrix;
   private final @Nullable PayloadLines payloads;
@@ -65,6 +66,12 @@ public final class PointReader implements PointSource {
 
   /** Opens a file and checks its structure, its dimension and its ids. */
   public PointReader(Path path, ReadOptions options) throws IOException {
+    this(path, options, /* allowsEmpty= */ false);
+  }
+
+  /** With {@code allowsEmpty}, a table may have no rows. */
+  PointReader(Path path, ReadOptions options, boolean allowsEmpty) throws IOException {
+    this.allowsEmpty = allowsEmpty;
     this.path = path;
     this.options = options;
     columns = new Columns(options);
@@ -124,6 +131,16 @@ public final class PointReader implements PointSource {
     if (hdfFile != null) {
       hdfFile.close();
     }
+  }
+
+  long getId(long row) {
+    return ids.applyAsLong(row);
+  }
+
+  /** Returns whether the ids are those of a column that is not only inferred to hold them. */
+  boolean hasDeclaredIds() {
+    IdColumn column = columns.getIdColumn();
+    return column != null && column.origin() == IdColumn.Origin.DECLARED;
   }
 
   /** Returns the verified trailer, if the file is an export. */
@@ -219,6 +236,7 @@ public final class PointReader implements PointSource {
 
   private FileContent parseRows(FileFormat format) throws IOException {
     try (var spool = new RowSpool(options)) {
+if (allowsEmpty) { spool.allowEmpty(); }
       if (format == FileFormat.PARQUET) {
         // By convention NAME.parquet.gz is a plain Parquet file with compressed pages.
         ParquetParser.parseRows(path, columns, spool);

@@ -1,5 +1,6 @@
 package dev.coppice.formats.writer;
 
+import dev.coppice.payload.Fields;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.AtomicFile;
 import dev.coppice.formats.export.ExportManifest;
@@ -35,7 +36,7 @@ public final class PartWriter implements Closeable {
    * Starts an export in a new or empty directory, or with {@code isResumed} continues an unfinished
    * one, whose damaged parts then count as missing.
    */
-  public PartWriter(Path directory, long clusterId, int dimension, int partCount, boolean isResumed)
+  public PartWriter(Path directory, long clusterId, int dimension, int partCount, Fields fields, boolean isResumed)
       throws IOException {
     this.directory = directory;
     if (!Files.isDirectory(directory)) {
@@ -50,7 +51,7 @@ public final class PartWriter implements Closeable {
     }
     lockFile = new ExportLock(directory.resolve(LOCK_FILE_NAME), directory);
     try {
-      manifest = openManifest(Long.toHexString(clusterId), dimension, partCount, isResumed);
+      manifest = openManifest(Long.toHexString(clusterId), dimension, partCount, fields, isResumed);
     } catch (IOException | RuntimeException e) {
       lockFile.close();
       throw e;
@@ -130,7 +131,7 @@ public final class PartWriter implements Closeable {
   }
 
   private ExportManifest openManifest(
-      String clusterId, int dimension, int partCount, boolean isResumed) throws IOException {
+      String clusterId, int dimension, int partCount, Fields fields, boolean isResumed) throws IOException {
     if (!hasManifest()) {
       var created =
           new ExportManifest(
@@ -138,8 +139,7 @@ public final class PartWriter implements Closeable {
               clusterId,
               Instant.now().toString(),
               dimension,
-              partCount,
-              List.of());
+              partCount, List.of(), ExportManifest.formatFields(fields));
       created.write(directory);
       return created;
     }

@@ -1,5 +1,8 @@
 package dev.coppice.formats.reader;
 
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Field;
 import static dev.coppice.formats.reader.PointAssertions.assertRejected;
 import static dev.coppice.formats.reader.PointAssertions.parseOptions;
 import static dev.coppice.formats.reader.PointAssertions.read;
@@ -52,13 +55,41 @@ class PayloadFileTest {
   @Test
   void anExportInPartsImportsWithEqualPayloads() throws IOException {
     Path path = directory.resolve("parts");
-    try (var writer = new PartWriter(path, 1, 3, 2, false)) {
+    Fields fields = Fields.of(new Field("t", FieldType.INTEGER));
+    try (var writer = new PartWriter(path, 1, 3, 2, fields, false)) {
       writer.writePart(0, sink -> sink.accept(new PointBatch(new long[] {9}, new float[3])));
       writer.writePart(1, sink -> sink.accept(POINTS));
     }
     assertThat(listPayloads(read(path, parseOptions(""))))
         .startsWith("{}")
         .endsWith(PAYLOADS.toArray(String[]::new));
+    try (PointSource source = PointSource.open(path, parseOptions(""))) {
+      assertThat(source.getFields()).isEqualTo(fields);
+    }
+  }
+
+  @Test
+  void theNamesOfADirectoryOfTablesAreColumns() throws IOException {
+    Files.createDirectories(directory.resolve("count=7/tag=a%2Fb+c"));
+    Files.createDirectories(directory.resolve("count=__HIVE_DEFAULT_PARTITION__/tag=007"));
+    writeFile("count=7/tag=a%2Fb+c/0.csv", "id,x,y,z,url\n1,1,2,3,a\n2,1,2,3,b\n");
+    writeFile("count=7/tag=a%2Fb+c/1.csv", "id,x,y,z,url\n");
+    writeFile("count=__HIVE_DEFAULT_PARTITION__/tag=007/0.jsonl", "{\"id\": 2, \"vector\": [1, 2, 3]}");
+    writeFile("_SUCCESS", "");
+    assertRejected(directory, parseOptions("--payload-columns url,tag"), "'count' would not be stored");
+
+    var options = parseOptions("--payload-columns url,tag,count");
+    PointBatch points = PointAssertions.readFrom(directory, options, 1);
+    assertThat(points.ids()).containsExactly(2, 2);
+    assertThat(listPayloads(points)).containsExactly("{\"tag\":\"a/b+c\",\"count\":7,\"url\":\"b\"}", "{\"tag\":\"007\",\"count\":null}");
+    try (PointSource source = PointSource.open(directory, options)) {
+      assertThat(source.getSummary().distinctIdCount()).isEqualTo(2);
+    }
+
+    writeFile("rows.jsonl", "{\"vector\": [1, 2, 3]}");
+    assertRejected(directory, options, "need ids");
+    Files.move(directory.resolve("rows.jsonl"), directory.resolve("rows.npy"));
+    assertRejected(directory, options, "is not a CSV, JSON Lines or Parquet file");
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.coppice.formats.writer;
 
+import dev.coppice.payload.Fields;
 import static dev.coppice.formats.reader.PointAssertions.assertRejected;
 import static dev.coppice.formats.reader.PointAssertions.read;
 import static dev.coppice.formats.reader.PointAssertions.readFrom;
@@ -162,7 +163,7 @@ class PartWriterTest {
   }
 
   private PartWriter openWriter(long clusterId, boolean isResumed) throws IOException {
-    return new PartWriter(directory, clusterId, 3, PART_BOUNDS.length - 1, isResumed);
+    return new PartWriter(directory, clusterId, 3, PART_BOUNDS.length - 1, Fields.NONE, isResumed);
   }
 
   private static PointBatch createPart(int index) {
