@@ -1,11 +1,11 @@
 package dev.coppice.formats;
 
-import java.util.Map;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -33,10 +33,12 @@ public final class Json {
   }
 
   /**
-   * Reads a record that has the key "version", and whose components are required unless {@code defaults} has their keys.
+   * Reads a record that has the key "version", and whose components are required unless {@code
+   * defaults} has their keys.
    */
   public static <T> T readVersionedFile(
-      Path path, int expectedVersion, Class<T> type, Map<String, Object> defaults) throws IOException {
+      Path path, int expectedVersion, Class<T> type, Map<String, Object> defaults)
+      throws IOException {
     try {
       JsonNode tree = MAPPER.readTree(Files.readAllBytes(path));
       if (tree.path("version").asInt(0) != expectedVersion) {
@@ -44,7 +46,8 @@ public final class Json {
             "%s has version=%s; this release reads version=%d"
                 .formatted(path, tree.get("version"), expectedVersion));
       }
-      defaults.forEach((key, value) -> ((ObjectNode) tree).putIfAbsent(key, MAPPER.valueToTree(value)));
+      defaults.forEach(
+          (key, value) -> ((ObjectNode) tree).putIfAbsent(key, MAPPER.valueToTree(value)));
       return MAPPER
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)

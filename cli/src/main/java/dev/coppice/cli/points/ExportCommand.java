@@ -131,7 +131,9 @@ public final class ExportCommand implements Callable<Integer> {
                 output,
                 client.getCollectionKey(),
                 client.getSettings().dimension(),
-                client.getSettings().shardCount(), client.getFields(), isResumed);
+                client.getSettings().shardCount(),
+                client.getFields(),
+                isResumed);
         ProgressBar progress = startProgress(client)) {
       int keptPartCount = client.getSettings().shardCount() - writer.findMissingParts().size();
       progress.stepTo(writer.getPointCount());

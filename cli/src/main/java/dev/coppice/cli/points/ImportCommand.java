@@ -83,7 +83,9 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "The vectors, one per row; the directory of an export; or a directory of CSV, JSON Lines or Parquet files.")
+      description =
+          "The vectors, one per row; the directory of an export; or a directory of CSV, JSON Lines"
+              + " or Parquet files.")
   private Path file;
 
   @Option(

@@ -1,6 +1,5 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.payload.Field;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +9,7 @@ import dev.coppice.client.PointBatch;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.reader.ImportCheckpoint;
 import dev.coppice.formats.reader.PointSource;
+import dev.coppice.payload.Field;
 import dev.coppice.payload.Fields;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -137,7 +137,9 @@ final class ImportRun {
     var sampler =
         new RowSampler(
             rowCount, importer.getSampleSize(rowCount), client.getSettings().dimension());
-    Fields fields = source.getFields().list().stream().reduce(client.getFields(), Fields::with, (first, _) -> first);
+    Fields fields =
+        source.getFields().list().stream()
+            .reduce(client.getFields(), Fields::with, (first, _) -> first);
     source.forEachBatch(
         0,
         batch -> {

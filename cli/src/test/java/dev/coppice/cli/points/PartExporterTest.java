@@ -1,12 +1,12 @@
 package dev.coppice.cli.points;
 
-import dev.coppice.payload.Fields;
 import static dev.coppice.protocol.message.ErrorCode.OVERLOADED;
 import static dev.coppice.protocol.message.ErrorCode.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.writer.PartWriter;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.message.CoppiceException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

@@ -1,17 +1,17 @@
 package dev.coppice.formats.export;
 
+import dev.coppice.formats.Json;
+import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Fields;
-import dev.coppice.payload.Field;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.coppice.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -28,7 +28,8 @@ public record ExportManifest(
     String startedAt,
     int dimension,
     int partCount,
-    List<Part> parts, Map<String, String> fields) {
+    List<Part> parts,
+    Map<String, String> fields) {
   public static final String FILE_NAME = "manifest.json";
   public static final int VERSION = 1;
 
@@ -53,7 +54,8 @@ public record ExportManifest(
       throw new IllegalArgumentException(
           "%s is not an export: it has no %s".formatted(directory, FILE_NAME));
     }
-    ExportManifest manifest = Json.readVersionedFile(path, VERSION, ExportManifest.class, Map.of("fields", Map.of()));
+    ExportManifest manifest =
+        Json.readVersionedFile(path, VERSION, ExportManifest.class, Map.of("fields", Map.of()));
     long validCount =
         manifest.parts.stream()
             .mapToInt(Part::index)
@@ -78,7 +80,8 @@ public record ExportManifest(
   }
 
   public ExportManifest withParts(List<Part> newParts) {
-    return new ExportManifest(version, clusterId, startedAt, dimension, partCount, newParts, fields);
+    return new ExportManifest(
+        version, clusterId, startedAt, dimension, partCount, newParts, fields);
   }
 
   public static Map<String, String> formatFields(Fields fields) {
@@ -88,7 +91,10 @@ public record ExportManifest(
   }
 
   public Fields parseFields() {
-    return Fields.of(fields.entrySet().stream().map(entry -> new Field(entry.getKey(), FieldType.parse(entry.getValue()))).toArray(Field[]::new));
+    return Fields.of(
+        fields.entrySet().stream()
+            .map(entry -> new Field(entry.getKey(), FieldType.parse(entry.getValue())))
+            .toArray(Field[]::new));
   }
 
   public long countPoints() {

@@ -44,7 +44,10 @@ public record PayloadOptions(
 
   /** Returns these options for a file that lacks the columns {@code names}. */
   public PayloadOptions withoutColumns(List<String> names) {
-    List<String> remaining = columns.stream().filter(column -> names.stream().noneMatch(column::equalsIgnoreCase)).toList();
+    List<String> remaining =
+        columns.stream()
+            .filter(column -> names.stream().noneMatch(column::equalsIgnoreCase))
+            .toList();
     return new PayloadOptions(remaining, geoColumns, storesOtherColumns, fields);
   }
 

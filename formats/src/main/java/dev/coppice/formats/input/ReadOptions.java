@@ -49,12 +49,38 @@ public record ReadOptions(
 
   public static ReadOptions createDefault(int dimension) {
     return new ReadOptions(
-        dimension, null, null, false, null, "train", null, null, null, List.of(), false, null,
-        false, PayloadOptions.DEFAULT);
+        dimension,
+        null,
+        null,
+        false,
+        null,
+        "train",
+        null,
+        null,
+        null,
+        List.of(),
+        false,
+        null,
+        false,
+        PayloadOptions.DEFAULT);
   }
 
   public ReadOptions withPayloads(PayloadOptions newPayloads) {
-    return new ReadOptions(dimension, format, idsFile, ignoresIds, dataset, defaultDataset, hasHeader, idColumn, vectorColumn, ignoredColumns, ignoresOtherColumns, componentOrder, roundsIntegers, newPayloads);
+    return new ReadOptions(
+        dimension,
+        format,
+        idsFile,
+        ignoresIds,
+        dataset,
+        defaultDataset,
+        hasHeader,
+        idColumn,
+        vectorColumn,
+        ignoredColumns,
+        ignoresOtherColumns,
+        componentOrder,
+        roundsIntegers,
+        newPayloads);
   }
 
   /** Returns whether no option says how to read the file. */

@@ -1,6 +1,5 @@
 package dev.coppice.formats.reader;
 
-import java.util.stream.Gatherers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.client.PointBatch;
@@ -21,13 +20,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /**
  * The points of all CSV, JSON Lines and Parquet files under a directory, in the order of their
- * paths. A subdirectory {@code KEY=VALUE} is a column of its files, as in the datasets of Hive, Spark and Arrow.
+ * paths. A subdirectory {@code KEY=VALUE} is a column of its files, as in the datasets of Hive,
+ * Spark and Arrow.
  */
 final class DirectoryReader implements PointSource {
   private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
@@ -44,10 +45,15 @@ final class DirectoryReader implements PointSource {
 
   DirectoryReader(Path directory, List<Path> paths, ReadOptions options) throws IOException {
     if (options.idsFile() != null || options.ignoresIds()) {
-      throw new IllegalArgumentException(directory + ": the files of a directory need a column with their ids");
+      throw new IllegalArgumentException(
+          directory + ": the files of a directory need a column with their ids");
     }
     files =
-        paths.stream().gather(Gatherers.mapConcurrent(Runtime.getRuntime().availableProcessors(), path -> openFile(directory.relativize(path), path, options)))
+        paths.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    Runtime.getRuntime().availableProcessors(),
+                    path -> openFile(directory.relativize(path), path, options)))
             .filter(file -> file.reader().getRowCount() > 0)
             .toList();
     if (files.isEmpty()) {
@@ -62,26 +68,36 @@ final class DirectoryReader implements PointSource {
             IdCounts.countIds(this::getId, getRowCount()).distinctCount(),
             files.getFirst().reader().getSummary().idSource(),
             files.stream()
-                .flatMap(file -> Stream.concat(file.ignoredColumns().stream(), file.reader().getSummary().ignoredColumns().stream()))
+                .flatMap(
+                    file ->
+                        Stream.concat(
+                            file.ignoredColumns().stream(),
+                            file.reader().getSummary().ignoredColumns().stream()))
                 .distinct()
                 .toList(),
             files.stream().anyMatch(file -> file.reader().getSummary().isHeaderMissing()),
             null);
   }
 
-  /** Returns the sorted files, without those under a name that starts with a dot or an underscore. */
+  /**
+   * Returns the sorted files, without those under a name that starts with a dot or an underscore.
+   */
   static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
       return paths
           .filter(Files::isRegularFile)
-          .filter(path -> streamNames(directory.relativize(path)).noneMatch(name -> name.matches("\\..*|_[^=]*")))
+          .filter(
+              path ->
+                  streamNames(directory.relativize(path))
+                      .noneMatch(name -> name.matches("\\..*|_[^=]*")))
           .sorted()
           .toList();
     }
   }
 
   static boolean isTable(Path path, ReadOptions options) {
-    FileFormat format = options.format() == null ? FileFormat.findByExtension(path).orElse(null) : options.format();
+    FileFormat format =
+        options.format() == null ? FileFormat.findByExtension(path).orElse(null) : options.format();
     return format != null && format.hasColumns();
   }
 
@@ -99,7 +115,10 @@ final class DirectoryReader implements PointSource {
   public void forEachBatch(long firstRow, Consumer<PointBatch> consumer) {
     for (int index = 0; index < files.size(); index++) {
       TableFile file = files.get(index);
-      file.reader().forEachBatch(Math.max(0, firstRow - firstRows[index]), batch -> consumer.accept(addKeys(batch, file.pathPayload())));
+      file.reader()
+          .forEachBatch(
+              Math.max(0, firstRow - firstRows[index]),
+              batch -> consumer.accept(addKeys(batch, file.pathPayload())));
     }
   }
 
@@ -120,12 +139,15 @@ final class DirectoryReader implements PointSource {
         : new PointBatch(
             batch.ids(),
             batch.vectors(),
-            IntStream.range(0, batch.ids().length).mapToObj(row -> Payloads.merge(keys, batch.getPayload(row))).toList());
+            IntStream.range(0, batch.ids().length)
+                .mapToObj(row -> Payloads.merge(keys, batch.getPayload(row)))
+                .toList());
   }
 
   private static TableFile openFile(Path relativePath, Path path, ReadOptions options) {
     if (!isTable(path, options)) {
-      throw new IllegalArgumentException(path + " is not a CSV, JSON Lines or Parquet file; move it out of the directory");
+      throw new IllegalArgumentException(
+          path + " is not a CSV, JSON Lines or Parquet file; move it out of the directory");
     }
     var names = new ArrayList<String>();
     var values = new ArrayList<String>();
@@ -136,7 +158,8 @@ final class DirectoryReader implements PointSource {
               names.add(decodeName(name.substring(0, name.indexOf('='))));
               values.add(decodeName(name.substring(name.indexOf('=') + 1)));
             });
-    PointReader reader = openReader(path, options.withPayloads(options.payloads().withoutColumns(names)));
+    PointReader reader =
+        openReader(path, options.withPayloads(options.payloads().withoutColumns(names)));
     try {
       var columns = new Columns(options);
       columns.selectId("", IdColumn.Origin.DECLARED);
@@ -144,10 +167,14 @@ final class DirectoryReader implements PointSource {
       byte[] pathPayload =
           new PayloadLayout(names, columns, _ -> true, /* allowsAbsentNames= */ true)
               .createPayload(
-                  (column, type) -> values.get(column).equals(NULL_PARTITION) ? "null" : CsvValues.convertField(values.get(column), type));
+                  (column, type) ->
+                      values.get(column).equals(NULL_PARTITION)
+                          ? "null"
+                          : CsvValues.convertField(values.get(column), type));
       return new TableFile(reader, pathPayload, columns.getIgnoredNames());
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(path + ": in the names of its directories, " + e.getMessage(), e);
+      throw new IllegalArgumentException(
+          path + ": in the names of its directories, " + e.getMessage(), e);
     }
   }
 
@@ -155,7 +182,8 @@ final class DirectoryReader implements PointSource {
     try {
       var reader = new PointReader(path, options, /* allowsEmpty= */ true);
       if (reader.getRowCount() > 0 && !reader.hasDeclaredIds()) {
-        throw new IllegalArgumentException(path + ": the files of a directory need ids; pass --id-column NAME");
+        throw new IllegalArgumentException(
+            path + ": the files of a directory need ids; pass --id-column NAME");
       }
       return reader;
     } catch (IOException e) {

@@ -1,10 +1,10 @@
 package dev.coppice.formats.reader;
 
-import java.util.Map;
 import dev.coppice.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 
 /**
  * The progress of an import.

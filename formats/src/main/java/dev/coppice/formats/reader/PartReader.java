@@ -1,10 +1,10 @@
 package dev.coppice.formats.reader;
 
-import dev.coppice.payload.Fields;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.export.ExportManifest;
 import dev.coppice.formats.export.ExportTrailer;
 import dev.coppice.formats.input.ReadOptions;
+import dev.coppice.payload.Fields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

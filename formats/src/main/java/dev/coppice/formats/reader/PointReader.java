@@ -236,7 +236,9 @@ public final class PointReader implements PointSource {
 
   private FileContent parseRows(FileFormat format) throws IOException {
     try (var spool = new RowSpool(options)) {
-if (allowsEmpty) { spool.allowEmpty(); }
+      if (allowsEmpty) {
+        spool.allowEmpty();
+      }
       if (format == FileFormat.PARQUET) {
         // By convention NAME.parquet.gz is a plain Parquet file with compressed pages.
         ParquetParser.parseRows(path, columns, spool);

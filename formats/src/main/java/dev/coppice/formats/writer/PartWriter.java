@@ -1,12 +1,12 @@
 package dev.coppice.formats.writer;
 
-import dev.coppice.payload.Fields;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.AtomicFile;
 import dev.coppice.formats.export.ExportManifest;
 import dev.coppice.formats.export.ExportTrailer;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.reader.PartReader;
+import dev.coppice.payload.Fields;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +36,13 @@ public final class PartWriter implements Closeable {
    * Starts an export in a new or empty directory, or with {@code isResumed} continues an unfinished
    * one, whose damaged parts then count as missing.
    */
-  public PartWriter(Path directory, long clusterId, int dimension, int partCount, Fields fields, boolean isResumed)
+  public PartWriter(
+      Path directory,
+      long clusterId,
+      int dimension,
+      int partCount,
+      Fields fields,
+      boolean isResumed)
       throws IOException {
     this.directory = directory;
     if (!Files.isDirectory(directory)) {
@@ -131,7 +137,8 @@ public final class PartWriter implements Closeable {
   }
 
   private ExportManifest openManifest(
-      String clusterId, int dimension, int partCount, Fields fields, boolean isResumed) throws IOException {
+      String clusterId, int dimension, int partCount, Fields fields, boolean isResumed)
+      throws IOException {
     if (!hasManifest()) {
       var created =
           new ExportManifest(
@@ -139,7 +146,9 @@ public final class PartWriter implements Closeable {
               clusterId,
               Instant.now().toString(),
               dimension,
-              partCount, List.of(), ExportManifest.formatFields(fields));
+              partCount,
+              List.of(),
+              ExportManifest.formatFields(fields));
       created.write(directory);
       return created;
     }

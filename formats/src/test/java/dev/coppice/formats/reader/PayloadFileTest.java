@@ -1,8 +1,5 @@
 package dev.coppice.formats.reader;
 
-import dev.coppice.payload.FieldType;
-import dev.coppice.payload.Fields;
-import dev.coppice.payload.Field;
 import static dev.coppice.formats.reader.PointAssertions.assertRejected;
 import static dev.coppice.formats.reader.PointAssertions.parseOptions;
 import static dev.coppice.formats.reader.PointAssertions.read;
@@ -12,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.writer.PartWriter;
 import dev.coppice.formats.writer.PointWriter;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Fields;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -74,14 +74,18 @@ class PayloadFileTest {
     Files.createDirectories(directory.resolve("count=__HIVE_DEFAULT_PARTITION__/tag=007"));
     writeFile("count=7/tag=a%2Fb+c/0.csv", "id,x,y,z,url\n1,1,2,3,a\n2,1,2,3,b\n");
     writeFile("count=7/tag=a%2Fb+c/1.csv", "id,x,y,z,url\n");
-    writeFile("count=__HIVE_DEFAULT_PARTITION__/tag=007/0.jsonl", "{\"id\": 2, \"vector\": [1, 2, 3]}");
+    writeFile(
+        "count=__HIVE_DEFAULT_PARTITION__/tag=007/0.jsonl", "{\"id\": 2, \"vector\": [1, 2, 3]}");
     writeFile("_SUCCESS", "");
-    assertRejected(directory, parseOptions("--payload-columns url,tag"), "'count' would not be stored");
+    assertRejected(
+        directory, parseOptions("--payload-columns url,tag"), "'count' would not be stored");
 
     var options = parseOptions("--payload-columns url,tag,count");
     PointBatch points = PointAssertions.readFrom(directory, options, 1);
     assertThat(points.ids()).containsExactly(2, 2);
-    assertThat(listPayloads(points)).containsExactly("{\"tag\":\"a/b+c\",\"count\":7,\"url\":\"b\"}", "{\"tag\":\"007\",\"count\":null}");
+    assertThat(listPayloads(points))
+        .containsExactly(
+            "{\"tag\":\"a/b+c\",\"count\":7,\"url\":\"b\"}", "{\"tag\":\"007\",\"count\":null}");
     try (PointSource source = PointSource.open(directory, options)) {
       assertThat(source.getSummary().distinctIdCount()).isEqualTo(2);
     }

@@ -1,6 +1,5 @@
 package dev.coppice.formats.writer;
 
-import dev.coppice.payload.Fields;
 import static dev.coppice.formats.reader.PointAssertions.assertRejected;
 import static dev.coppice.formats.reader.PointAssertions.read;
 import static dev.coppice.formats.reader.PointAssertions.readFrom;
@@ -13,6 +12,7 @@ import dev.coppice.client.PointBatch;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.reader.ImportCheckpoint;
+import dev.coppice.payload.Fields;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
