@@ -10,17 +10,45 @@ import java.util.Map;
  * a saturated cell has not admitted on the other cells that they need, and that of the trend.
  */
 final class HiddenDemand {
+  /**
+   * A surge may start a ramp, whose first caches would be late if the planner waited to be sure. It
+   * provides for that with up to this share of the cluster, for all surges together.
+   */
+  private static final double MAX_SPECULATIVE_SHARE = 0.005;
+
+  /** The share of its nodes' cores that a cell needs before its surge counts. */
+  private static final double MIN_SURGE_UTILIZATION = 0.1;
+
   private HiddenDemand() {}
 
   static void addTo(ClusterModel model) {
     addImpliedScans(model);
+    model.sumDemand();
+    model.cells.forEach(cell -> cell.trend.recordScanRate(cell.scanRate, model.nowNanos));
+    double speculativeCores =
+        MAX_SPECULATIVE_SHARE
+            * model.eligibleNodes.stream().mapToDouble(NodeModel::getCores).sum()
+            / Math.max(1, model.cells.stream().filter(cell -> isSurging(model, cell)).count());
     for (GroupModel cell : model.cells) {
-      cell.trend.recordScanRate(cell.scanRate, model.nowNanos);
-      double trendCores =
-          cell.scanRate > 0 ? cell.trend.predictIncrease() * cell.scanCores / cell.scanRate : 0;
-      cell.forecastCores = cell.scanCores + trendCores;
+      double coresPerScan = cell.getPlannedCoresPerScan(model.nowNanos);
+      double trendCores = cell.trend.predictRampIncrease() * coresPerScan;
+      double scanRate = cell.scanRate;
+      if (model.nowNanos - cell.lastCacheReadyNanos < 2 * model.options.retryIntervalNanos()) {
+        // New caches report the clients' backlog at once, while the voters' reports still count it.
+        scanRate = cell.trend.getSustainedRate();
+      } else if (isSurging(model, cell)) {
+        double surgeCores = cell.trend.predictSurgeIncrease() * coresPerScan;
+        trendCores = Math.max(trendCores, Math.min(surgeCores, speculativeCores));
+      }
+      cell.forecastCores = scanRate * coresPerScan + trendCores;
       addToNodes(cell, trendCores);
     }
+  }
+
+  private static boolean isSurging(ClusterModel model, GroupModel cell) {
+    return cell.scanCores > MIN_SURGE_UTILIZATION * cell.servingCores
+        && cell.trend.predictSurgeIncrease() > 0
+        && model.hasShareGrown(cell.scanCores, cell.steadyCores);
   }
 
   private static void addImpliedScans(ClusterModel model) {

@@ -132,6 +132,7 @@ public final class ExportCommand implements Callable<Integer> {
                 client.getCollectionKey(),
                 client.getSettings().dimension(),
                 client.getSettings().shardCount(),
+                client.getFields(),
                 isResumed);
         ProgressBar progress = startProgress(client)) {
       int keptPartCount = client.getSettings().shardCount() - writer.findMissingParts().size();

@@ -4,6 +4,7 @@ import dev.coppice.client.PointBatch;
 import dev.coppice.formats.export.ExportManifest;
 import dev.coppice.formats.export.ExportTrailer;
 import dev.coppice.formats.input.ReadOptions;
+import dev.coppice.payload.Fields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -44,6 +45,11 @@ public final class PartReader implements PointSource {
   @Override
   public SourceSummary getSummary() {
     return new SourceSummary(getRowCount(), "the export", List.of(), false, null);
+  }
+
+  @Override
+  public Fields getFields() {
+    return manifest.parseFields();
   }
 
   @Override

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.SnapshotMetadata;
@@ -102,6 +104,9 @@ public final class CacheManager {
   /** Call it with the facts that have changed the map. */
   public void onMapChanged(List<Fact> facts) {
     for (Fact fact : facts) {
+      if (fact instanceof CollectionRecord collection) {
+        maintainer.checkFields(collection, registry.getCaches());
+      }
       long label =
           switch (fact) {
             case CacheSet cacheSet -> cacheSet.label();
@@ -170,6 +175,8 @@ public final class CacheManager {
     Placement placement = map.getPlacement(label);
     boolean isAssigned =
         LongArrayList.wrap(map.getCacheNodeIds(label)).contains(context.nodeId())
+            // A notice can precede the record of a new collection, which has the dimension.
+            && map.getCollections().findRecord(Ids.getCollectionId(label)) != null
             && !replicas.contains(label)
             && !replicas.isStopping()
             && !map.getRecovery().isRebuilding(label);
