@@ -14,6 +14,7 @@ import java.util.List;
 public final class CellLoad {
   private static final int SAMPLE_CAPACITY = CellSample.MAX_QUERY_COUNT;
   private static final int SAMPLE_INTERVAL = 4;
+  private static final int PRUNED_SCANS_PER_SCAN = 8;
   private static final double MIN_REPORTED_EMPTY_SCAN_RATIO = 0.3;
   private static final double COST_SMOOTHING = 0.05;
   private static final double INITIAL_SCAN_NANOS = 100_000;
@@ -28,6 +29,7 @@ public final class CellLoad {
   private final Deque<QueryBall> querySample = new ArrayDeque<>();
   private double meanScanNanos = INITIAL_SCAN_NANOS;
   private long completedScanCount;
+  private long prunedScanCount;
   private double intervalScanNanos;
   private int intervalScanCount;
   private int unexaminedQueryCount;
@@ -47,18 +49,36 @@ public final class CellLoad {
 
   public void recordCompletedScan(
       double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
-    if (recordScan(scanNanos, query, squaredRadius, isUseful)) {
+    recordCost(scanNanos);
+    if (offerToSample(query, squaredRadius, isUseful)) {
       chargeQuery(query);
     }
   }
 
-  /** Returns whether the sample has grown. */
-  private synchronized boolean recordScan(
-      double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
+  /**
+   * Records a scan that the cell's bounds have answered. Few of them enter the sample, so that they
+   * count in proportion to their cost, and do not start repairs that would save little.
+   */
+  public void recordPrunedScan(double scanNanos, float[] query, double squaredRadius) {
+    if (isPrunedScanSampled(scanNanos) && offerToSample(query, squaredRadius, /* isUseful= */ false)) {
+      chargeQuery(query);
+    }
+  }
+
+  private synchronized boolean isPrunedScanSampled(double scanNanos) {
+    recordCost(scanNanos);
+    return prunedScanCount++ % PRUNED_SCANS_PER_SCAN == 0;
+  }
+
+  private synchronized void recordCost(double scanNanos) {
     meanScanNanos +=
         COST_SMOOTHING * (Math.min(scanNanos, MAX_COST_RATIO * meanScanNanos) - meanScanNanos);
     intervalScanNanos += scanNanos;
     intervalScanCount++;
+  }
+
+  /** Returns whether the sample has grown. */
+  private synchronized boolean offerToSample(float[] query, double squaredRadius, boolean isUseful) {
     int oldSize = querySample.size();
     if ((oldSize < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
         && Double.isFinite(squaredRadius)) {

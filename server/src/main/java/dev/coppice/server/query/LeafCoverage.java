@@ -117,6 +117,24 @@ final class LeafCoverage {
   }
 
   /**
+   * Returns true only if {@link #findNeededCells} would list a cell whose first read is in flight.
+   * It costs far less than that list.
+   */
+  boolean isAwaitingNeededRead(NeighborMerger neighbors) {
+    if (candidatesTreeChangeCount != map.getTreeChangeCount(collectionId)
+        || neighbors.getSquaredRadius() < candidatesSquaredRadius) {
+      return false;
+    }
+    for (CellCandidate candidate : candidates) {
+      CellRead read = reads.get(candidate.label);
+      if (read != null && read.inFlightScanNumber > 0 && read.scanNumber == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Returns the owners of the leaves that still need a read, with their lower bounds, nearest
    * first. It may omit those after the first {@code maxCount}, which bounds the time of a call
    * unless the tree has changed.

@@ -1,5 +1,7 @@
 package dev.coppice.server.query;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.rpc.PeerState;
 import dev.coppice.protocol.rpc.ReplicaSelector;
@@ -39,6 +41,7 @@ final class NodeCover {
     private double waitMicros;
     private double sustainedWaitMicros;
     private boolean isConnected = true;
+    private boolean isOverloaded;
 
     /** The reads that the node could serve and that have no node yet. */
     private int hostedCount;
@@ -60,7 +63,9 @@ final class NodeCover {
   private final LocalScanner localScanner;
   private final boolean mayConnect;
   private final long nowNanos;
-  private final IdentityHashMap<PeerState, Assignment> assignmentsByPeer = new IdentityHashMap<>(8);
+
+  /** The nodes that have been examined, with null for one that cannot be asked. */
+  private final Long2ObjectMap<@Nullable Assignment> hostsByNodeId = new Long2ObjectOpenHashMap<>(8);
 
   final List<Assignment> assignments = new ArrayList<>(4);
 
@@ -100,47 +105,55 @@ final class NodeCover {
 
   private void addHosts(CellRead read, long[] nodeIds, List<Assignment> hosts) {
     for (long nodeId : nodeIds) {
-      PeerState peer = selector.findResponsivePeer(nodeId, nowNanos);
-      boolean isLocal = nodeId == context.nodeId();
-      if (peer == null
-          || read.triedPeers.contains(peer)
-          || !(mayConnect || isLocal || selector.isConnected(peer, nowNanos))) {
+      Assignment host = findHost(nodeId);
+      if (host == null || read.triedPeers.contains(host.peer)) {
         continue;
       }
-      if (isLocal) {
+      if (host.isLocal) {
         read.localReadiness = localScanner.getReadiness(read.label);
         if (read.localReadiness == Readiness.NOT_READY && !read.isRetry) {
           continue;
         }
       }
-      if (!isLocal && peer.isOverloaded(Admission.MAX_QUERY_DELAY_NANOS, nowNanos)) {
+      if (host.isOverloaded) {
         read.hasOverloadedReplica = true;
         continue;
       }
-      Assignment host = assignmentsByPeer.get(peer);
-      if (host == null) {
-        host = createAssignment(peer, isLocal);
-        assignmentsByPeer.put(peer, host);
+      if (host.hostedCount++ == 0) {
+        estimateWaits(host);
       }
-      host.hostedCount++;
       hosts.add(host);
     }
   }
 
-  private Assignment createAssignment(PeerState peer, boolean isLocal) {
-    var host = new Assignment(peer, isLocal);
-    if (isLocal) {
+  private @Nullable Assignment findHost(long nodeId) {
+    Assignment host = hostsByNodeId.get(nodeId);
+    if (host != null || hostsByNodeId.containsKey(nodeId)) {
+      return host;
+    }
+    PeerState peer = selector.findResponsivePeer(nodeId, nowNanos);
+    boolean isLocal = nodeId == context.nodeId();
+    if (peer != null && (mayConnect || isLocal || selector.isConnected(peer, nowNanos))) {
+      host = new Assignment(peer, isLocal);
+      host.isOverloaded = !isLocal && peer.isOverloaded(Admission.MAX_QUERY_DELAY_NANOS, nowNanos);
+    }
+    hostsByNodeId.put(nodeId, host);
+    return host;
+  }
+
+  private void estimateWaits(Assignment host) {
+    PeerState peer = host.peer;
+    if (host.isLocal) {
       peer.recordLoad(context.rpc().getLocalLoad(), nowNanos);
     } else {
       host.isConnected = selector.isConnected(peer, nowNanos);
     }
     // The jitter keeps coordinators with equal, stale loads from choosing the same node.
-    double jitter = isLocal ? 0 : context.scheduler().getRandom().nextDouble(-0.3, 0.3);
+    double jitter = host.isLocal ? 0 : context.scheduler().getRandom().nextDouble(-0.3, 0.3);
     double handshakeMicros = host.isConnected ? 0 : HANDSHAKE_WAIT_MICROS;
     host.waitMicros = peer.estimateWaitMicros(nowNanos) * (1 + jitter) + handshakeMicros;
     host.sustainedWaitMicros =
         peer.estimateSustainedWaitMicros(nowNanos) * (1 + jitter / 3) + handshakeMicros;
-    return host;
   }
 
   private void assignRead(CellRead read, List<Assignment> hosts, double scanMicros) {

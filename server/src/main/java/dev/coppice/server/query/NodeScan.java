@@ -208,7 +208,7 @@ final class NodeScan {
       if (request.getOptions().isProfiled()) {
         addProfile(view.label(), context.nanoTime(), CostClass.PRUNED_SCAN_NANOS, 0, 0);
       }
-      recordLoad(view, CostClass.PRUNED_SCAN_NANOS, squaredRadius, /* isUseful= */ false);
+view.load().recordPrunedScan((double) CostClass.PRUNED_SCAN_NANOS, request.query(), getSampledSquaredRadius(squaredRadius));
       addOutcome(cellIndex, view, cell.isConfirmed, 0, CostClass.PRUNED_SCAN_NANOS);
       if (prunedCount++ == 0) {
         context.scheduler().defer(this::endPrunedCells);
@@ -225,15 +225,9 @@ final class NodeScan {
     finishIfDone();
   }
 
-  void recordLoad(CellView view, long elapsedNanos, double squaredRadius, boolean isUseful) {
-    // No boundary helps the most expensive queries, so they stay out of the cell's sample.
-    boolean isSampled = !CostClass.isMostExpensive(request.costClass());
-    view.load()
-        .recordCompletedScan(
-            (double) elapsedNanos,
-            request.query(),
-            isSampled ? squaredRadius : Double.POSITIVE_INFINITY,
-            isUseful);
+  /** No boundary helps the most expensive queries, so they stay out of the cell's sample. */
+  double getSampledSquaredRadius(double squaredRadius) {
+    return CostClass.isMostExpensive(request.costClass()) ? Double.POSITIVE_INFINITY : squaredRadius;
   }
 
   /** Drops the scans that have not started. There will be no reply. */

@@ -274,6 +274,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (isDone || isWaiting || dispatcher.hasMorePendingRequestsThan(2) || isHomeScanPending()) {
       return;
     }
+    if (coverage.isAwaitingNeededRead(neighbors)) {
+      return;
+    }
     if (hasHomeCellFailed()) {
       finishQuery(Long2DoubleMaps.singleton(homeLabel, 0));
       return;

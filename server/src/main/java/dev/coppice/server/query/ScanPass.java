@@ -135,8 +135,7 @@ final class ScanPass {
             outcome.vectorCount(),
             neighbors.ids().length);
       }
-      nodeScan.recordLoad(
-          view, outcome.elapsedNanos(), neighbors.squaredRadius(), neighbors.ids().length > 0);
+view.load().recordCompletedScan((double) outcome.elapsedNanos(), nodeScan.request.query(), nodeScan.getSampledSquaredRadius(neighbors.squaredRadius()), neighbors.ids().length > 0);
       nodeScan.completeCell(
           scans.get(index).cellIndex(),
           view,
