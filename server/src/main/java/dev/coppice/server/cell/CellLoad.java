@@ -60,7 +60,8 @@ public final class CellLoad {
    * count in proportion to their cost, and do not start repairs that would save little.
    */
   public void recordPrunedScan(double scanNanos, float[] query, double squaredRadius) {
-    if (isPrunedScanSampled(scanNanos) && offerToSample(query, squaredRadius, /* isUseful= */ false)) {
+    if (isPrunedScanSampled(scanNanos)
+        && offerToSample(query, squaredRadius, /* isUseful= */ false)) {
       chargeQuery(query);
     }
   }
@@ -78,7 +79,8 @@ public final class CellLoad {
   }
 
   /** Returns whether the sample has grown. */
-  private synchronized boolean offerToSample(float[] query, double squaredRadius, boolean isUseful) {
+  private synchronized boolean offerToSample(
+      float[] query, double squaredRadius, boolean isUseful) {
     int oldSize = querySample.size();
     if ((oldSize < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
         && Double.isFinite(squaredRadius)) {

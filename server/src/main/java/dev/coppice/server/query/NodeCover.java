@@ -1,14 +1,13 @@
 package dev.coppice.server.query;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.rpc.PeerState;
 import dev.coppice.protocol.rpc.ReplicaSelector;
 import dev.coppice.server.query.LocalScanner.Readiness;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +64,8 @@ final class NodeCover {
   private final long nowNanos;
 
   /** The nodes that have been examined, with null for one that cannot be asked. */
-  private final Long2ObjectMap<@Nullable Assignment> hostsByNodeId = new Long2ObjectOpenHashMap<>(8);
+  private final Long2ObjectMap<@Nullable Assignment> hostsByNodeId =
+      new Long2ObjectOpenHashMap<>(8);
 
   final List<Assignment> assignments = new ArrayList<>(4);
 

@@ -208,7 +208,11 @@ final class NodeScan {
       if (request.getOptions().isProfiled()) {
         addProfile(view.label(), context.nanoTime(), CostClass.PRUNED_SCAN_NANOS, 0, 0);
       }
-view.load().recordPrunedScan((double) CostClass.PRUNED_SCAN_NANOS, request.query(), getSampledSquaredRadius(squaredRadius));
+      view.load()
+          .recordPrunedScan(
+              (double) CostClass.PRUNED_SCAN_NANOS,
+              request.query(),
+              getSampledSquaredRadius(squaredRadius));
       addOutcome(cellIndex, view, cell.isConfirmed, 0, CostClass.PRUNED_SCAN_NANOS);
       if (prunedCount++ == 0) {
         context.scheduler().defer(this::endPrunedCells);
@@ -227,7 +231,9 @@ view.load().recordPrunedScan((double) CostClass.PRUNED_SCAN_NANOS, request.query
 
   /** No boundary helps the most expensive queries, so they stay out of the cell's sample. */
   double getSampledSquaredRadius(double squaredRadius) {
-    return CostClass.isMostExpensive(request.costClass()) ? Double.POSITIVE_INFINITY : squaredRadius;
+    return CostClass.isMostExpensive(request.costClass())
+        ? Double.POSITIVE_INFINITY
+        : squaredRadius;
   }
 
   /** Drops the scans that have not started. There will be no reply. */

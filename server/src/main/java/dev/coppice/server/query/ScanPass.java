@@ -135,7 +135,12 @@ final class ScanPass {
             outcome.vectorCount(),
             neighbors.ids().length);
       }
-view.load().recordCompletedScan((double) outcome.elapsedNanos(), nodeScan.request.query(), nodeScan.getSampledSquaredRadius(neighbors.squaredRadius()), neighbors.ids().length > 0);
+      view.load()
+          .recordCompletedScan(
+              (double) outcome.elapsedNanos(),
+              nodeScan.request.query(),
+              nodeScan.getSampledSquaredRadius(neighbors.squaredRadius()),
+              neighbors.ids().length > 0);
       nodeScan.completeCell(
           scans.get(index).cellIndex(),
           view,
