@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the planner knows about one node. Times are on the clock of {@link ClusterModel}. */
@@ -45,6 +47,7 @@ final class NodeModel {
 
   // Totals for the current round. They count operations in flight as complete.
   final List<GroupModel> votedGroups = new ArrayList<>();
+  final Set<GroupModel> cachedCells = new LinkedHashSet<>();
   double cellWeight;
   int shardCount;
   int cellLeaderCount;
@@ -56,7 +59,7 @@ final class NodeModel {
   /** The cores that the scans and writes offered to the node need, by its last reports. */
   double offeredCores;
 
-  /** {@link #offeredCores} once callers use the read replicas that this round has examined. */
+  /** {@link #offeredCores} once callers use the caches that this round has examined. */
   double plannedCores;
 
   final ConditionTimer overloadTimer = new ConditionTimer();
@@ -78,6 +81,12 @@ final class NodeModel {
 
   double getCores() {
     return load == null ? 1 : load.capacityCores();
+  }
+
+  /** Returns the memory that further caches may take. It is negative if cached cells have grown. */
+  long getFreeCacheBytes() {
+    return (load == null ? 0 : load.maxCacheBytes())
+        - cachedCells.stream().mapToLong(cell -> cell.byteCount).sum();
   }
 
   /** Returns whether the node's replicas can store new entries. */
@@ -111,6 +120,7 @@ final class NodeModel {
 
   void resetTotals() {
     votedGroups.clear();
+    cachedCells.clear();
     cellWeight = 0;
     shardCount = 0;
     cellLeaderCount = 0;
