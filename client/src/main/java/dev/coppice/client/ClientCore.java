@@ -1,5 +1,14 @@
 package dev.coppice.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.client.collection.CatalogSender;
+import dev.coppice.client.collection.CollectionInfo;
+import dev.coppice.client.collection.CollectionRoute;
+import dev.coppice.client.collection.CollectionRouter;
+import dev.coppice.client.collection.Cosine;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
@@ -10,11 +19,15 @@ import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.LookupMessage.GetReply;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
@@ -27,9 +40,12 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,6 +56,13 @@ import org.jspecify.annotations.Nullable;
  * there. An invalid argument throws a {@link CoppiceException}.
  */
 public final class ClientCore {
+  /** Beyond this many names, the clients of those that stand for no collection are dropped. */
+  private static final int MAX_UNUSED_NAME_COUNT = 10_000;
+
+  /** A declaration reads every payload, which can take longer than a search or a write may. */
+  private static final long MIN_CHANGE_TIMEOUT_NANOS =
+      MILLISECONDS.toNanos(Limits.MAX_TIMEOUT_MILLIS) / 2;
+
   private final Scheduler scheduler;
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
@@ -49,16 +72,46 @@ public final class ClientCore {
   private final AdminSender adminSender;
   private final Duration timeout;
 
-  private ClientCore(Rpc rpc, ClusterMap map, List<String> seeds, Duration timeout) {
-    this.scheduler = rpc.getScheduler();
-    this.map = map;
-    this.timeout = timeout;
-    synchronizer = new MapSynchronizer(rpc, map, seeds);
-    synchronizer.followDescendantHistories();
-    caller = new GroupCaller(rpc, map, synchronizer);
+  private final CollectionRouter router;
+  private final Shared shared;
+
+  /** What the clients of all collections have in common. */
+  private record Shared(
+      Rpc rpc,
+      ClusterMap map,
+      MapSynchronizer synchronizer,
+      GroupCaller caller,
+      CatalogSender catalog,
+      Duration timeout,
+      Map<String, ClientCore> coresByName) {}
+
+  private ClientCore(Shared shared, String name, @Nullable CollectionRecord fixedRecord) {
+    this.shared = shared;
+    scheduler = shared.rpc().getScheduler();
+    map = shared.map();
+    timeout = shared.timeout();
+    synchronizer = shared.synchronizer();
+    caller = shared.caller();
+    router = new CollectionRouter(scheduler, map, shared.catalog(), name, fixedRecord);
     searchSender = new SearchSender(scheduler, map, synchronizer, caller);
-    writeSender = new WriteSender(scheduler, map.getSettings().getDefaultCollection(), caller);
-    adminSender = new AdminSender(rpc, map, synchronizer, caller, timeout.toNanos());
+    writeSender = new WriteSender(scheduler, caller);
+    adminSender =
+        new AdminSender(shared.rpc(), map, synchronizer, caller, router, timeout.toNanos());
+  }
+
+  private static ClientCore createDefault(
+      Rpc rpc, ClusterMap map, List<String> seeds, Duration timeout) {
+    var synchronizer = new MapSynchronizer(rpc, map, seeds);
+    synchronizer.followDescendantHistories();
+    var caller = new GroupCaller(rpc, map, synchronizer);
+    caller.setRelayWrapper(WriteRequest.class, RelayedWrite::new);
+    var catalog = new CatalogSender(rpc, map, synchronizer, caller);
+    var shared =
+        new Shared(rpc, map, synchronizer, caller, catalog, timeout, new ConcurrentHashMap<>());
+    CollectionRecord record = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
+    var core = new ClientCore(shared, record.name(), record);
+    shared.coresByName().put(record.name(), core);
+    return core;
   }
 
   /** Fetches the cluster map from one of {@code seeds}. */
@@ -76,7 +129,7 @@ public final class ClientCore {
     var rpc = new Rpc(scheduler, transport, null);
     return new SeedConnector(rpc, seeds, timeout.toNanos(), clusterId)
         .fetchMap()
-        .thenApply(map -> new ClientCore(rpc, checkRelease(map, seeds), seeds, timeout));
+        .thenApply(map -> createDefault(rpc, checkRelease(map, seeds), seeds, timeout));
   }
 
   private static ClusterMap checkRelease(ClusterMap map, List<String> seeds) {
@@ -94,6 +147,56 @@ public final class ClientCore {
 
   public ClusterSettings getSettings() {
     return map.getSettings();
+  }
+
+  /** Returns the client of the collection or alias {@code name}. Thread-safe. */
+  public ClientCore getCollection(String name) {
+    ClientCore core = shared.coresByName().get(name);
+    if (core != null) {
+      return core;
+    }
+    CatalogOperation.checkName(name);
+    if (shared.coresByName().size() >= MAX_UNUSED_NAME_COUNT) {
+      shared.coresByName().values().removeIf(each -> each.router.getLastRecord() == null);
+    }
+    return shared.coresByName().computeIfAbsent(name, _ -> new ClientCore(shared, name, null));
+  }
+
+  /** Yields a client that stays with the collection that the name stands for now. */
+  public CompletableFuture<ClientCore> fixCollection() {
+    return router.isFixed()
+        ? completedFuture(this)
+        : confirmRecord().thenApply(record -> new ClientCore(shared, record.name(), record));
+  }
+
+  /** Thread-safe, as are the methods of the router that say so. */
+  CollectionRouter getRouter() {
+    return router;
+  }
+
+  /** Yields the cached record of the collection, and fetches one only if there is none. */
+  CompletableFuture<CollectionRecord> findRecord() {
+    return router.route(createDeadline(), route -> completedFuture(route.record()));
+  }
+
+  CompletableFuture<CollectionRecord> confirmRecord() {
+    return router.confirmRecord(createDeadline());
+  }
+
+  public CompletableFuture<@Nullable Void> changeCatalog(CatalogOperation operation) {
+    return shared
+        .catalog()
+        .runOperation(
+            operation,
+            scheduler.nanoTime() + Math.max(timeout.toNanos(), MIN_CHANGE_TIMEOUT_NANOS));
+  }
+
+  public CompletableFuture<List<CollectionInfo>> listCollections() {
+    return shared.catalog().listCollections(createDeadline());
+  }
+
+  public CompletableFuture<CollectionInfo> describeCollection() {
+    return shared.catalog().describeCollection(router.getName(), createDeadline());
   }
 
   long getClusterId() {
@@ -129,13 +232,31 @@ public final class ClientCore {
   }
 
   public CompletableFuture<SearchResult> search(Query query) {
-    return startSearch(bindQuery(query), scheduler.nanoTime());
+    long startNanos = scheduler.nanoTime();
+    return router.route(
+        computeDeadline(startNanos, query.timeout()),
+        route -> {
+          BoundQuery bound = BoundQuery.create(query, route);
+          CompletableFuture<SearchResult> search = startSearch(route, bound, startNanos);
+          return route.isCosine() ? search.thenApply(bound::convertResult) : search;
+        });
   }
 
   public CompletableFuture<SearchResult> searchById(
       long id, @Nullable Duration getTimeout, Function<float[], Query> createQuery) {
     long startNanos = scheduler.nanoTime();
-    return fetchVector(id, computeDeadline(startNanos, getTimeout))
+    long deadlineNanos = computeDeadline(startNanos, getTimeout);
+    return router.route(
+        deadlineNanos, route -> startSearchById(route, id, createQuery, startNanos, deadlineNanos));
+  }
+
+  private CompletableFuture<SearchResult> startSearchById(
+      CollectionRoute route,
+      long id,
+      Function<float[], Query> createQuery,
+      long startNanos,
+      long deadlineNanos) {
+    return fetchVector(route, id, deadlineNanos)
         .thenCompose(
             vector -> {
               float[] pointVector =
@@ -143,24 +264,31 @@ public final class ClientCore {
                       () ->
                           new CoppiceException(
                               ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)));
-              BoundQuery query = bindQuery(createQuery.apply(pointVector.clone()));
-              CompletableFuture<SearchResult> search = startSearch(query, startNanos);
-              return Arrays.equals(query.query().vector(), pointVector)
-                  ? search.thenApply(
-                      result -> QueryPoint.includeInResult(id, Payloads.NONE, query, result))
-                  : search;
+              Query query = createQuery.apply(pointVector.clone());
+              // Routing again confirms the fields, and notices a switch since the get.
+              return router.route(
+                  computeDeadline(startNanos, query.timeout()),
+                  current -> {
+                    if (current.getSpec().id() != route.getSpec().id()) {
+                      return failedFuture(
+                          Replies.toError(new CollectionChanged(route.record())).toException());
+                    }
+                    BoundQuery bound = BoundQuery.create(query, current);
+                    return startSearch(current, bound, startNanos)
+                        .thenApply(
+                            result ->
+                                bound.convertResult(
+                                    Arrays.equals(query.vector(), pointVector)
+                                        ? QueryPoint.includeInResult(
+                                            id, Payloads.NONE, bound, result)
+                                        : result));
+                  });
             });
   }
 
-  private BoundQuery bindQuery(Query query) {
-    Limits.checkSearch(query.vector(), query.k(), getSettings().dimension());
-    Limits.checkMaxDistance(query.maxDistance());
-    CollectionRecord collection = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
-    return BoundQuery.create(query, collection.spec().id(), collection.fields().declared());
-  }
-
-  private CompletableFuture<SearchResult> startSearch(BoundQuery query, long startNanos) {
-    return searchSender.search(query, computeDeadline(startNanos, query.query().timeout()));
+  private CompletableFuture<SearchResult> startSearch(
+      CollectionRoute route, BoundQuery query, long startNanos) {
+    return searchSender.search(route, query, computeDeadline(startNanos, query.query().timeout()));
   }
 
   Duration getTimeout() {
@@ -186,9 +314,22 @@ public final class ClientCore {
   /** The payloads must be normalized. */
   public CompletableFuture<@Nullable Void> upsert(
       PointBatch points, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
-    Limits.checkPoints(points.ids(), points.vectors(), getSettings().dimension());
     Limits.checkPayloadSizes(points.ids(), points.vectors(), points.payloads());
-    return writeSender.write(points, null, identity, writeCaller, createDeadline());
+    return routeWrite(
+        points.ids(),
+        writeCaller,
+        (route, deadlineNanos) -> {
+          Limits.checkPoints(points.ids(), points.vectors(), route.getSpec().dimension());
+          PointBatch stored =
+              route.isCosine()
+                  ? new PointBatch(
+                      points.ids(),
+                      Cosine.normalizePoints(
+                          points.ids(), points.vectors(), route.getSpec().dimension()),
+                      points.payloads())
+                  : points;
+          return writeSender.write(route, stored, null, identity, writeCaller, deadlineNanos);
+        });
   }
 
   /**
@@ -206,12 +347,17 @@ public final class ClientCore {
       throw Limits.createInvalidArgument(
           "a payload update needs one payload per id, and no vectors");
     }
-    return writeSender.write(
-        updates,
-        new WriteSender.Conditional(null, missingIds),
-        identity,
+    return routeWrite(
+        updates.ids(),
         writeCaller,
-        createDeadline());
+        (route, deadlineNanos) ->
+            writeSender.write(
+                route,
+                updates,
+                new WriteSender.Conditional(null, missingIds),
+                identity,
+                writeCaller,
+                deadlineNanos));
   }
 
   public CompletableFuture<@Nullable Void> delete(long[] ids, @Nullable WriteIdentity identity) {
@@ -221,8 +367,25 @@ public final class ClientCore {
   public CompletableFuture<@Nullable Void> delete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPointCount(ids.length);
-    return writeSender.write(
-        PointBatch.createDelete(ids), null, identity, writeCaller, createDeadline());
+    return routeWrite(
+        ids,
+        writeCaller,
+        (route, deadlineNanos) ->
+            writeSender.write(
+                route, PointBatch.createDelete(ids), null, identity, writeCaller, deadlineNanos));
+  }
+
+  /** A write keeps its position among this client's writes while it is routed again. */
+  private CompletableFuture<@Nullable Void> routeWrite(
+      long[] ids,
+      WriteCaller writeCaller,
+      BiFunction<CollectionRoute, Long, CompletableFuture<@Nullable Void>> attempt) {
+    long deadlineNanos = createDeadline();
+    Supplier<CompletableFuture<@Nullable Void>> start =
+        () ->
+            router.<@Nullable Void>route(
+                deadlineNanos, route -> attempt.apply(route, deadlineNanos));
+    return router.isFixed() ? start.get() : runDividedWrite(ids, writeCaller, start);
   }
 
   /** Runs {@code sendParts}, whose writes for {@code writeCaller} all count as starting now. */
@@ -232,17 +395,19 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Optional<float[]>> get(long id) {
-    return fetchVector(id, createDeadline());
+    long deadlineNanos = createDeadline();
+    return router.route(deadlineNanos, route -> fetchVector(route, id, deadlineNanos));
   }
 
-  private CompletableFuture<Optional<float[]>> fetchVector(long id, long deadlineNanos) {
+  private CompletableFuture<Optional<float[]>> fetchVector(
+      CollectionRoute route, long id, long deadlineNanos) {
     var future = new CompletableFuture<Optional<float[]>>();
-    long groupId = Ids.getShardGroupId(Ids.findShardIndex(id, getSettings().shardCount()));
+    long groupId = Ids.getShardGroupId(route.getSpec().findShardIndex(id));
     caller.callReplica(
         groupId,
         /* costClass= */ 0,
         ReadTarget.REPLICA,
-        (_, _, _, _) -> new GetRequest(id),
+        (_, _, _, _) -> route.wrap(new GetRequest(id)),
         deadlineNanos,
         outcome ->
             Replies.complete(

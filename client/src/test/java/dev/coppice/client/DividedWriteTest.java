@@ -61,7 +61,8 @@ class DividedWriteTest {
                           batch.ids(),
                           new long[0],
                           /* isStale= */ false,
-                          /* hasShardReply= */ true));
+                          /* hasShardReply= */ true,
+                          /* mayHaveEffect= */ true));
             });
     var failure = (WriteException) write.start().exceptionNow();
     assertThat(requests.getLast()).endsWith(149_999);
@@ -90,7 +91,8 @@ class DividedWriteTest {
                 new long[] {7},
                 new long[0],
                 /* isStale= */ false,
-                /* hasShardReply= */ true));
+                /* hasShardReply= */ true,
+                /* mayHaveEffect= */ true));
     assertThat(result).isNotDone();
     replies.getLast().complete(null);
 

@@ -8,9 +8,13 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import dev.coppice.protocol.runtime.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The endpoints. Each path has one method; {@code HEAD} is accepted wherever {@code GET} is. */
+/**
+ * The endpoints. {@code HEAD} is accepted wherever {@code GET} is. Those under {@code /v1/points}
+ * and {@code /v1/search} also exist under each collection; see {@link RequestTarget}.
+ */
 public enum Route {
   SEARCH(POST, "/v1/search", Role.READ_ONLY),
   SEARCH_BATCH(POST, "/v1/search/batch", Role.READ_ONLY),
@@ -19,6 +23,13 @@ public enum Route {
   UPSERT_BY_PUT(PUT, "/v1/points", Role.READ_WRITE),
   DELETE(POST, "/v1/points/delete", Role.READ_WRITE),
   GET_POINT(GET, "/v1/points/{id}", Role.READ_ONLY),
+  LIST_COLLECTIONS(GET, "/v1/collections", Role.READ_ONLY),
+  GET_COLLECTION(GET, Route.COLLECTION_PATH, Role.READ_ONLY),
+  CREATE_COLLECTION(PUT, Route.COLLECTION_PATH, Role.READ_WRITE),
+  DELETE_COLLECTION(HttpMethod.DELETE, Route.COLLECTION_PATH, Role.READ_WRITE),
+  DECLARE_FIELD(PUT, Route.COLLECTION_PATH + "/fields/{key}", Role.READ_WRITE),
+  SET_ALIAS(PUT, "/v1/aliases/{alias}", Role.READ_WRITE),
+  DELETE_ALIAS(HttpMethod.DELETE, "/v1/aliases/{alias}", Role.READ_WRITE),
   CLUSTER(GET, "/v1/cluster", Role.READ_ONLY),
   CLUSTER_SUMMARY(GET, "/v1/cluster/summary", Role.READ_ONLY),
   METRICS(GET, "/metrics", Role.READ_ONLY),
@@ -28,6 +39,9 @@ public enum Route {
   CLUSTER_READINESS(GET, "/readyz/cluster", null),
   DASHBOARD(GET, "/", null),
   DASHBOARD_ASSET(GET, "/dashboard/{name}", null);
+
+  /** {@link RequestTarget} replaces the name in a path by this placeholder. */
+  public static final String COLLECTION_PATH = "/v1/collections/{name}";
 
   private static final List<Route> ROUTES = List.of(values());
 
@@ -43,18 +57,38 @@ public enum Route {
     this.methodName = method.name();
     this.pathTemplate = pathTemplate;
     this.requiredRole = requiredRole;
-    int parameterIndex = pathTemplate.indexOf('{');
+    int parameterIndex =
+        pathTemplate.indexOf(
+            '{', pathTemplate.startsWith(COLLECTION_PATH) ? COLLECTION_PATH.length() : 0);
     pathPrefix = parameterIndex < 0 ? pathTemplate : pathTemplate.substring(0, parameterIndex);
   }
 
-  /** Returns the first route that matches {@code path}, or null. */
-  static @Nullable Route findRoute(String path) {
+  /** Returns the route of {@code path} and {@code method}, or else any of the path, or null. */
+  static @Nullable Route findRoute(String path, HttpMethod method) {
+    Route first = null;
     for (Route route : ROUTES) {
-      if (route.matchesPath(path)) {
-        return route;
+      if (route.matchesPath(path)
+          && (first == null || route.pathTemplate.equals(first.pathTemplate))) {
+        if (route.acceptsMethod(method)) {
+          return route;
+        }
+        first = route;
       }
     }
-    return null;
+    return first;
+  }
+
+  /** Returns whether {@code path} addresses the points of a collection. */
+  public static boolean isDataPath(String path) {
+    return path.startsWith("/v1/points") || path.startsWith("/v1/search");
+  }
+
+  /** Returns the methods of this route's path, as the header {@code Allow} lists them. */
+  public String getAllowedMethods() {
+    return ROUTES.stream()
+        .filter(route -> route.pathTemplate.equals(pathTemplate))
+        .map(Route::getMethodName)
+        .collect(Collectors.joining(", "));
   }
 
   public String getMethodName() {
@@ -75,11 +109,11 @@ public enum Route {
   }
 
   public boolean isDataRequest() {
-    return hasBody() || this == GET_POINT;
+    return isDataPath(pathTemplate);
   }
 
   boolean isWrite() {
-    return requiredRole == Role.READ_WRITE;
+    return requiredRole == Role.READ_WRITE && isDataRequest();
   }
 
   public boolean acceptsMethod(HttpMethod method) {

@@ -4,6 +4,7 @@ import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.Extensible;
+import dev.coppice.protocol.message.RoutedMessage;
 import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.raft.ProbeAnswer;
 import dev.coppice.server.message.ReplicationMessage.BatchStamp;
@@ -94,4 +95,9 @@ public sealed interface ScanMessage extends NodeMessage {
   /** One answer for each label of a {@link ReadProbe}, in the same order. */
   @Added
   record ReadProbeReply(List<ProbeAnswer> answers, BatchStamp stamp) implements ScanMessage {}
+
+  /** A scan for a query that has named its collection; see {@link RoutedMessage}. */
+  @Added
+  record RoutedScan(int collectionId, long routeVersion, ScanRequest request)
+      implements ScanMessage, RoutedMessage {}
 }
