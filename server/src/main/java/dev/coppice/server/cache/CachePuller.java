@@ -1,5 +1,8 @@
 package dev.coppice.server.cache;
 
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.message.Message;
@@ -39,13 +42,15 @@ final class CachePuller {
   /** A source that has refused a pull gets no other for this long. */
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Each further hedge waits this much longer, since a slow cell delays all of its sources. */
-  private static final int HEDGE_DELAY_FACTOR = 3;
+  
 
   /** A read, and the number of the first pull that can confirm it. */
   private record Waiter(long minPullNumber, Consumer<Boolean> onDone) {}
 
-  private final CacheManager manager;
+  /** {@code childCount} is the number of children whose pulls wait for this one. */
+private record SentPull(CachePull message, long nodeId, long number, long sendNanos, int childCount) {}
+
+private final CacheManager manager;
   private final NodeContext context;
   private final CellCache cache;
   private final HedgePolicy hedgePolicy;
@@ -60,7 +65,8 @@ final class CachePuller {
   private final LongSet truncatedNodeIds = new LongOpenHashSet();
 
   private CacheTopology topology;
-  private LongList sourceNodeIds;
+  private LongList parentNodeIds;
+private LongList fallbackNodeIds;
   private long leaderNodeId;
   private long lastPullNumber;
   private int openPullCount;
@@ -68,13 +74,22 @@ final class CachePuller {
   /** When the latest pull is overdue; 0 once it has ended. */
   private long hedgeNanos;
 
-  /** The pulls that have been overdue since the last useful reply. */
-  private int hedgeCount;
+  /** The source of the latest pull. */
+private @Nullable PeerState latestPeer;
 
   /** When the next pull is due, if no read needs it earlier. */
   private long idlePullNanos;
 
-  private long lastConfirmedNanos;
+  /** The pulls of children that have arrived since the latest pull was sent. */
+private int waitingChildCount;
+
+/** The children that the latest reply has released, and that have not pulled again. */
+private int returningChildCount;
+
+/** Until then the next pull waits for those children, which would otherwise just miss it. */
+private long returnDeadlineNanos;
+
+private long lastConfirmedNanos;
   private boolean isCaughtUp;
   private boolean isAdvanceScheduled;
 
@@ -83,7 +98,8 @@ final class CachePuller {
     this.cache = cache;
     this.topology = topology;
     context = manager.context;
-    sourceNodeIds = topology.listPullSources(0);
+    parentNodeIds = topology.listParents(0);
+fallbackNodeIds = topology.listFallbacks(0);
     hedgePolicy = new HedgePolicy(context.rpc());
     timer = new DeadlineTimer(context.scheduler(), this::scheduleAdvance);
     historyId = context.map().getHistory().getId();
@@ -96,7 +112,8 @@ final class CachePuller {
 
   void setTopology(CacheTopology newTopology) {
     topology = newTopology;
-    sourceNodeIds = topology.listPullSources(leaderNodeId);
+    parentNodeIds = topology.listParents(leaderNodeId);
+fallbackNodeIds = topology.listFallbacks(leaderNodeId);
   }
 
   long getLeaderNodeId() {
@@ -118,7 +135,13 @@ final class CachePuller {
     }
   }
 
-  void failReads() {
+  /** Call it when a child's pull arrives. */
+void recordChildPull() {
+ waitingChildCount++;
+ returningChildCount = Math.max(0, returningChildCount - 1);
+}
+
+void failReads() {
     while (!waiters.isEmpty()) {
       waiters.remove().onDone().accept(false);
     }
@@ -142,7 +165,7 @@ final class CachePuller {
       setCaughtUp(false);
       failReads();
     }
-    long dueNanos = hedgeNanos != 0 ? hedgeNanos : waiters.isEmpty() ? idlePullNanos : 0;
+    long dueNanos = getDueNanos();
     if (nowNanos < dueNanos) {
       timer.setDeadline(Math.min(dueNanos, nowNanos + IDLE_INTERVAL_NANOS));
     } else if (trySendPull(nowNanos)) {
@@ -154,83 +177,95 @@ final class CachePuller {
     }
   }
 
-  private boolean trySendPull(long nowNanos) {
+  private long getDueNanos() {
+ if (hedgeNanos != 0) { return hedgeNanos; }
+ if (waiters.isEmpty()) { return idlePullNanos; }
+ return returningChildCount > 0 ? returnDeadlineNanos : 0;
+}
+
+/** A source that is merely slow gets few hedges, because they send the entries twice. */
+private boolean mayPull(long nowNanos) {
+ return hedgeNanos == 0 || hedgePolicy.tryAcquireToken() || hedgePolicy.isStopped(requireNonNull(latestPeer), nowNanos);
+}
+
+/** No hedge goes to a fallback, or all caches of a slow cell would turn to its voters. */
+private boolean trySendPull(long nowNanos) {
+ return trySendPull(parentNodeIds, nowNanos) || (openPullCount == 0 && trySendPull(fallbackNodeIds, nowNanos));
+}
+
+private boolean trySendPull(LongList sourceNodeIds, long nowNanos) {
     for (int index = 0; index < sourceNodeIds.size(); index++) {
       long nodeId = sourceNodeIds.getLong(index);
       PeerState peer =
           availableNanosByNodeId.get(nodeId) > nowNanos || truncatedNodeIds.contains(nodeId)
               ? null
               : context.caller().getSelector().findResponsivePeer(nodeId, nowNanos);
-      if (peer != null) {
-        sendPull(nodeId, peer.getAddress(), nowNanos);
+      if (peer != null && mayPull(nowNanos)) { sendPull(nodeId, peer, nowNanos);
         return true;
       }
     }
     return false;
   }
 
-  private void sendPull(long nodeId, String address, long nowNanos) {
+  private void sendPull(long nodeId, PeerState peer, long nowNanos) {
+latestPeer = peer;
     if (hedgeNanos != 0) {
-      hedgeCount++;
+      
       context.counters().increment(Counter.CACHE_PULLS_HEDGED);
     }
     context.counters().increment(Counter.CACHE_PULLS);
     long pullNumber = ++lastPullNumber;
+int childCount = waitingChildCount;
+waitingChildCount = 0;
     openPullCount++;
     availableNanosByNodeId.put(nodeId, Long.MAX_VALUE);
-    hedgeNanos =
-        nowNanos
-            + (long)
-                Math.min(
-                    hedgePolicy.getDelayNanos() * Math.pow(HEDGE_DELAY_FACTOR, hedgeCount),
-                    READ_TIMEOUT_NANOS / 2.0);
+    hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
     var pull =
         new CachePull(
             cache.getGroupId(),
             cache.getAppliedIndex(),
             cache.getAppliedTerm(),
-            topology.getDepth());
+            topology.getDepth(), /* allowsLeader= */ nodeId == leaderNodeId);
     context
         .rpc()
         .call(
-            address,
-            pull,
+            peer.getAddress(), pull,
             PULL_TIMEOUT_NANOS,
-            reply -> handleReply(nodeId, pullNumber, pull, nowNanos, reply));
+            reply -> handleReply(new SentPull(pull, nodeId, pullNumber, nowNanos, childCount), reply));
   }
 
-  private void handleReply(
-      long nodeId, long pullNumber, CachePull pull, long sendNanos, Message reply) {
+  private void handleReply(SentPull pull, Message reply) {
+long nodeId = pull.nodeId();
     long nowNanos = context.nanoTime();
     openPullCount--;
     availableNanosByNodeId.remove(nodeId);
-    if (pullNumber == lastPullNumber) {
+    if (pull.number() == lastPullNumber) {
       hedgeNanos = 0;
     }
     scheduleAdvance();
     if (cache.isClosed()) {
       return;
     }
-    if (!(reply instanceof CachePullReply pulled)) {
+    if (reply instanceof RedirectReply redirect && redirect.leaderNodeId() == nodeId && !pull.message().allowsLeader()) {
+ setLeader(nodeId);
+} else if (!(reply instanceof CachePullReply pulled)) {
       availableNanosByNodeId.put(nodeId, nowNanos + BACKOFF_NANOS);
     } else if (pulled.status() == PullStatus.DIVERGED
         || context.map().getHistory().getId() != historyId) {
       cache.close();
     } else if (pulled.status() != PullStatus.TRUNCATED) {
-      hedgePolicy.recordAnswer(nowNanos - sendNanos);
-      applyReply(pulled, pullNumber, nowNanos);
-    } else if (pull.appliedIndex() == cache.getAppliedIndex()) {
+      applyReply(pull, pulled, nowNanos);
+    } else if (pull.message().appliedIndex() == cache.getAppliedIndex()) {
       truncatedNodeIds.add(nodeId);
     }
   }
 
-  private void applyReply(CachePullReply reply, long pullNumber, long nowNanos) {
+  private void applyReply(SentPull pull, CachePullReply reply, long nowNanos) {
+long elapsedNanos = nowNanos - pull.sendNanos();
+hedgePolicy.recordAnswer(elapsedNanos);
     hedgeNanos = 0;
-    hedgeCount = 0;
-    if (reply.leaderNodeId() != leaderNodeId) {
-      leaderNodeId = reply.leaderNodeId();
-      setTopology(topology);
-    }
+    
+    setLeader(reply.leaderNodeId());
     if (!reply.entries().isEmpty()) {
       truncatedNodeIds.clear();
       cache.applyEntries(reply.entries());
@@ -240,15 +275,22 @@ final class CachePuller {
     } else if (!cache.isClosed()) {
       idlePullNanos = nowNanos + IDLE_INTERVAL_NANOS;
       lastConfirmedNanos = nowNanos;
-      setCaughtUp(true);
-      while (!waiters.isEmpty() && waiters.element().minPullNumber() <= pullNumber) {
+      // A pull takes at least two round trips, and a child needs one to return.
+returningChildCount = pull.childCount();
+returnDeadlineNanos = nowNanos + Math.min(elapsedNanos, hedgePolicy.getDelayNanos()) / 2;
+setCaughtUp(true);
+      while (!waiters.isEmpty() && waiters.element().minPullNumber() <= pull.number()) {
         context.counters().increment(Counter.CACHE_READS);
         waiters.remove().onDone().accept(true);
       }
     }
   }
 
-  private void setCaughtUp(boolean newIsCaughtUp) {
+  private void setLeader(long nodeId) {
+ if (nodeId != leaderNodeId) { leaderNodeId = nodeId; setTopology(topology); }
+}
+
+private void setCaughtUp(boolean newIsCaughtUp) {
     if (isCaughtUp != newIsCaughtUp) {
       isCaughtUp = newIsCaughtUp;
       manager.onReadinessChanged(cache);

@@ -1,5 +1,6 @@
 package dev.coppice.server.cache;
 
+import java.util.Collections;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -56,14 +57,11 @@ record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fa
     return depth == 1 ? 0 : fanOut * (FOLLOWER_COUNT + getLevelStart(depth - 1));
   }
 
-  /**
-   * Returns the nodes to pull from, best first: caches of the level above, the followers, and the
-   * leader, which also sends every write to the followers.
-   */
-  LongList listPullSources(long leaderNodeId) {
-    var sources = new LongArrayList();
+  /** Returns the nodes that this cache normally pulls from, best first. */
+LongList listParents(long leaderNodeId) {
+var sources = new LongArrayList();
     int depth = getDepth();
-    if (depth > 1) {
+    if (depth == 1) { return listFollowers(leaderNodeId); }
       int levelStart = getLevelStart(depth - 1);
       int levelSize = getLevelStart(depth) - levelStart;
       // The step differs between siblings, so that those of a silent relay take different ones.
@@ -71,16 +69,21 @@ record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fa
       for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, levelSize); count++) {
         sources.add(cacheNodeIds[levelStart + (index + count * step) % levelSize]);
       }
-    }
-    long[] followers = Arrays.stream(voterNodeIds).filter(id -> id != leaderNodeId).toArray();
-    for (int count = 0; count < followers.length; count++) {
-      sources.add(followers[(index + count) % followers.length]);
-    }
-    if (followers.length < voterNodeIds.length) {
-      sources.add(leaderNodeId);
-    }
-    return sources;
-  }
+return sources;
+}
+
+/** Returns the sources for when no parent answers. The leader is last, since it sends each write twice. */
+LongList listFallbacks(long leaderNodeId) {
+ LongList sources = getDepth() == 1 ? new LongArrayList() : listFollowers(leaderNodeId);
+ if (LongArrayList.wrap(voterNodeIds).contains(leaderNodeId)) { sources.add(leaderNodeId); }
+ return sources;
+}
+
+private LongList listFollowers(long leaderNodeId) {
+ var followers = LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id != leaderNodeId));
+ Collections.rotate(followers, index);
+ return followers;
+}
 
   /**
    * Returns this cache's nearest ancestors in the {@link SnapshotTree} that the order of the set

@@ -44,8 +44,7 @@ final class PullServer {
 
   void handlePull(CachePull pull, Request request) {
     GroupCopy copy = replicas.getServingCopy(pull.label());
-    if (copy == null
-        || (copy instanceof CellCache relay
+    if (copy == null || (!pull.allowsLeader() && copy instanceof Replica replica && replica.getRaft().isLeader()) || (copy instanceof CellCache relay
             && relay.getPuller().getTopology().getDepth() >= pull.depth())) {
       request.reply(replicas.createRedirect(pull.label()));
       return;
@@ -53,7 +52,8 @@ final class PullServer {
     // A voter whose map lacks the cache set keeps its entries from the first pull on.
     replicas.getCacheRegistry().openBuffer(copy);
     var pending = new PendingPull(copy, pull, request);
-    if (copy instanceof CellCache) {
+    if (copy instanceof CellCache relay) {
+relay.getPuller().recordChildPull();
       context.counters().increment(Counter.CACHE_RELAYED_PULLS);
       confirmer.addRead(pull.label(), pending);
       return;
@@ -90,7 +90,7 @@ final class PullServer {
         || buffer.findTerm(pull.appliedIndex()) != pull.appliedTerm()) {
       return new CachePullReply(PullStatus.DIVERGED, List.of(), leaderNodeId);
     }
-    List<Entry> entries = buffer.getEntries(pull.appliedIndex(), context.tuning().chunkBytes());
+    List<Entry> entries = buffer.getEntries(pull.appliedIndex(), context.tuning().raft().maxAppendBytes());
     for (Entry entry : entries) {
       context.counters().add(Counter.CACHE_SENT_BYTES, entry.command().length);
     }
