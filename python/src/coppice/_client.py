@@ -1,5 +1,6 @@
 """The public client."""
 
+import copy
 import json
 import math
 import numbers
@@ -8,18 +9,21 @@ import re
 import threading
 import time
 import weakref
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, overload
 
 import numpy as np
 import urllib3
 from numpy.typing import ArrayLike, NDArray
 
-from coppice import _binary, _searcher
-from coppice._arguments import MAX_ID, convert_ids, convert_integer, convert_vectors
+from coppice import _binary, _collections, _lookups, _searcher
+from coppice._arguments import MAX_DIMENSION, MAX_ID, convert_ids, convert_integer, convert_vectors, parse_ids
+from coppice._collections import CollectionInfo
 from coppice._errors import InvalidArgumentError, NotFoundError
+from coppice._lookups import Points
+from coppice._payloads import Payloads, encode_payloads, measure_payloads, merge_repeated_ids
 from coppice._process_local import ProcessLocal
 from coppice._results import SearchResult, stack_results
 from coppice._seeds import find_cluster_id
@@ -40,6 +44,8 @@ _DISCOVERY_TIMEOUT_S = 1.0
 
 class Client:
     """A connection to a Coppice cluster. It may be shared by threads and inherited by `fork`.
+
+    It addresses the collection `default`. `get_collection` returns a client of another one.
 
     Args:
         urls: The HTTP address of one node, or of several. One reachable node is enough.
@@ -86,11 +92,15 @@ class Client:
         self._discovered_urls: list[str] = []
         self._discovery_time = time.monotonic()
         self._cluster_id = cluster_id
+        self._collection_name = _collections.DEFAULT_NAME
+        # The client that owns the connections, if `get_collection` has made this one.
+        self._owner: Client | None = None
         # With an ancestor's client ids, a process's writes would be discarded as duplicates.
         self._process_state: ProcessLocal[tuple[Transport, Writer]] = ProcessLocal()
         if cluster_id is None and len(self._seed_urls) > 1:
             self._transport.cluster_id = find_cluster_id(self._transport, self._seed_urls)
-        self._dimension: int = self.get_cluster()["settings"]["dimension"]
+        # None for a name, which can come to stand for a collection of another dimension.
+        self._dimension: int | None = self.get_cluster()["settings"]["dimension"]
         self._cluster_id = self._transport.cluster_id
 
     def __enter__(self) -> "Client":
@@ -102,7 +112,7 @@ class Client:
     @property
     def dimension(self) -> int:
         """The number of components of every vector."""
-        return self._dimension
+        return self._dimension or self.describe_collection().dimension
 
     @property
     def cluster_id(self) -> str | None:
@@ -113,7 +123,7 @@ class Client:
         """Closes the idle connections."""
         self._transport.close()
 
-    def upsert(self, ids: ArrayLike, vectors: ArrayLike) -> None:
+    def upsert(self, ids: ArrayLike, vectors: ArrayLike, payloads: Payloads = None) -> None:
         """Inserts or replaces points, and returns when all are durable.
 
         All arguments are checked before anything is sent. If an id repeats, its last row wins.
@@ -121,6 +131,9 @@ class Client:
         Args:
             ids: One id or a sequence of ids, from 0 to 2**64 - 1.
             vectors: One vector or a matrix with one row per id. It is converted to float32.
+                A list column of pandas or Arrow works too.
+            payloads: One mapping or None per id, or a pandas or Arrow table whose columns become the keys.
+                Each replaces the point's whole payload.
 
         Raises:
             WriteError: Some ids are not acknowledged. Repeating the call is safe.
@@ -130,18 +143,60 @@ class Client:
         if len(id_array) != len(matrix):
             raise InvalidArgumentError(f"ids has {len(id_array)} elements, but vectors has {len(matrix)} rows")
 
+        texts = None if payloads is None else encode_payloads(payloads, len(id_array))
+
         def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
-            return _binary.encode_upsert(id_array[rows], matrix[rows], client_id, sequence)
+            batch_texts = None if texts is None else [texts[row] for row in rows.tolist()]
+            return _binary.encode_upsert(id_array[rows], matrix[rows], client_id, sequence, batch_texts)
 
-        batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // self._dimension)
-        self._writer.write(Write("/v1/points/upsert", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch))
+        batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // matrix.shape[1])
+        sizes = None if texts is None else measure_payloads(texts)
+        self._writer.write(Write("/v1/points/upsert", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch, sizes))
 
-    def delete(self, ids: ArrayLike | Set[int]) -> None:
-        """Deletes one id, or a sequence or set of ids. Deleting an absent id succeeds.
+    def update_payloads(self, ids: ArrayLike, payloads: Payloads) -> NDArray[np.uint64]:
+        """Merges top-level keys, also those set to None, into the payloads of points. Returns the absent ids.
+
+        Each id changes atomically, and keeps its vector. `payloads` has the same forms as in `upsert`.
 
         Raises:
             WriteError: Some ids are not acknowledged. Repeating the call is safe.
         """
+        id_array = convert_ids(ids)
+        texts = merge_repeated_ids(id_array, encode_payloads(payloads, len(id_array)))
+
+        def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
+            points = b",".join(b'{"id":%d,"payload":%b}' % (id_array[row], texts[row]) for row in rows.tolist())
+            return b'{"points":[%b],"client_id":"%b","sequence":%d}' % (points, client_id.encode(), sequence)
+
+        missing_ids: list[str] = []
+        sizes = measure_payloads(texts)
+        self._writer.write(
+            Write(
+                "/v1/points/payload", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch, sizes, missing_ids
+            )
+        )
+        return np.unique(parse_ids(missing_ids))
+
+    @overload
+    def delete(self, ids: ArrayLike | Set[int]) -> None: ...
+
+    @overload
+    def delete(self, *, filter: Mapping[str, Any]) -> int: ...
+
+    def delete(self, ids: ArrayLike | Set[int] | None = None, *, filter: Mapping[str, Any] | None = None) -> int | None:
+        """Deletes one id, a sequence or set of ids, or the points that match `filter`. An absent id is no error.
+
+        With a filter it returns the number of deleted points, which is too low if a response was lost.
+        No write that starts after the call has ended is deleted.
+
+        Raises:
+            WriteError: Some ids are not acknowledged. Repeating the call is safe.
+            CoppiceError: Points may still match the filter. Repeating the call is safe.
+        """
+        if (ids is None) == (filter is None):
+            raise InvalidArgumentError("delete needs exactly one of ids and filter")
+        if ids is None:
+            return _lookups.delete_points(self._transport, {"filter": filter})
         id_array = convert_ids(list(ids) if isinstance(ids, Set) else ids)
 
         def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
@@ -149,15 +204,57 @@ class Client:
             return json.dumps(fields).encode()
 
         self._writer.write(Write("/v1/points/delete", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch))
+        return None
 
     def get(self, point_id: int | np.integer[Any]) -> NDArray[np.float32] | None:
         """Returns the vector of a point, or None if the id is absent."""
         path = f"/v1/points/{convert_integer('point_id', point_id, 0, MAX_ID)}"
         try:
             fields = self._transport.read_json("GET", path, lambda _: b"")
-        except NotFoundError:
-            return None
+        except NotFoundError as error:
+            if error.message.startswith("no point "):
+                return None
+            raise
         return np.array(fields["vector"], dtype=np.float32)
+
+    def get_points(
+        self, ids: ArrayLike, *, with_vector: bool = True, with_payload: bool | Sequence[str] = True
+    ) -> Points:
+        """Returns the points that exist, in the order of `ids`, and the other ids as `missing_ids`.
+
+        Args:
+            with_payload: Whether to return the payloads, or the keys to return.
+        """
+        return _lookups.get_points(
+            self._transport, convert_ids(ids), _lookups.create_projection(with_vector, with_payload)
+        )
+
+    def count_points(self, filter: Mapping[str, Any] | None = None) -> int:
+        """Returns the exact number of points, or of those that match `filter`."""
+        return _lookups.count_points(self._transport, {"filter": filter})
+
+    def scroll_points(
+        self,
+        filter: Mapping[str, Any] | None = None,
+        *,
+        limit: int = 100,
+        cursor: str | None = None,
+        with_vector: bool = True,
+        with_payload: bool | Sequence[str] = True,
+    ) -> Points:
+        """Returns one page of the points that match `filter`, in the order of their ids.
+
+        Args:
+            limit: At most 10,000. A page also ends at 16 MiB.
+            cursor: The `next_cursor` of the previous page.
+        """
+        fields = {
+            "filter": filter,
+            "limit": convert_integer("limit", limit, 1, _lookups.MAX_SCROLL_LIMIT),
+            "cursor": cursor,
+            **_lookups.create_projection(with_vector, with_payload),
+        }
+        return _lookups.read_points(self._transport, "/v1/points/scroll", fields)
 
     def search(
         self, queries: ArrayLike, k: int = 20, *, allow_partial: bool = False, max_distance: float | None = None
@@ -194,6 +291,89 @@ class Client:
             _convert_search_options(k, allow_partial, max_distance),
         ).to_search_result()
 
+    def get_collection(self, name: str) -> "Client":
+        """Returns a client of the collection or alias `name`. It sends nothing, and shares the connections.
+
+        Each request uses the collection that the name stands for when it starts.
+        """
+        owner = self._owner or self
+        if _collections.check_name(name) == _collections.DEFAULT_NAME:
+            return owner
+        client = copy.copy(owner)
+        client._owner = owner
+        client._collection_name = name
+        client._dimension = None
+        client._process_state = ProcessLocal()
+        return client
+
+    def create_collection(
+        self,
+        name: str,
+        dimension: int,
+        *,
+        metric: str = "euclidean",
+        fields: Mapping[str, str] | None = None,
+        shard_count: int | None = None,
+    ) -> "Client":
+        """Creates a collection, unless it exists with these settings, and returns its client once it serves.
+
+        Args:
+            metric: "euclidean" or "cosine".
+            fields: The type of each payload key that filters may name, such as `{"location": "geo"}`.
+            shard_count: The number of ID shards, which never changes. The default is one per two nodes.
+
+        Raises:
+            ConflictError: The name is an alias, or a collection with other settings.
+        """
+        options = {
+            "dimension": convert_integer("dimension", dimension, 1, MAX_DIMENSION),
+            "metric": metric,
+            "fields": dict(fields or {}),
+            "shard_count": None if shard_count is None else convert_integer("shard_count", shard_count, 1, 1024),
+        }
+        _collections.send_change(self._transport, "PUT", _collections.format_collection_path(name), options)
+        return self.get_collection(name)
+
+    def delete_collection(self, name: str) -> None:
+        """Deletes a collection and its points.
+
+        Raises:
+            ConflictError: It is `default`, or the target of an alias.
+            NotFoundError: No collection has the name.
+        """
+        _collections.send_change(self._transport, "DELETE", _collections.format_collection_path(name))
+
+    def list_collections(self) -> list[CollectionInfo]:
+        """Returns all collections, sorted by name."""
+        fields = self._transport.read_json("GET", "/v1/collections", lambda _: b"")
+        return [_collections.convert_info(collection) for collection in fields["collections"]]
+
+    def describe_collection(self) -> CollectionInfo:
+        """Returns the settings of this client's collection."""
+        path = _collections.format_collection_path(self._collection_name)
+        return _collections.convert_info(self._transport.read_json("GET", path, lambda _: b""))
+
+    def declare_field(self, key: str, field_type: str) -> None:
+        """Declares a field of this client's collection, and returns once filters on it cover all points.
+
+        Args:
+            field_type: "integer", "float", "boolean", "keyword", "datetime" or "geo".
+
+        Raises:
+            ConflictError: A payload or an earlier declaration has another type.
+        """
+        path = _collections.format_field_path(self._collection_name, key)
+        _collections.send_change(self._transport, "PUT", path, {"type": field_type})
+
+    def set_alias(self, alias: str, collection: str) -> None:
+        """Creates or switches an alias. Every request that starts afterwards uses the new target."""
+        fields = {"collection": _collections.check_name(collection)}
+        _collections.send_change(self._transport, "PUT", _collections.format_alias_path(alias), fields)
+
+    def delete_alias(self, alias: str) -> None:
+        """Deletes an alias, and no points."""
+        _collections.send_change(self._transport, "DELETE", _collections.format_alias_path(alias))
+
     def get_cluster(self) -> dict[str, Any]:
         """Returns the nodes, cells and recent events, as `GET /v1/cluster` describes them."""
         status: dict[str, Any] = self._transport.read_json("GET", "/v1/cluster", lambda _: b"")
@@ -224,6 +404,9 @@ class Client:
         return self._process_state.get_value(self._open_transport)[1]
 
     def _open_transport(self) -> tuple[Transport, Writer]:
+        if self._owner is not None:
+            view = _collections.CollectionTransport(self._owner._transport, self._collection_name)
+            return view, Writer(view)
         transport = Transport(
             self._seed_urls, self._token, self._ca_certificate, self._timeout_s, self._concurrency, self._cluster_id
         )

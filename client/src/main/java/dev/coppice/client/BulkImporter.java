@@ -48,7 +48,12 @@ public final class BulkImporter {
     void run() throws IOException;
   }
 
-  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {}
+  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {
+    @Override
+    public boolean hasCheckedPayloads() {
+      return true;
+    }
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BulkImporter.class);
 
@@ -77,6 +82,9 @@ public final class BulkImporter {
   /** The rows until the current run ends. Each run decides anew whether to sort. */
   private long remainingRunRowCount;
 
+  /** A sorted run also ends once its file has this size. */
+  private long maxRunBytes;
+
   /** The exception that ended the import. */
   private @Nullable Throwable failure;
 
@@ -87,7 +95,10 @@ public final class BulkImporter {
     this(client, onAcknowledged, /* forbidsOverwrite= */ false);
   }
 
-  /** With {@code forbidsOverwrite}, the import fails at an id that already has another vector. */
+  /**
+   * With {@code forbidsOverwrite}, the import fails at an id that already has another vector or
+   * payload.
+   */
   public BulkImporter(CoppiceClient client, LongConsumer onAcknowledged, boolean forbidsOverwrite) {
     CoppiceClient fixedClient = client.fixCollection();
     this(
@@ -157,7 +168,7 @@ public final class BulkImporter {
     int maxCellCount = 0;
     int unchangedPollCount = 0;
     while (unchangedPollCount < MAX_UNCHANGED_POLL_COUNT) {
-      int cellCount = client.getStatusSummary().cellCounts().leafOwnerCount();
+      int cellCount = CoppiceClient.await(client.submitAdmin(AdminSender::countLeafOwners));
       if (cellCount >= plan.leafGroups().size()) {
         return;
       }
@@ -169,18 +180,26 @@ public final class BulkImporter {
 
   /** Copies the rows and sends them in the background. Blocks while too many are in flight. */
   public void add(long[] ids, float[] vectors) {
-    Limits.checkVectors(ids, vectors, dimension);
+    add(new PointBatch(ids, vectors));
+  }
+
+  /** Like the other form, for points that may have payloads. */
+  public void add(PointBatch batch) {
+    long[] ids = batch.ids();
+    Limits.checkVectors(ids, batch.vectors(), dimension);
+    PointBatch points = batch.normalizePayloads();
     runStep(
         ids,
         () -> {
-          if (remainingRunRowCount <= 0) {
+          if (remainingRunRowCount <= 0
+              || (sorter != null && sorter.getByteCount() >= maxRunBytes)) {
             endRun();
             startRun();
           }
           if (sorter == null) {
-            batcher.add(ids, vectors);
+            batcher.add(points);
           } else {
-            sorter.add(ids, vectors);
+            sorter.add(points);
           }
           remainingRunRowCount -= ids.length;
         });
@@ -222,8 +241,7 @@ public final class BulkImporter {
   private static UploadWindow.Uploader createUploader(CoppiceClient client, WriteCaller caller) {
     String clientId = UUID.randomUUID().toString();
     return (batch, sequence) ->
-        client.upsertAsync(
-            batch.ids(), batch.vectors(), new WriteIdentity(clientId, sequence), caller);
+        client.upsertAsync(batch, new WriteIdentity(clientId, sequence), caller);
   }
 
   /** Runs {@code step}, which adds {@code newIds}. A failed step drops rows, so it is the last. */
@@ -287,7 +305,7 @@ public final class BulkImporter {
       remainingRunRowCount = (long) client.getSettings().shardCount() * batcher.getMaxRowCount();
       return;
     }
-    long maxRunBytes =
+    maxRunBytes =
         Math.min(MAX_RUN_BYTES, Files.getFileStore(TEMPORARY_DIRECTORY).getUsableSpace() / 4);
     sorter = new CellSorter(dimension, TEMPORARY_DIRECTORY);
     remainingRunRowCount =

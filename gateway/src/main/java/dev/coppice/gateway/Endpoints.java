@@ -6,7 +6,6 @@ import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.ClusterConnector;
 import dev.coppice.gateway.cluster.NodeAccess;
 import dev.coppice.gateway.cluster.Search;
-import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.BinaryFormat;
 import dev.coppice.gateway.message.CatalogJson;
 import dev.coppice.gateway.message.ClusterStatusJson;
@@ -14,8 +13,10 @@ import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.gateway.message.JsonReader;
 import dev.coppice.gateway.message.JsonRequests;
 import dev.coppice.gateway.message.JsonResponses;
+import dev.coppice.gateway.message.PointJson;
 import dev.coppice.gateway.message.Request;
 import dev.coppice.gateway.message.Response;
+import dev.coppice.gateway.message.WriteJson;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
@@ -54,6 +55,7 @@ final class Endpoints {
   private final NodeAccess node;
   private final ClusterConnector connector;
   private final WriteEndpoint writes;
+  private final LookupEndpoint lookups;
   private final Metrics metrics;
   private final Executor workers;
 
@@ -66,6 +68,7 @@ final class Endpoints {
     this.node = node;
     this.connector = connector;
     this.writes = writes;
+    lookups = new LookupEndpoint(connector, workers);
     this.metrics = metrics;
     this.workers = workers;
   }
@@ -94,12 +97,18 @@ final class Endpoints {
       case UPSERT, UPSERT_BY_PUT ->
           writes.handleWrite(
               request,
-              decodeBody(request, JsonRequests::decodeUpsert, BinaryFormat::decodeUpsert),
+              decodeBody(request, WriteJson::decodeUpsert, BinaryFormat::decodeUpsert),
               executor);
       case DELETE ->
-          writes.handleWrite(request, decodeJson(request, JsonRequests::decodeDelete), executor);
+          writes.handleWrite(request, decodeJson(request, WriteJson::decodeDelete), executor);
+      case UPDATE_PAYLOADS ->
+          writes.handleWrite(
+              request, decodeJson(request, WriteJson::decodePayloadUpdate), executor);
+      case GET_POINTS -> lookups.getPoints(request, decodeJson(request, PointJson::decodeGet));
+      case COUNT -> lookups.countPoints(request, decodeJson(request, PointJson::decodeCount));
+      case SCROLL -> lookups.scrollPoints(request, decodeJson(request, PointJson::decodeScroll));
       case GET_POINT ->
-          getPoint(request, JsonReader.parseId("id", request.getParameter()), executor);
+          lookups.getPoint(request, JsonReader.parseId("id", request.getParameter()), executor);
       case LIST_COLLECTIONS ->
           connector
               .connectCluster()
@@ -241,19 +250,6 @@ final class Endpoints {
         throw JsonReader.addContext("searches[" + index + "]", e);
       }
     }
-  }
-
-  private CompletableFuture<Response> getPoint(Request request, long id, Executor executor) {
-    return connector
-        .callCollection(request.getCollectionName(), cluster -> cluster.getVector(id))
-        .thenApplyAsync(
-            vector ->
-                vector.isPresent()
-                    ? Response.createJson(JsonResponses.encodePoint(id, vector.get()))
-                    : Response.createError(
-                        ApiError.create(
-                            ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id))),
-            executor);
   }
 
   private CompletableFuture<Response> loadAsset(String name) {

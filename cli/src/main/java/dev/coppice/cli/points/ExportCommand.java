@@ -3,14 +3,21 @@ package dev.coppice.cli.points;
 import static dev.coppice.formats.Counts.formatCount;
 
 import dev.coppice.cli.common.Arguments;
-import dev.coppice.cli.common.ConnectionOptions;
+import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.cli.common.OverloadRetry;
 import dev.coppice.cli.common.ProgressBars;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.writer.PartWriter;
 import dev.coppice.formats.writer.PointWriter;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.CollectionStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -18,7 +25,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -39,7 +48,8 @@ import picocli.CommandLine.Spec;
     footer = {
       "  coppice export backup-0108 --resume",
       "  coppice export backup.npy     # also writes backup.ids.npy",
-      "  coppice export backup.jsonl --seeds db1:7400"
+      "  coppice export backup.jsonl --seeds db1:7400",
+      "  coppice export drive.parquet --filter-file drive.json"
     })
 public final class ExportCommand implements Callable<Integer> {
   /** A node keeps at most this many export cursors open. */
@@ -51,7 +61,7 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "OUTPUT",
-      description = "A new directory, or a file name that ends in .npy or .jsonl.")
+      description = "A new directory, or a file name that ends in .npy, .jsonl, .parquet or .csv.")
   private Path output;
 
   @Option(
@@ -68,10 +78,13 @@ public final class ExportCommand implements Callable<Integer> {
       description = "The parts that are written at a time (default: ${DEFAULT-VALUE}).")
   private int threadCount = 8;
 
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final FilterOptions filterOptions = new FilterOptions();
+  @Mixin private final CollectionConnectionOptions connection = new CollectionConnectionOptions();
 
   @Option(names = "--json", description = "Print the summary as JSON.")
   private boolean isJson;
+
+  private @Nullable Filter filter;
 
   @Override
   public Integer call() throws IOException {
@@ -84,6 +97,11 @@ public final class ExportCommand implements Callable<Integer> {
     if (!isFile && overwritesFile) {
       throw new IllegalArgumentException(
           "--overwrite needs a file, but %s names a directory".formatted(output));
+    }
+    filter = filterOptions.readFilter();
+    if (!isFile && filter != null) {
+      throw new IllegalArgumentException(
+          "a filter needs a file, but %s names a directory".formatted(output));
     }
     Report report;
     try (CoppiceClient client = connection.connect()) {
@@ -111,7 +129,7 @@ public final class ExportCommand implements Callable<Integer> {
     try (var writer =
             new PartWriter(
                 output,
-                client.getClusterId(),
+                client.getCollectionKey(),
                 client.getSettings().dimension(),
                 client.getSettings().shardCount(),
                 isResumed);
@@ -137,7 +155,8 @@ public final class ExportCommand implements Callable<Integer> {
     try (PointWriter writer =
             PointWriter.create(output, client.getSettings().dimension(), overwritesFile);
         ProgressBar progress = startProgress(client)) {
-      client.export(
+      readPoints(
+          client,
           batch -> {
             try {
               writer.writeBatch(batch);
@@ -159,7 +178,28 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
+  private void readPoints(CoppiceClient client, Consumer<PointBatch> consumer) {
+    if (filter == null) {
+      client.export(consumer);
+      return;
+    }
+    Scroll scroll = Scroll.create(filter, Limits.MAX_SCROLL_LIMIT);
+    do {
+      PointPage page = client.scrollPoints(scroll);
+      consumer.accept(page.points());
+      scroll = scroll.withCursor(page.nextCursor());
+    } while (scroll.cursor() != null);
+  }
+
   private static ProgressBar startProgress(CoppiceClient client) {
-    return ProgressBars.start("Exporting", client.getStatusSummary().cellCounts().pointCount());
+    ClusterStatus status = client.getStatusSummary();
+    // A summary omits small collections, and that of a node of 0.6.0 all.
+    long pointCount =
+        status.collections().stream()
+            .filter(collection -> collection.spec().equals(client.getSpec()))
+            .mapToLong(CollectionStatus::pointCount)
+            .findAny()
+            .orElse(status.collectionCount() == 0 ? status.cellCounts().pointCount() : 0);
+    return ProgressBars.start("Exporting", pointCount);
   }
 }

@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -15,27 +15,46 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.LongUnaryOperator;
 
 /**
  * A temporary file that is written once and then mapped. The JDK unlinks it on opening, so a killed
  * process leaves nothing behind. Numbers are little-endian.
  */
-public final class SpoolFile implements Closeable {
+public final class SpoolFile extends OutputStream {
   private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG.withOrder(LITTLE_ENDIAN);
 
   private final FileChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16).order(LITTLE_ENDIAN);
 
   public SpoolFile() throws IOException {
+    this(Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  public SpoolFile(Path directory) throws IOException {
     channel =
-        FileChannel.open(Files.createTempFile("coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
+        FileChannel.open(
+            Files.createTempFile(directory, "coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
   static MemorySegment copyAndMap(InputStream input) throws IOException {
     try (var file = new SpoolFile()) {
       input.transferTo(Channels.newOutputStream(file.channel));
       return file.mapContent();
+    }
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    reserveBytes(1).put((byte) value);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int start = 0; start < length; start += buffer.capacity()) {
+      int count = Math.min(buffer.capacity(), length - start);
+      reserveBytes(count).put(bytes, offset + start, count);
     }
   }
 
@@ -48,7 +67,7 @@ public final class SpoolFile implements Closeable {
   }
 
   /** Returns the content, which stays readable after {@link #close}. */
-  MemorySegment mapContent() throws IOException {
+  public MemorySegment mapContent() throws IOException {
     flushBuffer();
     return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
   }

@@ -3,6 +3,7 @@ package dev.coppice.protocol.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.payload.Condition;
+import dev.coppice.payload.FieldReader;
 import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.Payloads;
@@ -64,7 +65,7 @@ public final class Limits {
     }
     if (vector.length != dimension) {
       throw createInvalidArgument(
-          "vector has %d components, but the cluster has dimension=%d"
+          "vector has %d components, but the collection has dimension=%d"
               .formatted(vector.length, dimension));
     }
     int index = findNonFinite(vector);
@@ -89,7 +90,7 @@ public final class Limits {
   public static void checkVectors(long[] ids, float[] vectors, int dimension) {
     if (vectors.length != (long) ids.length * dimension) {
       throw createInvalidArgument(
-          "vectors has %d components for %d ids, but the cluster has dimension=%d"
+          "vectors has %d components for %d ids, but the collection has dimension=%d"
               .formatted(vectors.length, ids.length, dimension));
     }
     int index = findNonFinite(vectors);
@@ -116,6 +117,13 @@ public final class Limits {
     }
   }
 
+  /** Without payloads, such a request would be a delete. */
+  public static void checkUpdate(long[] ids, float[] vectors, List<byte[]> payloads) {
+    if (vectors.length > 0 || payloads.size() != ids.length) {
+      throw createInvalidArgument("a payload update needs one payload per id, and no vectors");
+    }
+  }
+
   public static void checkPayloadCount(long[] ids, List<byte[]> payloads) {
     if (!payloads.isEmpty() && payloads.size() != ids.length) {
       throw createInvalidArgument(
@@ -137,8 +145,36 @@ public final class Limits {
     try {
       return Payloads.normalize(json);
     } catch (IllegalArgumentException e) {
-      throw createInvalidArgument("id=%s: %s".formatted(Long.toUnsignedString(id), e.getMessage()));
+      throw createPayloadError(id, e);
     }
+  }
+
+  /** Throws a {@link CoppiceException} if a value in a payload lacks the type of its field. */
+  public static void checkFieldTypes(long[] ids, List<byte[]> payloads, Fields fields) {
+    if (payloads.isEmpty() || fields.list().isEmpty()) {
+      return;
+    }
+    var reader = new FieldReader(fields.list());
+    for (int row = 0; row < payloads.size(); row++) {
+      try {
+        reader.check(payloads.get(row));
+      } catch (IllegalArgumentException e) {
+        throw createPayloadError(ids[row], e);
+      }
+    }
+  }
+
+  public static CoppiceException createPayloadError(long id, IllegalArgumentException cause) {
+    return createInvalidArgument(
+        "id=%s: %s".formatted(Long.toUnsignedString(id), cause.getMessage()));
+  }
+
+  /** Returns {@code filter}, unless a delete with it could be meant to do something else. */
+  public static Filter checkDeleteFilter(Filter filter) {
+    if (!filter.hasCondition()) {
+      throw createInvalidArgument("the filter of a delete needs at least one condition");
+    }
+    return filter;
   }
 
   public static void checkPointCount(int pointCount) {

@@ -9,6 +9,7 @@ import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
@@ -321,7 +322,7 @@ public final class PendingWrite implements IdReservations.Attempt {
       resolver.mergePayload(row, old);
       return true;
     } catch (IllegalArgumentException e) {
-      recordConflict(resolver.describeError(row, e));
+      recordConflict(String.valueOf(Limits.createPayloadError(old.id(), e).getMessage()));
       return false;
     }
   }
