@@ -26,7 +26,8 @@ public final class CellLoad {
 
   private final CacheBudget sampleBudget;
   private final Deque<QueryBall> querySample = new ArrayDeque<>();
-  private double meanScanNanos = INITIAL_SCAN_NANOS;
+  private final RescanRate rescanRate = new RescanRate();
+private double meanScanNanos = INITIAL_SCAN_NANOS;
   private long completedScanCount;
   private double intervalScanNanos;
   private int intervalScanCount;
@@ -40,7 +41,9 @@ public final class CellLoad {
     this.sampleBudget = sampleBudget;
   }
 
-  /** Counts a scan that was asked for, whether or not it is then shed. */
+  public RescanRate getRescanRate() { return rescanRate; }
+
+/** Counts a scan that was asked for, whether or not it is then shed. */
   public synchronized void recordOfferedScans(int scanCount) {
     offeredScanCount += scanCount;
   }

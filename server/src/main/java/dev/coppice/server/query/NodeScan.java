@@ -45,7 +45,7 @@ final class NodeScan {
     boolean isConfirmed;
     long targetIndex;
 
-    /** The replica has stalled, so that a scan before the confirmation would probably be wasted. */
+    /** The replica has stalled or has frequent rescans, so that a scan before the confirmation would probably be wasted. */
     boolean isPostponed;
 
     @Nullable ClientMessage failure;
@@ -169,13 +169,13 @@ final class NodeScan {
     }
     var cell = new CellScan(target, cellIndex);
     cells[cellIndex] = cell;
-    cell.isPostponed = isStalled;
+    cell.isPostponed = isStalled || target.getLoad().getRescanRate().shouldPostponeScan();
     if (provisionalReply != null && provisionalReply.hasConfirmed(target)) {
       cell.onConfirmed(Long.MAX_VALUE);
     } else {
       confirmer.addRead(label, cell);
     }
-    if (!isStalled) {
+    if (!cell.isPostponed) {
       cell.enqueueScan(arrivalNanos);
     }
   }
@@ -352,15 +352,7 @@ final class NodeScan {
 
   private boolean isResultOutdated() {
     for (CellScan cell : cells) {
-      if (cell != null
-          && cell.laterChanges != null
-          && (cell.failure != null
-              || cell.laterChanges.isResultOutdated(
-                  cell.targetIndex,
-                  request.query(),
-                  neighbors.getSquaredRadius(),
-                  qualifier::qualifies,
-                  neighbors::contains))) {
+      if (cell != null && cell.laterChanges != null && (cell.failure != null || isChanged(cell, cell.laterChanges))) {
         context.counters().increment(Counter.SCANS_OUTDATED);
         return true;
       }
@@ -368,7 +360,13 @@ final class NodeScan {
     return false;
   }
 
-  /** The cells that had a result are confirmed or have failed by now, so each causes this once. */
+  private boolean isChanged(CellScan cell, ChangeChain.Link laterChanges) {
+ boolean isChanged = laterChanges.isResultOutdated(cell.targetIndex, request.query(), neighbors.getSquaredRadius(), qualifier::qualifies, neighbors::contains);
+ cell.target.getLoad().getRescanRate().recordEarlyScan(isChanged);
+ return isChanged;
+}
+
+/** The cells that had a result are confirmed or have failed by now, so each causes this once. */
   private void scanAgain() {
     outcomes.removeIf(outcome -> outcome.failure() == null);
     neighbors = new NeighborMerger(request.k(), request.squaredRadius());

@@ -43,7 +43,8 @@ final class PublishedCell implements ScanTarget {
     return isCheap;
   }
 
-  CellLoad getLoad() {
+  @Override
+public CellLoad getLoad() {
     return cell.getLoad();
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.server.query;
 
+import dev.coppice.server.cell.CellLoad;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -33,6 +34,9 @@ public final class ScanService implements LocalScanner {
     }
 
     @Override
+public CellLoad getLoad() { return getCell(replica).getLoad(); }
+
+@Override
     public boolean isClosed() {
       return replica.isClosed();
     }

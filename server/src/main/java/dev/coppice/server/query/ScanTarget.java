@@ -1,5 +1,6 @@
 package dev.coppice.server.query;
 
+import dev.coppice.server.cell.CellLoad;
 import dev.coppice.protocol.message.ClientMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,9 @@ interface ScanTarget {
    */
   @Nullable CellView acquireView();
 
-  /** Returns an index that every later view has applied. */
+  CellLoad getLoad();
+
+/** Returns an index that every later view has applied. */
   long getAppliedIndex();
 
   /** Returns whether the replica can no longer be read. That is permanent. */
