@@ -79,17 +79,16 @@ final class CacheScripts {
   static void movePointsThroughCaches(Simulation simulation) {
     EventQueue events = simulation.events;
     startCaches(simulation);
-    for (int count = events.getRandom().nextInt(20); count > 0; count--) {
+    for (int count = events.getRandom().nextInt(80); count > 0; count--) {
       events.schedule(
-          events.getRandom().nextLong(SECONDS.toNanos(5)),
+          events.getRandom().nextLong(SECONDS.toNanos(9)),
           () -> dropCaches(simulation.cluster.chooseMachine()));
     }
     RebalancingScripts.movePoints(
         simulation,
         events.chooseElement(
             List.of(List.of(Order.SPLIT, Order.MERGE), List.of(Order.TRANSFER_LEADER))),
-        MILLISECONDS.toNanos(80),
-        MILLISECONDS.toNanos(events.getRandom().nextInt(10, 120)));
+        MILLISECONDS.toNanos(150), MILLISECONDS.toNanos(events.getRandom().nextInt(10, 700)));
   }
 
   private static void dropCaches(SimulatedMachine machine) {

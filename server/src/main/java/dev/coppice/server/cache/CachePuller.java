@@ -47,8 +47,8 @@ final class CachePuller {
   /** A read, and the number of the first pull that can confirm it. */
   private record Waiter(long minPullNumber, Consumer<Boolean> onDone) {}
 
-  /** {@code childCount} is the number of children whose pulls wait for this one. */
-private record SentPull(CachePull message, long nodeId, long number, long sendNanos, int childCount) {}
+  
+private record SentPull(CachePull message, long nodeId, long number, long sendNanos) {}
 
 private final CacheManager manager;
   private final NodeContext context;
@@ -80,14 +80,7 @@ private @Nullable PeerState latestPeer;
   /** When the next pull is due, if no read needs it earlier. */
   private long idlePullNanos;
 
-  /** The pulls of children that have arrived since the latest pull was sent. */
-private int waitingChildCount;
-
-/** The children that the latest reply has released, and that have not pulled again. */
-private int returningChildCount;
-
-/** Until then the next pull waits for those children, which would otherwise just miss it. */
-private long returnDeadlineNanos;
+  
 
 private long lastConfirmedNanos;
   private boolean isCaughtUp;
@@ -135,11 +128,7 @@ fallbackNodeIds = topology.listFallbacks(leaderNodeId);
     }
   }
 
-  /** Call it when a child's pull arrives. */
-void recordChildPull() {
- waitingChildCount++;
- returningChildCount = Math.max(0, returningChildCount - 1);
-}
+  
 
 void failReads() {
     while (!waiters.isEmpty()) {
@@ -179,8 +168,7 @@ void failReads() {
 
   private long getDueNanos() {
  if (hedgeNanos != 0) { return hedgeNanos; }
- if (waiters.isEmpty()) { return idlePullNanos; }
- return returningChildCount > 0 ? returnDeadlineNanos : 0;
+ return waiters.isEmpty() ? idlePullNanos : 0;
 }
 
 /** A source that is merely slow gets few hedges, because they send the entries twice. */
@@ -215,8 +203,7 @@ latestPeer = peer;
     }
     context.counters().increment(Counter.CACHE_PULLS);
     long pullNumber = ++lastPullNumber;
-int childCount = waitingChildCount;
-waitingChildCount = 0;
+
     openPullCount++;
     availableNanosByNodeId.put(nodeId, Long.MAX_VALUE);
     hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
@@ -231,7 +218,7 @@ waitingChildCount = 0;
         .call(
             peer.getAddress(), pull,
             PULL_TIMEOUT_NANOS,
-            reply -> handleReply(new SentPull(pull, nodeId, pullNumber, nowNanos, childCount), reply));
+            reply -> handleReply(new SentPull(pull, nodeId, pullNumber, nowNanos), reply));
   }
 
   private void handleReply(SentPull pull, Message reply) {
@@ -261,8 +248,7 @@ long nodeId = pull.nodeId();
   }
 
   private void applyReply(SentPull pull, CachePullReply reply, long nowNanos) {
-long elapsedNanos = nowNanos - pull.sendNanos();
-hedgePolicy.recordAnswer(elapsedNanos);
+hedgePolicy.recordAnswer(nowNanos - pull.sendNanos());
     hedgeNanos = 0;
     
     setLeader(reply.leaderNodeId());
@@ -275,9 +261,7 @@ hedgePolicy.recordAnswer(elapsedNanos);
     } else if (!cache.isClosed()) {
       idlePullNanos = nowNanos + IDLE_INTERVAL_NANOS;
       lastConfirmedNanos = nowNanos;
-      // A pull takes at least two round trips, and a child needs one to return.
-returningChildCount = pull.childCount();
-returnDeadlineNanos = nowNanos + Math.min(elapsedNanos, hedgePolicy.getDelayNanos()) / 2;
+      
 setCaughtUp(true);
       while (!waiters.isEmpty() && waiters.element().minPullNumber() <= pull.number()) {
         context.counters().increment(Counter.CACHE_READS);

@@ -52,8 +52,7 @@ final class PullServer {
     // A voter whose map lacks the cache set keeps its entries from the first pull on.
     replicas.getCacheRegistry().openBuffer(copy);
     var pending = new PendingPull(copy, pull, request);
-    if (copy instanceof CellCache relay) {
-relay.getPuller().recordChildPull();
+    if (copy instanceof CellCache) {
       context.counters().increment(Counter.CACHE_RELAYED_PULLS);
       confirmer.addRead(pull.label(), pending);
       return;
