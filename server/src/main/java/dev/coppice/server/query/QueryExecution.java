@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.PayloadSelection;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -197,7 +198,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     homeLabel = homeLeaf.owner();
     coverage.setHomeLeaf(homeLeaf);
     queryNanos = getScanNanos();
-    if (isUnreadyReadReplica(homeLabel)) {
+    if (isUnreadyLearner(homeLabel)) {
       localScanner.recordDemand(homeLabel, demandCount);
       close();
       listener.onReply(new BusyReply(/* pauseMicros= */ 0, /* isReplicaUnready= */ true));
@@ -215,10 +216,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   /**
-   * Returns whether this node is a read replica of the cell, but waits for its copy or a
-   * confirmation. Forwarding its queries would flood the voters, for which it waits.
+   * Returns whether this node is a learner of the cell, but waits for its copy or a confirmation.
+   * Forwarding its queries would flood the voters, for which it waits.
    */
-  private boolean isUnreadyReadReplica(long label) {
+  private boolean isUnreadyLearner(long label) {
     Placement placement = context.map().getPlacement(label);
     return placement != null
         && LongArrayList.wrap(placement.learnerNodeIds()).contains(context.nodeId())
@@ -340,7 +341,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   @Override
   public Message addRoute(ScanRequest request) {
-    return routeVersion == 0 ? request : new RoutedScan(collectionId, routeVersion, request);
+    return routeVersion == 0 && collectionId == CollectionSpec.DEFAULT_ID
+        ? request
+        : new RoutedScan(collectionId, routeVersion, request);
   }
 
   @Override
