@@ -44,7 +44,10 @@ final class CachePuller {
 
   
 
-  /** A read, and the number of the first pull that can confirm it. */
+  /** Parents that refuse pulls for less than this are probably finishing their own copies. */
+private static final long FALLBACK_DELAY_NANOS = MILLISECONDS.toNanos(1000);
+
+/** A read, and the number of the first pull that can confirm it. */
   private record Waiter(long minPullNumber, Consumer<Boolean> onDone) {}
 
   
@@ -82,6 +85,9 @@ private @Nullable PeerState latestPeer;
 
   
 
+/** When the cache was copied, or last got entries or a confirmation. */
+private long lastProgressNanos;
+
 private long lastConfirmedNanos;
   private boolean isCaughtUp;
   private boolean isAdvanceScheduled;
@@ -97,6 +103,7 @@ fallbackNodeIds = topology.listFallbacks(0);
     timer = new DeadlineTimer(context.scheduler(), this::scheduleAdvance);
     historyId = context.map().getHistory().getId();
     lastConfirmedNanos = context.nanoTime();
+lastProgressNanos = lastConfirmedNanos;
   }
 
   CacheTopology getTopology() {
@@ -120,7 +127,7 @@ fallbackNodeIds = topology.listFallbacks(leaderNodeId);
 
   /** See {@link CellCache#read}. */
   void addRead(Consumer<Boolean> onDone) {
-    if (cache.isServing()) {
+    if (!cache.isClosed()) {
       waiters.add(new Waiter(lastPullNumber + 1, onDone));
       scheduleAdvance();
     } else {
@@ -150,16 +157,14 @@ void failReads() {
       return;
     }
     long nowNanos = context.nanoTime();
-    if (nowNanos - lastConfirmedNanos > READ_TIMEOUT_NANOS) {
-      setCaughtUp(false);
-      failReads();
-    }
+    if (nowNanos - lastConfirmedNanos > READ_TIMEOUT_NANOS) { setCaughtUp(false); }
+if (nowNanos - lastProgressNanos > READ_TIMEOUT_NANOS) { failReads(); }
     long dueNanos = getDueNanos();
     if (nowNanos < dueNanos) {
       timer.setDeadline(Math.min(dueNanos, nowNanos + IDLE_INTERVAL_NANOS));
     } else if (trySendPull(nowNanos)) {
       timer.setDeadline(Math.min(hedgeNanos, nowNanos + IDLE_INTERVAL_NANOS));
-    } else if (openPullCount == 0 && !truncatedNodeIds.isEmpty()) {
+    } else if (needsFallback(nowNanos) && !truncatedNodeIds.isEmpty()) {
       cache.close();
     } else {
       timer.setDeadline(nowNanos + hedgePolicy.getDelayNanos());
@@ -173,12 +178,16 @@ void failReads() {
 
 /** A source that is merely slow gets few hedges, because they send the entries twice. */
 private boolean mayPull(long nowNanos) {
- return hedgeNanos == 0 || hedgePolicy.tryAcquireToken() || hedgePolicy.isStopped(requireNonNull(latestPeer), nowNanos);
+ return hedgeNanos == 0 || (isCaughtUp && hedgePolicy.tryAcquireToken()) || hedgePolicy.isStopped(requireNonNull(latestPeer), nowNanos);
 }
 
-/** No hedge goes to a fallback, or all caches of a slow cell would turn to its voters. */
 private boolean trySendPull(long nowNanos) {
- return trySendPull(parentNodeIds, nowNanos) || (openPullCount == 0 && trySendPull(fallbackNodeIds, nowNanos));
+ return trySendPull(parentNodeIds, nowNanos) || (needsFallback(nowNanos) && trySendPull(fallbackNodeIds, nowNanos));
+}
+
+/** No hedge goes to a fallback, because a slow cell delays all parents of all its caches. */
+private boolean needsFallback(long nowNanos) {
+ return openPullCount == 0 && (nowNanos - lastProgressNanos > FALLBACK_DELAY_NANOS || truncatedNodeIds.containsAll(parentNodeIds));
 }
 
 private boolean trySendPull(LongList sourceNodeIds, long nowNanos) {
@@ -249,6 +258,7 @@ long nodeId = pull.nodeId();
 
   private void applyReply(SentPull pull, CachePullReply reply, long nowNanos) {
 hedgePolicy.recordAnswer(nowNanos - pull.sendNanos());
+lastProgressNanos = nowNanos;
     hedgeNanos = 0;
     
     setLeader(reply.leaderNodeId());

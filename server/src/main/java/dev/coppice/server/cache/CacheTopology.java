@@ -72,11 +72,15 @@ var sources = new LongArrayList();
 return sources;
 }
 
-/** Returns the sources for when no parent answers. The leader is last, since it sends each write twice. */
+/** Returns the sources for when no parent serves. Only the first level may pull from voters, which bounds their work. */
 LongList listFallbacks(long leaderNodeId) {
- LongList sources = getDepth() == 1 ? new LongArrayList() : listFollowers(leaderNodeId);
- if (LongArrayList.wrap(voterNodeIds).contains(leaderNodeId)) { sources.add(leaderNodeId); }
- return sources;
+ int depth = getDepth();
+ if (depth == 1) {
+   return LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id == leaderNodeId));
+ }
+ var relays = LongArrayList.wrap(Arrays.copyOfRange(cacheNodeIds, getLevelStart(depth - 1), getLevelStart(depth)));
+ Collections.rotate(relays, index);
+ return relays;
 }
 
 private LongList listFollowers(long leaderNodeId) {
