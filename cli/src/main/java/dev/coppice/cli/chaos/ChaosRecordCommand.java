@@ -29,6 +29,13 @@ final class ChaosRecordCommand implements Callable<Integer> {
   private Path historyPath;
 
   @Option(
+      names = "--payloads",
+      description =
+          "Also write, update and check payloads. Pass it to all recorders of a cluster, or to"
+              + " none.")
+  private boolean hasPayloads;
+
+  @Option(
       names = "--until-eof",
       description = "Continue after --duration, until standard input has ended.")
   private boolean waitsForEndOfInput;
@@ -39,7 +46,7 @@ final class ChaosRecordCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    RecordedLoad.Options options = loadOptions.toLoadOptions();
+    RecordedLoad.Options options = loadOptions.toLoadOptions(hasPayloads);
     Duration duration = loadOptions.getDuration();
     ClientOptions clientOptions = connection.toClientOptions();
     var inputTask =
