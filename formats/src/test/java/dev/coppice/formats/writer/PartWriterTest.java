@@ -12,6 +12,7 @@ import dev.coppice.client.PointBatch;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.reader.ImportCheckpoint;
+import dev.coppice.payload.Fields;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,7 +163,7 @@ class PartWriterTest {
   }
 
   private PartWriter openWriter(long clusterId, boolean isResumed) throws IOException {
-    return new PartWriter(directory, clusterId, 3, PART_BOUNDS.length - 1, isResumed);
+    return new PartWriter(directory, clusterId, 3, PART_BOUNDS.length - 1, Fields.NONE, isResumed);
   }
 
   private static PointBatch createPart(int index) {

@@ -1,11 +1,15 @@
 package dev.coppice.index.segment;
 
+import dev.coppice.index.column.BufferColumn;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.payload.Field;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +46,7 @@ public final class WriteBuffer implements RowSource {
   /** For each row, the previous row with the same id, or {@link #NO_ROW}. */
   private final IntArrayList previousRows = new IntArrayList();
 
+  private final Map<Field, BufferColumn> columnsByField = new ConcurrentHashMap<>(0);
   private volatile Chunk[] chunks = new Chunk[4];
 
   /**
@@ -119,6 +124,11 @@ public final class WriteBuffer implements RowSource {
       groupCodes = cache;
     }
     return codes;
+  }
+
+  /** Returns the values of a field, for any thread. */
+  public BufferColumn getColumn(Field field) {
+    return columnsByField.computeIfAbsent(field, _ -> new BufferColumn(field, this::readPayload));
   }
 
   /** Applies {@link FloatKernels#estimateSquaredDistance} to a row. */
