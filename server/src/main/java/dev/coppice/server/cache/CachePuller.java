@@ -167,7 +167,11 @@ if (nowNanos - lastProgressNanos > READ_TIMEOUT_NANOS) { failReads(); }
     } else if (needsFallback(nowNanos) && !truncatedNodeIds.isEmpty()) {
       cache.close();
     } else {
-      timer.setDeadline(nowNanos + hedgePolicy.getDelayNanos());
+ if (openPullCount == 0) {
+  // Every source is silent or has refused, so another copy of the cell may be better connected.
+  failReads();
+ }
+ timer.setDeadline(nowNanos + hedgePolicy.getDelayNanos());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.server.cache;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import java.util.Collections;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -63,12 +64,14 @@ var sources = new LongArrayList();
     int depth = getDepth();
     if (depth == 1) { return listFollowers(leaderNodeId); }
       int levelStart = getLevelStart(depth - 1);
-      int levelSize = getLevelStart(depth) - levelStart;
-      // The step differs between siblings, so that those of a silent relay take different ones.
-      int step = 1 + index / levelSize % Math.max(1, levelSize / CACHE_SOURCE_COUNT);
-      for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, levelSize); count++) {
-        sources.add(cacheNodeIds[levelStart + (index + count * step) % levelSize]);
-      }
+// The other parents are relays anyway, unless those are too few.
+int relayCount = Math.min(getLevelStart(depth), Math.max(CacheSet.countRelays(cacheNodeIds.length, fanOut), levelStart + CACHE_SOURCE_COUNT)) - levelStart;
+int offset = (index - getLevelStart(2)) / fanOut - levelStart;
+// The step differs between siblings, so that those of a silent relay take different ones.
+int step = 1 + index % Math.max(1, relayCount / CACHE_SOURCE_COUNT);
+for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, relayCount); count++) {
+ sources.add(cacheNodeIds[levelStart + (offset + count * step) % relayCount]);
+}
 return sources;
 }
 

@@ -109,8 +109,7 @@ public final class ScanConfirmer {
           .scheduler()
           .defer(
               () -> {
-                round.start(null, context.nanoTime());
-                scheduleCheck();
+                round.isPull = true; round.start(null, context.nanoTime()); scheduleCheck();
               });
     } else {
       dueRounds.add(round);
@@ -182,6 +181,10 @@ public final class ScanConfirmer {
     private @Nullable CellProbe probe;
 
     private boolean hasReadIndex;
+
+/** A slow pull is no reason to redirect: the other caches have the same sources, and the voters would get the scans of all. */
+private boolean isPull;
+
     private boolean isDone;
 
     Round(CellRounds cell) {
@@ -235,7 +238,7 @@ public final class ScanConfirmer {
       if (delayCount >= FALLBACK_DELAY_FACTOR) {
         startReadIndex();
       }
-      if (delayCount >= STALL_DELAY_FACTOR) {
+      if (delayCount >= STALL_DELAY_FACTOR && !isPull) {
         cell.isStalled = true;
         reads.removeIf(this::tryRedirect);
       }

@@ -1,5 +1,6 @@
 package dev.coppice.server.runtime;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -29,7 +30,7 @@ public record NodeTuning(
     long writeMemoryBytes,
     int cacheFanOut,
     int maxPullBytes) {
-  private static final int DEFAULT_CACHE_FAN_OUT = 10;
+  
 
   public NodeTuning(
       RaftOptions raft,
@@ -47,7 +48,7 @@ public record NodeTuning(
         chunkBytes,
         scrubIntervalNanos,
         writeMemoryBytes,
-        DEFAULT_CACHE_FAN_OUT,
+        CacheSet.FAN_OUT,
         chunkBytes);
   }
 
