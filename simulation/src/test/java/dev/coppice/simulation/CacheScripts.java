@@ -77,29 +77,38 @@ final class CacheScripts {
 
   /** Follows moving points through caches, during handoffs and while the caches are replaced. */
   static void movePointsThroughCaches(Simulation simulation) {
- EventQueue events = simulation.events;
- startCaches(simulation);
- scheduleDrops(simulation, events.getRandom().nextInt(20), SECONDS.toNanos(5));
- RebalancingScripts.movePoints(simulation,
-   events.chooseElement(List.of(List.of(Order.SPLIT, Order.MERGE), List.of(Order.TRANSFER_LEADER))),
-   MILLISECONDS.toNanos(80), MILLISECONDS.toNanos(events.getRandom().nextInt(10, 120)));
-}
+    EventQueue events = simulation.events;
+    startCaches(simulation);
+    scheduleDrops(simulation, events.getRandom().nextInt(20), SECONDS.toNanos(5));
+    RebalancingScripts.movePoints(
+        simulation,
+        events.chooseElement(
+            List.of(List.of(Order.SPLIT, Order.MERGE), List.of(Order.TRANSFER_LEADER))),
+        MILLISECONDS.toNanos(80),
+        MILLISECONDS.toNanos(events.getRandom().nextInt(10, 120)));
+  }
 
-/** The same with scans so slow that they reach copies which are newer than their queries. */
-static void replaceCachesDuringSlowQueries(Simulation simulation) {
- EventQueue events = simulation.events;
- startCaches(simulation);
- scheduleDrops(simulation, events.getRandom().nextInt(20, 80), SECONDS.toNanos(9));
- RebalancingScripts.movePoints(simulation, List.of(Order.SPLIT), MILLISECONDS.toNanos(150), MILLISECONDS.toNanos(events.getRandom().nextInt(200, 700)));
-}
+  /** The same with scans so slow that they reach copies which are newer than their queries. */
+  static void replaceCachesDuringSlowQueries(Simulation simulation) {
+    EventQueue events = simulation.events;
+    startCaches(simulation);
+    scheduleDrops(simulation, events.getRandom().nextInt(20, 80), SECONDS.toNanos(9));
+    RebalancingScripts.movePoints(
+        simulation,
+        List.of(Order.SPLIT),
+        MILLISECONDS.toNanos(150),
+        MILLISECONDS.toNanos(events.getRandom().nextInt(200, 700)));
+  }
 
-private static void scheduleDrops(Simulation simulation, int dropCount, long durationNanos) {
- for (int count = 0; count < dropCount; count++) {
-  simulation.events.schedule(simulation.events.getRandom().nextLong(durationNanos), () -> dropCaches(simulation.cluster.chooseMachine()));
- }
-}
+  private static void scheduleDrops(Simulation simulation, int dropCount, long durationNanos) {
+    for (int count = 0; count < dropCount; count++) {
+      simulation.events.schedule(
+          simulation.events.getRandom().nextLong(durationNanos),
+          () -> dropCaches(simulation.cluster.chooseMachine()));
+    }
+  }
 
-private static void dropCaches(SimulatedMachine machine) {
+  private static void dropCaches(SimulatedMachine machine) {
     if (machine.isReady()) {
       machine.getProcess().execute(() -> machine.getNode().getCaches().forEach(GroupCopy::close));
     }

@@ -43,7 +43,7 @@ enum Scenario {
   CACHE_FAULTS(40, 9, CacheScripts::failSourcesInTurn),
   LAGGING_CACHES(20, 7, CacheScripts::delayPulls, AVAILABILITY),
   CACHED_MOVING_POINTS(20, 7, CacheScripts::movePointsThroughCaches, AVAILABILITY),
-REPLACED_CACHES(10, 7, CacheScripts::replaceCachesDuringSlowQueries),
+  REPLACED_CACHES(10, 7, CacheScripts::replaceCachesDuringSlowQueries),
   CUT_OFF_REPLICA(60, 3, ReplicaScripts::cutOffReplica),
   LAGGING_REPLICAS(30, 3, ReplicaScripts::delayEachReplica),
   STALE_REPLICA(20, 3, ReplicaScripts::restartStaleReplica),

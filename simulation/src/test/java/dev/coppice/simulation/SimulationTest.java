@@ -37,7 +37,7 @@ final class SimulationTest {
     "LAGGING_CACHES, 3, cache_reads cache_relayed_pulls scans_outdated",
     "CACHED_MOVING_POINTS, 2, cache_reads cache_drops departures_followed",
     "REPLACED_CACHES, 1, cache_drops query_restarts",
-"CUT_OFF_REPLICA, 8, client_requests_failed probed_reads index_reads",
+    "CUT_OFF_REPLICA, 8, client_requests_failed probed_reads index_reads",
     "LAGGING_REPLICAS, 4, client_exact_searches scans_outdated",
     "STALE_REPLICA, 4, fault_kill",
     "LOST_DISK, 8, fault_empty_disk fault_old_disk voters_demoted voters_promoted",

@@ -149,26 +149,31 @@ public sealed interface Fact
      */
     public static final int MIN_COUNT_FOR_IDLE_VOTERS = 8;
 
-/** The caches that pull from one follower or relay. */
-public static final int FAN_OUT = 10;
+    /** The caches that pull from one follower or relay. */
+    public static final int FAN_OUT = 10;
 
-private static final int MIN_COUNT_FOR_IDLE_RELAYS = 3 * FAN_OUT;
+    private static final int MIN_COUNT_FOR_IDLE_RELAYS = 3 * FAN_OUT;
 
     public CacheSet(long label, long version, long[] nodeIds) {
       this(label, version, nodeIds, new long[0]);
     }
 
-/** Returns how many of the first caches of a set have children in its pull tree. */
-public static int countRelays(int cacheCount, int fanOut) {
- return Math.max(0, Math.ceilDiv(cacheCount, fanOut) - (ClusterSettings.CELL_VOTER_COUNT - 1));
-}
+    /** Returns how many of the first caches of a set have children in its pull tree. */
+    public static int countRelays(int cacheCount, int fanOut) {
+      return Math.max(0, Math.ceilDiv(cacheCount, fanOut) - (ClusterSettings.CELL_VOTER_COUNT - 1));
+    }
 
-/** Returns those of {@code candidateIds} that callers should use. The relays of a large set get no queries, whose delays they would pass on to all their children. */
-public long[] excludeRelays(long[] candidateIds) {
- if (nodeIds.length < MIN_COUNT_FOR_IDLE_RELAYS) { return candidateIds; }
- var relayIds = LongArrayList.wrap(nodeIds, countRelays(nodeIds.length, FAN_OUT));
- return Arrays.stream(candidateIds).filter(nodeId -> !relayIds.contains(nodeId)).toArray();
-}
+    /**
+     * Returns those of {@code candidateIds} that callers should use. The relays of a large set get
+     * no queries, whose delays they would pass on to all their children.
+     */
+    public long[] excludeRelays(long[] candidateIds) {
+      if (nodeIds.length < MIN_COUNT_FOR_IDLE_RELAYS) {
+        return candidateIds;
+      }
+      var relayIds = LongArrayList.wrap(nodeIds, countRelays(nodeIds.length, FAN_OUT));
+      return Arrays.stream(candidateIds).filter(nodeId -> !relayIds.contains(nodeId)).toArray();
+    }
   }
 
   /** A node of a routing tree. The log of the cell that owns its region writes it. */

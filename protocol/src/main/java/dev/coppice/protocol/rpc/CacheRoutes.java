@@ -58,7 +58,8 @@ final class CacheRoutes {
   Route getRoute(Placement placement) {
     CacheSet cacheSet = map.getCacheSet(placement.groupId());
     long[] nodeIds =
-        cacheSet != null ? cacheSet.excludeRelays(cacheSet.nodeIds())
+        cacheSet != null
+            ? cacheSet.excludeRelays(cacheSet.nodeIds())
             : map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
                 ? placement.learnerNodeIds()
                 : Route.EMPTY.readyNodeIds();
@@ -71,7 +72,8 @@ final class CacheRoutes {
     }
     Route route = routesByLabel.get(placement.groupId());
     if (route == null) {
-      long[] readyNodeIds = sortNodeIds(cacheSet == null ? nodeIds : cacheSet.excludeRelays(cacheSet.readyNodeIds()));
+      long[] readyNodeIds =
+          sortNodeIds(cacheSet == null ? nodeIds : cacheSet.excludeRelays(cacheSet.readyNodeIds()));
       route =
           new Route(
               nodeIds.length,

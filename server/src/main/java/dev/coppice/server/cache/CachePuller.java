@@ -1,10 +1,9 @@
 package dev.coppice.server.cache;
 
-import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.HedgePolicy;
 import dev.coppice.protocol.rpc.PeerState;
@@ -22,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one cache current, and confirms its reads. A read is confirmed by a pull that was sent
@@ -42,18 +42,15 @@ final class CachePuller {
   /** A source that has refused a pull gets no other for this long. */
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(100);
 
-  
-
   /** Parents that refuse pulls for less than this are probably finishing their own copies. */
-private static final long FALLBACK_DELAY_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long FALLBACK_DELAY_NANOS = MILLISECONDS.toNanos(1000);
 
-/** A read, and the number of the first pull that can confirm it. */
+  /** A read, and the number of the first pull that can confirm it. */
   private record Waiter(long minPullNumber, Consumer<Boolean> onDone) {}
 
-  
-private record SentPull(CachePull message, long nodeId, long number, long sendNanos) {}
+  private record SentPull(CachePull message, long nodeId, long number, long sendNanos) {}
 
-private final CacheManager manager;
+  private final CacheManager manager;
   private final NodeContext context;
   private final CellCache cache;
   private final HedgePolicy hedgePolicy;
@@ -69,7 +66,7 @@ private final CacheManager manager;
 
   private CacheTopology topology;
   private LongList parentNodeIds;
-private LongList fallbackNodeIds;
+  private LongList fallbackNodeIds;
   private long leaderNodeId;
   private long lastPullNumber;
   private int openPullCount;
@@ -78,17 +75,15 @@ private LongList fallbackNodeIds;
   private long hedgeNanos;
 
   /** The source of the latest pull. */
-private @Nullable PeerState latestPeer;
+  private @Nullable PeerState latestPeer;
 
   /** When the next pull is due, if no read needs it earlier. */
   private long idlePullNanos;
 
-  
+  /** When the cache was copied, or last got entries or a confirmation. */
+  private long lastProgressNanos;
 
-/** When the cache was copied, or last got entries or a confirmation. */
-private long lastProgressNanos;
-
-private long lastConfirmedNanos;
+  private long lastConfirmedNanos;
   private boolean isCaughtUp;
   private boolean isAdvanceScheduled;
 
@@ -98,12 +93,12 @@ private long lastConfirmedNanos;
     this.topology = topology;
     context = manager.context;
     parentNodeIds = topology.listParents(0);
-fallbackNodeIds = topology.listFallbacks(0);
+    fallbackNodeIds = topology.listFallbacks(0);
     hedgePolicy = new HedgePolicy(context.rpc());
     timer = new DeadlineTimer(context.scheduler(), this::scheduleAdvance);
     historyId = context.map().getHistory().getId();
     lastConfirmedNanos = context.nanoTime();
-lastProgressNanos = lastConfirmedNanos;
+    lastProgressNanos = lastConfirmedNanos;
   }
 
   CacheTopology getTopology() {
@@ -113,7 +108,7 @@ lastProgressNanos = lastConfirmedNanos;
   void setTopology(CacheTopology newTopology) {
     topology = newTopology;
     parentNodeIds = topology.listParents(leaderNodeId);
-fallbackNodeIds = topology.listFallbacks(leaderNodeId);
+    fallbackNodeIds = topology.listFallbacks(leaderNodeId);
   }
 
   long getLeaderNodeId() {
@@ -135,9 +130,7 @@ fallbackNodeIds = topology.listFallbacks(leaderNodeId);
     }
   }
 
-  
-
-void failReads() {
+  void failReads() {
     while (!waiters.isEmpty()) {
       waiters.remove().onDone().accept(false);
     }
@@ -157,8 +150,12 @@ void failReads() {
       return;
     }
     long nowNanos = context.nanoTime();
-    if (nowNanos - lastConfirmedNanos > READ_TIMEOUT_NANOS) { setCaughtUp(false); }
-if (nowNanos - lastProgressNanos > READ_TIMEOUT_NANOS) { failReads(); }
+    if (nowNanos - lastConfirmedNanos > READ_TIMEOUT_NANOS) {
+      setCaughtUp(false);
+    }
+    if (nowNanos - lastProgressNanos > READ_TIMEOUT_NANOS) {
+      failReads();
+    }
     long dueNanos = getDueNanos();
     if (nowNanos < dueNanos) {
       timer.setDeadline(Math.min(dueNanos, nowNanos + IDLE_INTERVAL_NANOS));
@@ -167,41 +164,50 @@ if (nowNanos - lastProgressNanos > READ_TIMEOUT_NANOS) { failReads(); }
     } else if (needsFallback(nowNanos) && !truncatedNodeIds.isEmpty()) {
       cache.close();
     } else {
- if (openPullCount == 0) {
-  // Every source is silent or has refused, so another copy of the cell may be better connected.
-  failReads();
- }
- timer.setDeadline(nowNanos + hedgePolicy.getDelayNanos());
+      if (openPullCount == 0) {
+        // Every source is silent or has refused, so another copy of the cell may be better
+        // connected.
+        failReads();
+      }
+      timer.setDeadline(nowNanos + hedgePolicy.getDelayNanos());
     }
   }
 
   private long getDueNanos() {
- if (hedgeNanos != 0) { return hedgeNanos; }
- return waiters.isEmpty() ? idlePullNanos : 0;
-}
+    if (hedgeNanos != 0) {
+      return hedgeNanos;
+    }
+    return waiters.isEmpty() ? idlePullNanos : 0;
+  }
 
-/** A source that is merely slow gets few hedges, because they send the entries twice. */
-private boolean mayPull(long nowNanos) {
- return hedgeNanos == 0 || (isCaughtUp && hedgePolicy.tryAcquireToken()) || hedgePolicy.isStopped(requireNonNull(latestPeer), nowNanos);
-}
+  /** A source that is merely slow gets few hedges, because they send the entries twice. */
+  private boolean mayPull(long nowNanos) {
+    return hedgeNanos == 0
+        || (isCaughtUp && hedgePolicy.tryAcquireToken())
+        || hedgePolicy.isStopped(requireNonNull(latestPeer), nowNanos);
+  }
 
-private boolean trySendPull(long nowNanos) {
- return trySendPull(parentNodeIds, nowNanos) || (needsFallback(nowNanos) && trySendPull(fallbackNodeIds, nowNanos));
-}
+  private boolean trySendPull(long nowNanos) {
+    return trySendPull(parentNodeIds, nowNanos)
+        || (needsFallback(nowNanos) && trySendPull(fallbackNodeIds, nowNanos));
+  }
 
-/** No hedge goes to a fallback, because a slow cell delays all parents of all its caches. */
-private boolean needsFallback(long nowNanos) {
- return openPullCount == 0 && (nowNanos - lastProgressNanos > FALLBACK_DELAY_NANOS || truncatedNodeIds.containsAll(parentNodeIds));
-}
+  /** No hedge goes to a fallback, because a slow cell delays all parents of all its caches. */
+  private boolean needsFallback(long nowNanos) {
+    return openPullCount == 0
+        && (nowNanos - lastProgressNanos > FALLBACK_DELAY_NANOS
+            || truncatedNodeIds.containsAll(parentNodeIds));
+  }
 
-private boolean trySendPull(LongList sourceNodeIds, long nowNanos) {
+  private boolean trySendPull(LongList sourceNodeIds, long nowNanos) {
     for (int index = 0; index < sourceNodeIds.size(); index++) {
       long nodeId = sourceNodeIds.getLong(index);
       PeerState peer =
           availableNanosByNodeId.get(nodeId) > nowNanos || truncatedNodeIds.contains(nodeId)
               ? null
               : context.caller().getSelector().findResponsivePeer(nodeId, nowNanos);
-      if (peer != null && mayPull(nowNanos)) { sendPull(nodeId, peer, nowNanos);
+      if (peer != null && mayPull(nowNanos)) {
+        sendPull(nodeId, peer, nowNanos);
         return true;
       }
     }
@@ -209,9 +215,9 @@ private boolean trySendPull(LongList sourceNodeIds, long nowNanos) {
   }
 
   private void sendPull(long nodeId, PeerState peer, long nowNanos) {
-latestPeer = peer;
+    latestPeer = peer;
     if (hedgeNanos != 0) {
-      
+
       context.counters().increment(Counter.CACHE_PULLS_HEDGED);
     }
     context.counters().increment(Counter.CACHE_PULLS);
@@ -225,17 +231,19 @@ latestPeer = peer;
             cache.getGroupId(),
             cache.getAppliedIndex(),
             cache.getAppliedTerm(),
-            topology.getDepth(), /* allowsLeader= */ nodeId == leaderNodeId);
+            topology.getDepth(),
+            /* allowsLeader= */ nodeId == leaderNodeId);
     context
         .rpc()
         .call(
-            peer.getAddress(), pull,
+            peer.getAddress(),
+            pull,
             PULL_TIMEOUT_NANOS,
             reply -> handleReply(new SentPull(pull, nodeId, pullNumber, nowNanos), reply));
   }
 
   private void handleReply(SentPull pull, Message reply) {
-long nodeId = pull.nodeId();
+    long nodeId = pull.nodeId();
     long nowNanos = context.nanoTime();
     openPullCount--;
     availableNanosByNodeId.remove(nodeId);
@@ -246,9 +254,11 @@ long nodeId = pull.nodeId();
     if (cache.isClosed()) {
       return;
     }
-    if (reply instanceof RedirectReply redirect && redirect.leaderNodeId() == nodeId && !pull.message().allowsLeader()) {
- setLeader(nodeId);
-} else if (!(reply instanceof CachePullReply pulled)) {
+    if (reply instanceof RedirectReply redirect
+        && redirect.leaderNodeId() == nodeId
+        && !pull.message().allowsLeader()) {
+      setLeader(nodeId);
+    } else if (!(reply instanceof CachePullReply pulled)) {
       availableNanosByNodeId.put(nodeId, nowNanos + BACKOFF_NANOS);
     } else if (pulled.status() == PullStatus.DIVERGED
         || context.map().getHistory().getId() != historyId) {
@@ -261,10 +271,10 @@ long nodeId = pull.nodeId();
   }
 
   private void applyReply(SentPull pull, CachePullReply reply, long nowNanos) {
-hedgePolicy.recordAnswer(nowNanos - pull.sendNanos());
-lastProgressNanos = nowNanos;
+    hedgePolicy.recordAnswer(nowNanos - pull.sendNanos());
+    lastProgressNanos = nowNanos;
     hedgeNanos = 0;
-    
+
     setLeader(reply.leaderNodeId());
     if (!reply.entries().isEmpty()) {
       truncatedNodeIds.clear();
@@ -275,8 +285,8 @@ lastProgressNanos = nowNanos;
     } else if (!cache.isClosed()) {
       idlePullNanos = nowNanos + IDLE_INTERVAL_NANOS;
       lastConfirmedNanos = nowNanos;
-      
-setCaughtUp(true);
+
+      setCaughtUp(true);
       while (!waiters.isEmpty() && waiters.element().minPullNumber() <= pull.number()) {
         context.counters().increment(Counter.CACHE_READS);
         waiters.remove().onDone().accept(true);
@@ -285,10 +295,13 @@ setCaughtUp(true);
   }
 
   private void setLeader(long nodeId) {
- if (nodeId != leaderNodeId) { leaderNodeId = nodeId; setTopology(topology); }
-}
+    if (nodeId != leaderNodeId) {
+      leaderNodeId = nodeId;
+      setTopology(topology);
+    }
+  }
 
-private void setCaughtUp(boolean newIsCaughtUp) {
+  private void setCaughtUp(boolean newIsCaughtUp) {
     if (isCaughtUp != newIsCaughtUp) {
       isCaughtUp = newIsCaughtUp;
       manager.onReadinessChanged(cache);

@@ -1,8 +1,7 @@
 package dev.coppice.server.cache;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
-import java.util.Collections;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.NodeState;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.Collections;
 
 /**
  * The position of one cache in the trees of its cell. Each cache derives it from the map, so the
@@ -59,38 +59,52 @@ record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fa
   }
 
   /** Returns the nodes that this cache normally pulls from, best first. */
-LongList listParents(long leaderNodeId) {
-var sources = new LongArrayList();
+  LongList listParents(long leaderNodeId) {
+    var sources = new LongArrayList();
     int depth = getDepth();
-    if (depth == 1) { return listFollowers(leaderNodeId); }
-      int levelStart = getLevelStart(depth - 1);
-// The other parents are relays anyway, unless those are too few.
-int relayCount = Math.min(getLevelStart(depth), Math.max(CacheSet.countRelays(cacheNodeIds.length, fanOut), levelStart + CACHE_SOURCE_COUNT)) - levelStart;
-int offset = (index - getLevelStart(2)) / fanOut - levelStart;
-// The step differs between siblings, so that those of a silent relay take different ones.
-int step = 1 + index % Math.max(1, relayCount / CACHE_SOURCE_COUNT);
-for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, relayCount); count++) {
- sources.add(cacheNodeIds[levelStart + (offset + count * step) % relayCount]);
-}
-return sources;
-}
+    if (depth == 1) {
+      return listFollowers(leaderNodeId);
+    }
+    int levelStart = getLevelStart(depth - 1);
+    // The other parents are relays anyway, unless those are too few.
+    int relayCount =
+        Math.min(
+                getLevelStart(depth),
+                Math.max(
+                    CacheSet.countRelays(cacheNodeIds.length, fanOut),
+                    levelStart + CACHE_SOURCE_COUNT))
+            - levelStart;
+    int offset = (index - getLevelStart(2)) / fanOut - levelStart;
+    // The step differs between siblings, so that those of a silent relay take different ones.
+    int step = 1 + index % Math.max(1, relayCount / CACHE_SOURCE_COUNT);
+    for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, relayCount); count++) {
+      sources.add(cacheNodeIds[levelStart + (offset + count * step) % relayCount]);
+    }
+    return sources;
+  }
 
-/** Returns the sources for when no parent serves. Only the first level may pull from voters, which bounds their work. */
-LongList listFallbacks(long leaderNodeId) {
- int depth = getDepth();
- if (depth == 1) {
-   return LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id == leaderNodeId));
- }
- var relays = LongArrayList.wrap(Arrays.copyOfRange(cacheNodeIds, getLevelStart(depth - 1), getLevelStart(depth)));
- Collections.rotate(relays, index);
- return relays;
-}
+  /**
+   * Returns the sources for when no parent serves. Only the first level may pull from voters, which
+   * bounds their work.
+   */
+  LongList listFallbacks(long leaderNodeId) {
+    int depth = getDepth();
+    if (depth == 1) {
+      return LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id == leaderNodeId));
+    }
+    var relays =
+        LongArrayList.wrap(
+            Arrays.copyOfRange(cacheNodeIds, getLevelStart(depth - 1), getLevelStart(depth)));
+    Collections.rotate(relays, index);
+    return relays;
+  }
 
-private LongList listFollowers(long leaderNodeId) {
- var followers = LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id != leaderNodeId));
- Collections.rotate(followers, index);
- return followers;
-}
+  private LongList listFollowers(long leaderNodeId) {
+    var followers =
+        LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id != leaderNodeId));
+    Collections.rotate(followers, index);
+    return followers;
+  }
 
   /**
    * Returns this cache's nearest ancestors in the {@link SnapshotTree} that the order of the set

@@ -43,10 +43,13 @@ final class PullServer {
   }
 
   void handlePull(CachePull pull, Request request) {
-    // A relay that is still catching up holds the pull, which is sooner than any other source would answer.
-GroupCopy cache = replicas.getCacheRegistry().findCache(pull.label());
-GroupCopy copy = cache != null ? cache : replicas.getServing(pull.label());
-    if (copy == null || (!pull.allowsLeader() && copy instanceof Replica replica && replica.getRaft().isLeader()) || (copy instanceof CellCache relay
+    // A relay that is still catching up holds the pull, which is sooner than any other source would
+    // answer.
+    GroupCopy cache = replicas.getCacheRegistry().findCache(pull.label());
+    GroupCopy copy = cache != null ? cache : replicas.getServing(pull.label());
+    if (copy == null
+        || (!pull.allowsLeader() && copy instanceof Replica replica && replica.getRaft().isLeader())
+        || (copy instanceof CellCache relay
             && relay.getPuller().getTopology().getDepth() >= pull.depth())) {
       request.reply(replicas.createRedirect(pull.label()));
       return;

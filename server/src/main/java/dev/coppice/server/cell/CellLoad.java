@@ -27,7 +27,7 @@ public final class CellLoad {
   private final CacheBudget sampleBudget;
   private final Deque<QueryBall> querySample = new ArrayDeque<>();
   private final RescanRate rescanRate = new RescanRate();
-private double meanScanNanos = INITIAL_SCAN_NANOS;
+  private double meanScanNanos = INITIAL_SCAN_NANOS;
   private long completedScanCount;
   private double intervalScanNanos;
   private int intervalScanCount;
@@ -41,9 +41,11 @@ private double meanScanNanos = INITIAL_SCAN_NANOS;
     this.sampleBudget = sampleBudget;
   }
 
-  public RescanRate getRescanRate() { return rescanRate; }
+  public RescanRate getRescanRate() {
+    return rescanRate;
+  }
 
-/** Counts a scan that was asked for, whether or not it is then shed. */
+  /** Counts a scan that was asked for, whether or not it is then shed. */
   public synchronized void recordOfferedScans(int scanCount) {
     offeredScanCount += scanCount;
   }

@@ -109,7 +109,9 @@ public final class ScanConfirmer {
           .scheduler()
           .defer(
               () -> {
-                round.isPull = true; round.start(null, context.nanoTime()); scheduleCheck();
+                round.isPull = true;
+                round.start(null, context.nanoTime());
+                scheduleCheck();
               });
     } else {
       dueRounds.add(round);
@@ -182,8 +184,11 @@ public final class ScanConfirmer {
 
     private boolean hasReadIndex;
 
-/** A slow pull is no reason to redirect: the other caches have the same sources, and the voters would get the scans of all. */
-private boolean isPull;
+    /**
+     * A slow pull is no reason to redirect: the other caches have the same sources, and the voters
+     * would get the scans of all.
+     */
+    private boolean isPull;
 
     private boolean isDone;
 

@@ -29,7 +29,8 @@ public sealed interface CacheMessage extends NodeMessage {
    * @param appliedTerm that of the entry at {@code appliedIndex}
    * @param depth the sender's level in the pull tree. A cache serves only deeper ones, so that
    *     nodes with different versions of the set form no cycle.
- * @param allowsLeader false unless the sender knows that the receiver leads, and has no other source
+   * @param allowsLeader false unless the sender knows that the receiver leads, and has no other
+   *     source
    */
   @Added
   record CachePull(long label, long appliedIndex, long appliedTerm, int depth, boolean allowsLeader)

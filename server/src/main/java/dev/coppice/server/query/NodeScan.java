@@ -45,7 +45,10 @@ final class NodeScan {
     boolean isConfirmed;
     long targetIndex;
 
-    /** The replica has stalled or has frequent rescans, so that a scan before the confirmation would probably be wasted. */
+    /**
+     * The replica has stalled or has frequent rescans, so that a scan before the confirmation would
+     * probably be wasted.
+     */
     boolean isPostponed;
 
     @Nullable ClientMessage failure;
@@ -352,7 +355,9 @@ final class NodeScan {
 
   private boolean isResultOutdated() {
     for (CellScan cell : cells) {
-      if (cell != null && cell.laterChanges != null && (cell.failure != null || isChanged(cell, cell.laterChanges))) {
+      if (cell != null
+          && cell.laterChanges != null
+          && (cell.failure != null || isChanged(cell, cell.laterChanges))) {
         context.counters().increment(Counter.SCANS_OUTDATED);
         return true;
       }
@@ -361,12 +366,18 @@ final class NodeScan {
   }
 
   private boolean isChanged(CellScan cell, ChangeChain.Link laterChanges) {
- boolean isChanged = laterChanges.isResultOutdated(cell.targetIndex, request.query(), neighbors.getSquaredRadius(), qualifier::qualifies, neighbors::contains);
- cell.target.getLoad().getRescanRate().recordEarlyScan(isChanged);
- return isChanged;
-}
+    boolean isChanged =
+        laterChanges.isResultOutdated(
+            cell.targetIndex,
+            request.query(),
+            neighbors.getSquaredRadius(),
+            qualifier::qualifies,
+            neighbors::contains);
+    cell.target.getLoad().getRescanRate().recordEarlyScan(isChanged);
+    return isChanged;
+  }
 
-/** The cells that had a result are confirmed or have failed by now, so each causes this once. */
+  /** The cells that had a result are confirmed or have failed by now, so each causes this once. */
   private void scanAgain() {
     outcomes.removeIf(outcome -> outcome.failure() == null);
     neighbors = new NeighborMerger(request.k(), request.squaredRadius());

@@ -44,7 +44,7 @@ final class PublishedCell implements ScanTarget {
   }
 
   @Override
-public CellLoad getLoad() {
+  public CellLoad getLoad() {
     return cell.getLoad();
   }
 

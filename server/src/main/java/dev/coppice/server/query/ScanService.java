@@ -1,12 +1,12 @@
 package dev.coppice.server.query;
 
-import dev.coppice.server.cell.CellLoad;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellLoad;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.LocalScanner.Readiness;
 import dev.coppice.server.replica.GroupCopy;
@@ -34,9 +34,11 @@ public final class ScanService implements LocalScanner {
     }
 
     @Override
-public CellLoad getLoad() { return getCell(replica).getLoad(); }
+    public CellLoad getLoad() {
+      return getCell(replica).getLoad();
+    }
 
-@Override
+    @Override
     public boolean isClosed() {
       return replica.isClosed();
     }

@@ -1,7 +1,7 @@
 package dev.coppice.server.query;
 
-import dev.coppice.server.cell.CellLoad;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.server.cell.CellLoad;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ interface ScanTarget {
 
   CellLoad getLoad();
 
-/** Returns an index that every later view has applied. */
+  /** Returns an index that every later view has applied. */
   long getAppliedIndex();
 
   /** Returns whether the replica can no longer be read. That is permanent. */

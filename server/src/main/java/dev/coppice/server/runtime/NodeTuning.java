@@ -1,10 +1,10 @@
 package dev.coppice.server.runtime;
 
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.StoreOptions;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.raft.RaftOptions;
 
 /**
@@ -30,7 +30,6 @@ public record NodeTuning(
     long writeMemoryBytes,
     int cacheFanOut,
     int maxPullBytes) {
-  
 
   public NodeTuning(
       RaftOptions raft,
