@@ -16,6 +16,11 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Rebuilding subtrees that span several cells](subtree-rebuild.md)
 - [Handoff](handoff.md)
 
+### Collections
+
+- [Collections in one cluster](collections.md)
+- [Switching an alias without clocks](aliases.md)
+
 ### Scans and segments
 
 - [Scan kernel and segment design](scan-kernel.md)

@@ -1,5 +1,6 @@
 """Collections, aliases, cosine and fields on real processes, through Python, HTTP and the commands."""
 
+import subprocess
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,6 +11,7 @@ import urllib3
 
 from coppice import Client, CollectionInfo, ConflictError, InvalidArgumentError, NotFoundError
 from local_cluster import LocalCluster, run_command
+from test_health import wait_until
 
 
 @pytest.fixture
@@ -90,6 +92,28 @@ def test_cosine_matches_brute_force(client: Client) -> None:
     stored = collection.get(5)
     assert stored is not None
     np.testing.assert_allclose(stored, unit_vectors[5], atol=1e-7)
+
+
+def test_import_plans_the_cells_of_a_cosine_collection_for_unit_vectors(
+    cluster: LocalCluster, client: Client, tmp_path: Path
+) -> None:
+    options = ("--collection", "planned", "--seeds", cluster.get_nodes()[0]["address"])
+    collection = client.create_collection("planned", 3, metric="cosine")
+    vectors = np.random.default_rng(3).uniform(100, 200, (40_000, 3)).astype(np.float32)
+    np.save(tmp_path / "valid.npy", vectors)
+    vectors[-1] = 0
+    np.save(tmp_path / "zero.npy", vectors)
+
+    with pytest.raises(subprocess.CalledProcessError):
+        run_command("import", tmp_path / "zero.npy", *options)
+    assert collection.get(0) is None
+    run_command("import", tmp_path / "valid.npy", *options)
+
+    def has_points_in_every_cell() -> bool:
+        sizes = [cell["point_count"] for cell in client.get_cluster()["cells"] if cell["collection"] == "planned"]
+        return len(sizes) > 1 and all(sizes)
+
+    wait_until(has_points_in_every_cell, "points in every cell")
 
 
 def test_every_gateway_follows_a_recreated_name(cluster: LocalCluster, client: Client) -> None:

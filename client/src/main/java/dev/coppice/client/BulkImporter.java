@@ -2,10 +2,12 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.client.collection.Cosine;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
+import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -23,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,7 +154,7 @@ public final class BulkImporter {
     BulkPlan plan =
         BulkPlanner.createPlan(
             dimension,
-            sample,
+            normalizeVectors(LongStream.range(0, sample.length / dimension).toArray(), sample),
             totalCount,
             getTargetCellSize(),
             client.getSettings().maxCellSize(),
@@ -187,7 +190,9 @@ public final class BulkImporter {
   public void add(PointBatch batch) {
     long[] ids = batch.ids();
     Limits.checkVectors(ids, batch.vectors(), dimension);
-    PointBatch points = batch.normalizePayloads();
+    PointBatch points =
+        new PointBatch(ids, normalizeVectors(ids, batch.vectors()), batch.payloads())
+            .normalizePayloads();
     runStep(
         ids,
         () -> {
@@ -203,6 +208,13 @@ public final class BulkImporter {
           }
           remainingRunRowCount -= ids.length;
         });
+  }
+
+  /** Returns the vectors as the collection stores them, or throws if its metric refuses one. */
+  public float[] normalizeVectors(long[] ids, float[] vectors) {
+    return client.getSpec().metric() == Metric.COSINE
+        ? Cosine.normalizePoints(ids, vectors, dimension)
+        : vectors;
   }
 
   /** Returns when every added row is durable. More rows may be added afterwards. */

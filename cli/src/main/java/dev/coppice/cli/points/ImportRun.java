@@ -135,7 +135,7 @@ final class ImportRun {
         0,
         batch -> {
           Limits.checkFieldTypes(batch.ids(), batch.payloads(), fields);
-          sampler.addRows(batch.vectors());
+          sampler.addRows(importer.normalizeVectors(batch.ids(), batch.vectors()));
           if (checkpointFile != null) {
             updateChecksum(batch);
           }
