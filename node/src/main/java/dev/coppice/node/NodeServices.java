@@ -209,6 +209,7 @@ final class NodeServices implements GroupFactory {
                   replicas.onPlacementChanged(placement);
                 } else if (fact instanceof CollectionRecord record) {
                   fence.updateRecord(record);
+                  replicas.onCollectionChanged(record);
                 }
               }
               caches.onMapChanged(facts);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -103,6 +104,9 @@ public final class CacheManager {
   /** Call it with the facts that have changed the map. */
   public void onMapChanged(List<Fact> facts) {
     for (Fact fact : facts) {
+      if (fact instanceof CollectionRecord collection) {
+        maintainer.checkFields(collection, registry.getCaches());
+      }
       long label =
           switch (fact) {
             case CacheSet cacheSet -> cacheSet.label();
