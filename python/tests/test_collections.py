@@ -8,10 +8,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 import urllib3
+from test_health import wait_until
 
 from coppice import Client, CollectionInfo, ConflictError, InvalidArgumentError, NotFoundError
 from local_cluster import LocalCluster, run_command
-from test_health import wait_until
 
 
 @pytest.fixture

@@ -210,6 +210,9 @@ final class NodeServices implements GroupFactory {
                 } else if (fact instanceof CollectionRecord record) {
                   fence.updateRecord(record);
                   replicas.onCollectionChanged(record);
+                  if (record.isDeleted()) {
+                    tokenIssuer.removeCollection(record.spec());
+                  }
                 }
               }
               caches.onMapChanged(facts);

@@ -169,6 +169,12 @@ public final class HttpTokenIssuer {
         : new ClockReply(nodeId, counter.getRunId(), counter.nextValue());
   }
 
+  /** Frees the tokens of a deleted collection. */
+  public void removeCollection(CollectionSpec collection) {
+    collection.streamShardIndexes().forEach(history::removeShard);
+    refreshedCollectionIds.remove(collection.id());
+  }
+
   /** Call it periodically. */
   public void checkFeatureLevel() {
     if (isClockFree()) {

@@ -17,7 +17,6 @@ public final class RecentWrites {
   final WriteTable allWrites;
   final WriteTable deletes;
   final WriteTable unchangedUpserts;
-  final long maxHistoryBytesPerShard;
 
   private final WriteCounter counter;
   private final ShardTokenHistory shardTokens;
@@ -28,8 +27,7 @@ public final class RecentWrites {
     allWrites = new WriteTable(counter, maxGenerationBytes);
     deletes = new WriteTable(counter, maxGenerationBytes / 2);
     unchangedUpserts = new WriteTable(counter, maxGenerationBytes / 2);
-    maxHistoryBytesPerShard = writeMemoryBytes / HISTORY_DIVISOR / shardCount;
-    shardTokens = new ShardTokenHistory(counter, maxHistoryBytesPerShard);
+    shardTokens = new ShardTokenHistory(counter, writeMemoryBytes / HISTORY_DIVISOR, shardCount);
   }
 
   /** Returns a random number that identifies this run of the node. */

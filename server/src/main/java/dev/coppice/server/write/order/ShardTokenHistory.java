@@ -2,6 +2,8 @@ package dev.coppice.server.write.order;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.write.order.ThinnedHistory.Sample;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -17,7 +19,8 @@ final class ShardTokenHistory {
   private static final int SAMPLE_BYTES = 88;
 
   private final WriteCounter counter;
-  private final long maxSampleCount;
+  private final long maxBytes;
+  private final int defaultShardCount;
 
   /** The shard with the latest sample comes first. */
   private final Int2ObjectLinkedOpenHashMap<ThinnedHistory<WriteToken>> historiesByShard =
@@ -25,9 +28,24 @@ final class ShardTokenHistory {
 
   private long lastIssuedCounter;
 
-  ShardTokenHistory(WriteCounter counter, long maxBytesPerShard) {
+  ShardTokenHistory(WriteCounter counter, long maxBytes, int defaultShardCount) {
     this.counter = counter;
-    maxSampleCount = maxBytesPerShard / SAMPLE_BYTES;
+    this.maxBytes = maxBytes;
+    this.defaultShardCount = defaultShardCount;
+  }
+
+  /**
+   * Returns the size limit for a history of the shard. The default collection divides {@code
+   * maxBytes} among its shards, and the written shards of all others divide as much again.
+   */
+  synchronized long getMaxHistoryBytes(int shardIndex) {
+    boolean isDefault =
+        Ids.getCollectionId(Ids.getShardGroupId(shardIndex)) == CollectionSpec.DEFAULT_ID;
+    return maxBytes / Math.max(defaultShardCount, isDefault ? 0 : historiesByShard.size());
+  }
+
+  synchronized void removeShard(int shardIndex) {
+    historiesByShard.remove(shardIndex);
   }
 
   /** Returns a counter that stands for every token recorded so far. */
@@ -52,7 +70,11 @@ final class ShardTokenHistory {
     if (last == null || last.recoveryVersion() < token.recoveryVersion()) {
       addToken(shardIndex, token);
     } else if (last.recoveryVersion() == token.recoveryVersion()) {
-      addToken(shardIndex, combineTokens(last, token));
+      // This node's own counter is no news. If it counted as a change, two nodes would return it
+      // to each other in every lookup, for each shard that either leads.
+      boolean isOwnRun = last.runId() == counter.getRunId();
+      addToken(
+          shardIndex, combineTokens(last, isOwnRun ? token.withCounter(last.counter()) : token));
     }
   }
 
@@ -90,7 +112,8 @@ final class ShardTokenHistory {
   private void addToken(int shardIndex, WriteToken token) {
     ThinnedHistory<WriteToken> history =
         historiesByShard.computeIfAbsent(
-            shardIndex, (int _) -> new ThinnedHistory<>(maxSampleCount));
+            shardIndex,
+            (int _) -> new ThinnedHistory<>(() -> getMaxHistoryBytes(shardIndex) / SAMPLE_BYTES));
     Sample<WriteToken> last = history.getLastSample();
     if (last != null && last.value().equals(token)) {
       return;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Values by increasing key, in bounded memory. It has all recent ones, and fewer of the older. */
@@ -13,10 +14,10 @@ final class ThinnedHistory<T> {
   private static final int MIN_SAMPLE_COUNT = 16;
 
   private final List<Sample<T>> samples = new ArrayList<>();
-  private final long maxSampleCount;
+  private final LongSupplier maxSampleCount;
 
-  ThinnedHistory(long maxSampleCount) {
-    this.maxSampleCount = Math.max(MIN_SAMPLE_COUNT, maxSampleCount);
+  ThinnedHistory(LongSupplier maxSampleCount) {
+    this.maxSampleCount = maxSampleCount;
   }
 
   /** Does nothing unless {@code key} is higher than every other. */
@@ -24,7 +25,7 @@ final class ThinnedHistory<T> {
     if (!samples.isEmpty() && key <= samples.getLast().key()) {
       return;
     }
-    if (samples.size() >= maxSampleCount) {
+    if (samples.size() >= Math.max(MIN_SAMPLE_COUNT, maxSampleCount.getAsLong())) {
       // Every second sample of the older half remains.
       int keptCount = samples.size() / 4;
       for (int index = 0; index < keptCount; index++) {

@@ -71,7 +71,10 @@ public final class WriteOrder {
 
     creationCounter = counter.nextValue();
     positionsByVersion =
-        new ThinnedHistory<>(recentWrites.maxHistoryBytesPerShard / VERSION_SAMPLE_BYTES);
+        new ThinnedHistory<>(
+            () ->
+                recentWrites.getShardTokens().getMaxHistoryBytes(shardIndex)
+                    / VERSION_SAMPLE_BYTES);
   }
 
   /**

@@ -2,6 +2,8 @@ package dev.coppice.server.write.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.cell.CellFixture;
 import dev.coppice.server.write.order.ThinnedHistory.Sample;
@@ -11,8 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** The clock stands still. */
 final class ShardTokenHistoryTest {
-  private final ShardTokenHistory history =
-      new ShardTokenHistory(new WriteCounter(new CellFixture().scheduler), 10_000);
+  private final WriteCounter writeCounter = new WriteCounter(new CellFixture().scheduler);
+  private final ShardTokenHistory history = new ShardTokenHistory(writeCounter, 10_000, 1);
 
   @Test
   void counterNeverStandsForALaterToken() {
@@ -50,6 +52,29 @@ final class ShardTokenHistoryTest {
     history.mergeToken(0, new WriteToken(1, 60, 0, 0, 800));
 
     assertThat(getLastToken()).isEqualTo(rebuilt);
+  }
+
+  @Test
+  void ownCounterThatAnotherNodeReturnsIsNoChange() {
+    history.recordReply(0, new WriteToken(writeCounter.getRunId(), 50, 0, 0, 7));
+    long issuedCounter = history.issueCounter();
+
+    history.mergeToken(0, new WriteToken(writeCounter.getRunId(), issuedCounter + 100, 0, 0, 7));
+    assertThat(history.findShardsChangedAfter(issuedCounter)).isEmpty();
+    history.mergeToken(0, new WriteToken(writeCounter.getRunId(), issuedCounter + 100, 0, 0, 8));
+    assertThat(history.findShardsChangedAfter(issuedCounter)).containsExactly(0);
+  }
+
+  @Test
+  void otherCollectionsShareOneBudgetAndLeaveThatOfDefault() {
+    int[] shardIndexes =
+        new CollectionSpec(1, 2, Metric.EUCLIDEAN, 10).streamShardIndexes().toArray();
+    for (int shardIndex : shardIndexes) {
+      history.recordReply(shardIndex, new WriteToken(1, 50, 0, 0, 7));
+    }
+
+    assertThat(history.getMaxHistoryBytes(0)).isEqualTo(10_000);
+    assertThat(history.getMaxHistoryBytes(shardIndexes[0])).isEqualTo(1_000);
   }
 
   private WriteToken getLastToken() {
