@@ -80,6 +80,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Placement by locality](placement.md)
 - [Striped voters](stripes.md)
 - [Scaling out a hotspot](scale-out.md)
+- [Sizing and routing caches](cache-policy.md)
 - [Read replicas by water-filling](water-filling.md)
 - [Caches outside Raft](caches.md)
 
