@@ -53,15 +53,13 @@ final class CachePolicy {
             .toList();
     Set<GroupModel> examinedCells = new HashSet<>();
     for (GroupModel cell : candidates) {
-      if (!examinedCells.contains(cell)) {
-        var group =
-            new CacheGroup(
-                model, cell, other -> isCacheable(other) && !examinedCells.contains(other));
-        boolean isDue = isHotspot(group) || isOverloadSustained(cell);
-        if (cell.hasUnreadyCache() || isDue) {
-          examinedCells.addAll(group.cells);
-          planGroup(group, isDue);
-        }
+      // An earlier group may have relieved the cell's nodes.
+      boolean isDue =
+          (isHotspot(cell) && (cell.hasUnreadyCache() || hasOverloadedNode(cell))) || isOverloadSustained(cell);
+      if (!examinedCells.contains(cell) && (isDue || cell.hasUnreadyCache())) {
+        var group = new CacheGroup(model, cell, other -> isCacheable(other) && !examinedCells.contains(other));
+        examinedCells.addAll(group.cells);
+        planGroup(group, isDue);
       }
     }
   }
@@ -70,6 +68,7 @@ final class CachePolicy {
     for (GroupModel cell : model.cells) {
       if (cell.caches.isEmpty()) {
         cell.provisionedCores = 0;
+ cell.provisionedRate = 0;
         cell.surplusTimer.reset();
       } else {
         planRemoval(cell);
@@ -105,31 +104,13 @@ final class CachePolicy {
   }
 
   /**
-   * A hotspot is a group whose share of all demand has grown quickly, or whose demand has outgrown
-   * its caches. One that returns to its caches is none.
+   * A hotspot is a cell whose share of all scans has grown quickly, or whose scans have outgrown its
+   * caches. One that returns to its caches is none.
    */
-  private boolean isHotspot(CacheGroup group) {
-    GroupModel first = group.cells.getFirst();
-    double steadyCores = group.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
-    boolean hasGrown =
-        first.caches.isEmpty()
-            ? model.hasShareGrown(group.demandCores, steadyCores)
-            : first.forecastCores > MIN_GROWTH * first.provisionedCores;
-    return hasGrown
-        && (first.hasUnreadyCache()
-            || first.streamCopies().anyMatch(copy -> isOverloadedBy(copy.node, group)));
-  }
-
-  /** A stall doubles the cost of all of a node's cells, so the group has to dominate its load. */
-  private boolean isOverloadedBy(NodeModel node, CacheGroup group) {
-    double groupCores =
-        group.cells.stream()
-            .filter(cell -> cell.hasCopyOn(node))
-            .mapToDouble(cell -> node.getOrCreateReplica(cell.id).getScanCores())
-            .sum();
-    return isOverloaded(node)
-        && (2 * groupCores >= node.offeredCores
-            || node.offeredCores > 2 * model.getLimitUtilization() * node.getCores());
+  private boolean isHotspot(GroupModel cell) {
+    return cell.caches.isEmpty()
+        ? model.hasShareGrown(cell)
+        : cell.forecastRate > MIN_GROWTH * cell.provisionedRate;
   }
 
   /**
@@ -168,6 +149,7 @@ final class CachePolicy {
     }
     for (GroupModel cell : changedCells) {
       cell.provisionedCores = Math.max(cell.provisionedCores, cell.getServableCores());
+ cell.provisionedRate = Math.max(cell.provisionedRate, cell.scanRate);
       cell.surplusTimer.reset();
       caches.recordEvent(cell, EventKind.ADD_READ_REPLICA, describeAddition(group, cell));
     }
@@ -217,6 +199,7 @@ final class CachePolicy {
 
   private void planRemoval(GroupModel cell) {
     cell.provisionedCores = Math.max(cell.provisionedCores, cell.steadyCores);
+ cell.provisionedRate = Math.max(cell.provisionedRate, cell.steadyRate);
     int cacheCount = cell.caches.size();
     int voterCount = cell.members.voters().size();
     boolean isSurplus =
@@ -246,6 +229,7 @@ final class CachePolicy {
             keptCount,
             cacheCount));
     cell.provisionedCores = demandCores;
+ cell.provisionedRate = cell.steadyRate;
     cell.surplusTimer.reset();
   }
 }

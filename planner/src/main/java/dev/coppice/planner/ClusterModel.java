@@ -100,8 +100,8 @@ final class ClusterModel {
   private final Long2ObjectMap<GroupModel> groupsById = new Long2ObjectOpenHashMap<>();
   private final Map<String, Integer> zoneIndexesByName = new HashMap<>();
   private final Map<String, Integer> machineIndexesById = new HashMap<>();
-  private double totalScanCores;
-  private double totalSteadyCores;
+  private double totalScanRate;
+  private double totalSteadyRate;
   private int liveNodeCount;
   private long growthCheckNanos = NEVER;
   private long pointCountAtGrowthCheck;
@@ -204,13 +204,16 @@ final class ClusterModel {
   }
 
   void sumDemand() {
-    totalScanCores = cells.stream().mapToDouble(cell -> cell.scanCores).sum();
-    totalSteadyCores = cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
+    totalScanRate = cells.stream().mapToDouble(cell -> cell.scanRate).sum();
+    totalSteadyRate = cells.stream().mapToDouble(cell -> cell.steadyRate).sum();
   }
 
-  /** Returns whether a demand has grown much faster than that of all cells together. */
-  boolean hasShareGrown(double demandCores, double steadyCores) {
-    return demandCores * totalSteadyCores > MIN_SHARE_GROWTH * steadyCores * totalScanCores;
+  /**
+   * Returns whether a cell's scan rate has grown much faster than that of all cells together. Unlike
+   * the cost of the scans, it does not rise when a node stalls or has yet to compile its code.
+   */
+  boolean hasShareGrown(GroupModel cell) {
+    return cell.scanRate * totalSteadyRate > MIN_SHARE_GROWTH * cell.steadyRate * totalScanRate;
   }
 
   /** Returns the utilization to which caches bring the nodes of a hotspot. */
@@ -350,11 +353,10 @@ final class ClusterModel {
 
   private void refreshGroup(GroupModel group) {
     if (group.isCell()) {
-      group.steadyCores +=
-          ((group.servingCount == 0 ? 0 : group.getServableCores()) - group.steadyCores)
-              * elapsedNanos
-              / (elapsedNanos + options.settleTimeNanos() + 1.0);
-      if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
+      double gain = elapsedNanos / (elapsedNanos + options.settleTimeNanos() + 1.0);
+      group.steadyCores += gain * ((group.servingCount == 0 ? 0 : group.getServableCores()) - group.steadyCores);
+      group.steadyRate += gain * (group.scanRate - group.steadyRate);
+if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
         group.isPlanned = true;
         group.lastSplitNanos = nowNanos;
       }

@@ -52,6 +52,8 @@ final class GroupModel {
   /** {@link #scanCores} with the increase that {@link #trend} predicts. */
   double forecastCores;
 
+ double forecastRate;
+
   final DemandTrend trend = new DemandTrend();
   double writeRate;
 
@@ -68,6 +70,9 @@ final class GroupModel {
 
   /** {@link #scanCores}, averaged over the settle time. */
   double steadyCores;
+
+ /** The same for {@link #scanRate}. */
+ double steadyRate;
 
   final CoVisits coVisits = new CoVisits();
 
@@ -103,6 +108,9 @@ final class GroupModel {
 
   /** The demand that the caches were added for, or the highest since. */
   double provisionedCores;
+
+ /** The same as a scan rate. */
+ double provisionedRate;
 
   /** The cost of a scan before the latest copies of caches, and until when they disturb it. */
   private double coresPerScanBeforeCopies;

@@ -41,14 +41,15 @@ final class HiddenDemand {
         trendCores = Math.max(trendCores, Math.min(surgeCores, speculativeCores));
       }
       cell.forecastCores = scanRate * coresPerScan + trendCores;
-      addToNodes(cell, trendCores);
+      cell.forecastRate = coresPerScan > 0 ? cell.forecastCores / coresPerScan : 0;
+ addToNodes(cell, trendCores);
     }
   }
 
   private static boolean isSurging(ClusterModel model, GroupModel cell) {
     return cell.scanCores > MIN_SURGE_UTILIZATION * cell.servingCores
         && cell.trend.predictSurgeIncrease() > 0
-        && model.hasShareGrown(cell.scanCores, cell.steadyCores);
+        && model.hasShareGrown(cell);
   }
 
   private static void addImpliedScans(ClusterModel model) {
