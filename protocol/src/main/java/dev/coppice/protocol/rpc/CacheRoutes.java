@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * change of the set or a split.
  */
 final class CacheRoutes {
-  /** The caches that a caller uses before its load requires more. */
-  static final int PREFERRED_COUNT = 4;
+  /** The most caches that a caller uses before its load requires more. */
+  static final int MAX_PREFERRED_COUNT = 4;
+
+  /** A client prefers one cache per this many, so that none gets the handshakes of all clients. */
+  private static final int CACHES_PER_PREFERRED = 16;
 
   /**
    * @param cacheCount includes the caches that still copy the cell
@@ -76,7 +79,7 @@ final class CacheRoutes {
       route =
           new Route(
               nodeIds.length,
-              getPeers(sortNodeIds(nodeIds), PREFERRED_COUNT),
+              getPeers(sortNodeIds(nodeIds), Math.clamp(nodeIds.length / CACHES_PER_PREFERRED, 1, MAX_PREFERRED_COUNT)),
               getPeers(readyNodeIds, readyNodeIds.length),
               readyNodeIds);
       routesByLabel.put(placement.groupId(), route);

@@ -182,13 +182,21 @@ public final class ReplicaSelector {
       queue.voterPauseEndNanos = 0;
       return false;
     }
-    for (long nodeId : placement.voterNodeIds()) {
-      String address = queue.voterPauseEndNanos == 0 ? map.getAddress(nodeId) : null;
-      if (address != null && queue.getWindow(rpc.getPeer(address)).isCongested(nowNanos)) {
-        queue.voterPauseEndNanos = nowNanos + VOTER_PAUSE_NANOS;
-      }
+    if (queue.voterPauseEndNanos == 0 && isCongested(queue, placement, nowNanos)) {
+      queue.voterPauseEndNanos = nowNanos + VOTER_PAUSE_NANOS;
     }
     return nowNanos < queue.voterPauseEndNanos;
+  }
+
+  /** A client without a connection to the voters sees their congestion through its proxies. */
+  private boolean isCongested(ReadQueue queue, Placement placement, long nowNanos) {
+    for (long nodeId : placement.voterNodeIds()) {
+      String address = map.getAddress(nodeId);
+      if (address != null && queue.getWindow(rpc.getPeer(address)).isCongested(nowNanos)) {
+        return true;
+      }
+    }
+    return queue.hasWaiters() || queue.proxyWindow.isCongested(nowNanos);
   }
 
   /** Returns whether {@code peer} is no replica to read from yet, but a cache to wait for. */
@@ -220,7 +228,7 @@ public final class ReplicaSelector {
    */
   public long[] chooseCacheNodeIds(Placement placement, long localNodeId) {
     long[] readyNodeIds = cacheRoutes.getRoute(placement).readyNodeIds();
-    int count = Math.min(readyNodeIds.length, CacheRoutes.PREFERRED_COUNT);
+    int count = Math.min(readyNodeIds.length, CacheRoutes.MAX_PREFERRED_COUNT);
     if (!LongArrayList.wrap(map.getCacheNodeIds(placement.groupId())).contains(localNodeId)
         || placement.hasNode(localNodeId)
         || LongArrayList.wrap(readyNodeIds, count).contains(localNodeId)) {
