@@ -261,8 +261,11 @@ public final class ReplicaSelector {
     }
   }
 
-  /** Connects to a replica of a group that has just shown, through a proxy, that it has time. */
+  /** Connects to a replica of a group that has just shown, through a proxy, that it has time. The voters of a cell with caches have none for the handshakes of all clients. */
   void dialReplica(ReadQueue queue, long nowNanos) {
+    if (map.getCacheNodeIds(queue.groupId).length > 0) {
+      return;
+    }
     PeerState replica = chooseReplica(queue, List.of(), true, nowNanos);
     if (replica != null && !isConnected(replica, nowNanos)) {
       connectToPeer(replica, nowNanos);
@@ -322,6 +325,11 @@ public final class ReplicaSelector {
       }
     }
     return true;
+  }
+
+  /** Returns whether the cell has so many ready caches that reads should avoid its voters. */
+  public boolean hasIdleVoters(Placement placement) {
+    return cacheRoutes.getRoute(placement).hasIdleVoters();
   }
 
   boolean hasCaches(long groupId) {

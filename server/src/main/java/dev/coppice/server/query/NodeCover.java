@@ -86,15 +86,23 @@ final class NodeCover {
       read.hasOverloadedReplica = false;
       Placement placement = context.map().getPlacement(read.label);
       if (placement != null) {
-        addHosts(read, placement.voterNodeIds(), hosts);
-        if (read.triedPeers.size() < ReplicaSelector.MAX_CACHE_ATTEMPT_COUNT) {
-          addHosts(read, selector.chooseCacheNodeIds(placement, context.nodeId()), hosts);
-        }
-      }
-      hostsByRead.add(hosts);
+        addHosts(read, placement, hosts);
+}
+hostsByRead.add(hosts);
     }
     for (int index = 0; index < reads.size(); index++) {
       assignRead(reads.get(index), hostsByRead.get(index), scanNanos / 1e3);
+    }
+  }
+
+  private void addHosts(CellRead read, Placement placement, List<Assignment> hosts) {
+    if (read.triedPeers.size() < ReplicaSelector.MAX_CACHE_ATTEMPT_COUNT) {
+      addHosts(read, selector.chooseCacheNodeIds(placement, context.nodeId()), hosts);
+    }
+    if ((hosts.isEmpty() && !read.hasOverloadedReplica)
+        || placement.hasNode(context.nodeId())
+        || !selector.hasIdleVoters(placement)) {
+      addHosts(read, placement.voterNodeIds(), hosts);
     }
   }
 
