@@ -149,7 +149,7 @@ final class CachePolicy {
     }
     for (GroupModel cell : changedCells) {
       cell.provisionedCores = Math.max(cell.provisionedCores, cell.getServableCores());
- cell.provisionedRate = Math.max(cell.provisionedRate, cell.scanRate);
+ cell.provisionedRate = Math.max(cell.provisionedRate, cell.forecastRate);
       cell.surplusTimer.reset();
       caches.recordEvent(cell, EventKind.ADD_READ_REPLICA, describeAddition(group, cell));
     }

@@ -51,6 +51,7 @@ final class CacheTracker {
   void addCache(GroupModel cell, NodeModel node) {
     ReplicaModel cache = node.getOrCreateReplica(cell.id);
     cache.report = null;
+ cache.lastUnreadyNanos = model.nowNanos;
     cache.lastHealthyNanos = model.nowNanos;
     cache.markMember(model.round, model.nowNanos);
     cell.caches = Stream.concat(cell.caches.stream(), Stream.of(cache)).toList();
@@ -97,7 +98,7 @@ final class CacheTracker {
   private void chargeCopy(GroupModel cell, NodeModel node) {
     budget.chargeCopy(Priority.SCALE_OUT, cell, node);
     tracker.addCacheCopy();
-    cell.recordCacheCopy(model.nowNanos, model.nowNanos + 2 * model.options.retryIntervalNanos());
+    cell.recordCacheCopy(model.nowNanos);
   }
 
   private static SetCaches createOrder(GroupModel cell) {

@@ -50,7 +50,10 @@ final class ClusterModel {
   /** A ramp of a minute keeps a share this far above its mean over the settle time. */
   private static final double MIN_SHARE_GROWTH = 1.5;
 
-  /** The weight of a planned cell until it is filled. */
+  /** The noise of a scan rate, in standard deviations of the Poisson count of one second. */
+ private static final double NOISE_DEVIATION_COUNT = 4;
+
+ /** The weight of a planned cell until it is filled. */
   private static final double PLANNED_CELL_WEIGHT = 0.6;
 
   /** The weight of an empty cell. It is positive so that empty cells spread over the nodes too. */
@@ -213,7 +216,8 @@ final class ClusterModel {
    * the cost of the scans, it does not rise when a node stalls or has yet to compile its code.
    */
   boolean hasShareGrown(GroupModel cell) {
-    return cell.scanRate * totalSteadyRate > MIN_SHARE_GROWTH * cell.steadyRate * totalScanRate;
+    double certainRate = cell.scanRate - NOISE_DEVIATION_COUNT * Math.sqrt(cell.scanRate);
+    return certainRate * totalSteadyRate > MIN_SHARE_GROWTH * cell.steadyRate * totalScanRate;
   }
 
   /** Returns the utilization to which caches bring the nodes of a hotspot. */

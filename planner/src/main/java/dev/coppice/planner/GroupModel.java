@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the planner knows about one Raft group, and the policies' memory of it. */
 final class GroupModel {
-  final long id;
+  /** A new cache has served the clients' backlog after this time, and all reports reflect it. */
+ private static final long CACHE_SETTLE_NANOS = SECONDS.toNanos(2);
+
+ final long id;
 
   /**
    * The version of the placement, or -1 for the new cell of a split until its placement arrives.
@@ -117,12 +121,10 @@ final class GroupModel {
 
   private long disturbanceEndNanos = ClusterModel.NEVER;
 
-  private int readyCacheCount;
+  /** The part of {@link #scanRate} that caches report which have only just become ready. */
+ double newCacheScanRate;
 
-  /** When the number of ready caches last grew. */
-  long lastCacheReadyNanos = ClusterModel.NEVER;
-
-  /** For how long the caches have been too many. */
+/** For how long the caches have been too many. */
   final ConditionTimer surplusTimer = new ConditionTimer();
 
   private long highestTerm;
@@ -185,12 +187,12 @@ final class GroupModel {
     return !caches.isEmpty() && !caches.stream().allMatch(ReplicaModel::answersScans);
   }
 
-  /** Notes that a cache is being copied, which disturbs the costs until {@code endNanos}. */
-  void recordCacheCopy(long nowNanos, long endNanos) {
+  /** Notes that a cache is being copied, which disturbs the costs. */
+ void recordCacheCopy(long nowNanos) {
     if (nowNanos >= disturbanceEndNanos) {
       coresPerScanBeforeCopies = scanRate > 0 ? scanCores / scanRate : Double.MAX_VALUE;
     }
-    disturbanceEndNanos = endNanos;
+    disturbanceEndNanos = nowNanos + CACHE_SETTLE_NANOS;
   }
 
   /** Copies and new connections make scans seem expensive, which must not cause more copies. */
@@ -295,18 +297,18 @@ final class GroupModel {
   }
 
   private void aggregateCacheReports(long round, long nowNanos) {
-    int previousCount = readyCacheCount;
-    readyCacheCount = 0;
+    newCacheScanRate = 0;
     for (ReplicaModel cache : caches) {
       cache.markMember(round, nowNanos);
       cache.node.cachedCells.add(this);
-      if (cache.report != null && cache.answersScans() && !members.includes(cache.node)) {
-        readyCacheCount++;
+      if (cache.report == null || !cache.answersScans() || members.includes(cache.node)) {
+        cache.lastUnreadyNanos = nowNanos;
+      } else {
         addLoad(cache.node, cache.report);
+        if (nowNanos - cache.lastUnreadyNanos < CACHE_SETTLE_NANOS) {
+          newCacheScanRate += cache.report.scanRate();
+        }
       }
-    }
-    if (readyCacheCount > previousCount) {
-      lastCacheReadyNanos = nowNanos;
     }
   }
 

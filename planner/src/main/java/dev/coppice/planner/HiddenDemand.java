@@ -33,9 +33,9 @@ final class HiddenDemand {
       double coresPerScan = cell.getPlannedCoresPerScan(model.nowNanos);
       double trendCores = cell.trend.predictRampIncrease() * coresPerScan;
       double scanRate = cell.scanRate;
-      if (model.nowNanos - cell.lastCacheReadyNanos < 2 * model.options.retryIntervalNanos()) {
+      if (cell.newCacheScanRate > 0) {
         // New caches report the clients' backlog at once, while the voters' reports still count it.
-        scanRate = cell.trend.getSustainedRate();
+        scanRate = Math.max(scanRate - cell.newCacheScanRate, cell.trend.getSustainedRate());
       } else if (isSurging(model, cell)) {
         double surgeCores = cell.trend.predictSurgeIncrease() * coresPerScan;
         trendCores = Math.max(trendCores, Math.min(surgeCores, speculativeCores));

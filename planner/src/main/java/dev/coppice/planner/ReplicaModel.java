@@ -12,7 +12,10 @@ final class ReplicaModel {
   /** The last time at which the replica was serving, was receiving data, or could do neither. */
   long lastHealthyNanos;
 
-  /** Whether the replica has served since it became a member. */
+  /** The last round in which this was a cache that answered no scans. */
+ long lastUnreadyNanos = ClusterModel.NEVER;
+
+ /** Whether the replica has served since it became a member. */
   boolean hasServed;
 
   /** Whether the group has taken this voter out of its quorum because it is absent. */
