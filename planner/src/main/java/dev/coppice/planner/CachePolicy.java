@@ -55,9 +55,12 @@ final class CachePolicy {
     for (GroupModel cell : candidates) {
       // An earlier group may have relieved the cell's nodes.
       boolean isDue =
-          (isHotspot(cell) && (cell.hasUnreadyCache() || hasOverloadedNode(cell))) || isOverloadSustained(cell);
+          (isHotspot(cell) && (cell.hasUnreadyCache() || hasOverloadedNode(cell)))
+              || isOverloadSustained(cell);
       if (!examinedCells.contains(cell) && (isDue || cell.hasUnreadyCache())) {
-        var group = new CacheGroup(model, cell, other -> isCacheable(other) && !examinedCells.contains(other));
+        var group =
+            new CacheGroup(
+                model, cell, other -> isCacheable(other) && !examinedCells.contains(other));
         examinedCells.addAll(group.cells);
         planGroup(group, isDue);
       }
@@ -68,7 +71,7 @@ final class CachePolicy {
     for (GroupModel cell : model.cells) {
       if (cell.caches.isEmpty()) {
         cell.provisionedCores = 0;
- cell.provisionedRate = 0;
+        cell.provisionedRate = 0;
         cell.surplusTimer.reset();
       } else {
         planRemoval(cell);
@@ -104,8 +107,8 @@ final class CachePolicy {
   }
 
   /**
-   * A hotspot is a cell whose share of all scans has grown quickly, or whose scans have outgrown its
-   * caches. One that returns to its caches is none.
+   * A hotspot is a cell whose share of all scans has grown quickly, or whose scans have outgrown
+   * its caches. One that returns to its caches is none.
    */
   private boolean isHotspot(GroupModel cell) {
     return cell.caches.isEmpty()
@@ -149,7 +152,7 @@ final class CachePolicy {
     }
     for (GroupModel cell : changedCells) {
       cell.provisionedCores = Math.max(cell.provisionedCores, cell.getServableCores());
- cell.provisionedRate = Math.max(cell.provisionedRate, cell.forecastRate);
+      cell.provisionedRate = Math.max(cell.provisionedRate, cell.forecastRate);
       cell.surplusTimer.reset();
       caches.recordEvent(cell, EventKind.ADD_READ_REPLICA, describeAddition(group, cell));
     }
@@ -199,7 +202,7 @@ final class CachePolicy {
 
   private void planRemoval(GroupModel cell) {
     cell.provisionedCores = Math.max(cell.provisionedCores, cell.steadyCores);
- cell.provisionedRate = Math.max(cell.provisionedRate, cell.steadyRate);
+    cell.provisionedRate = Math.max(cell.provisionedRate, cell.steadyRate);
     int cacheCount = cell.caches.size();
     int voterCount = cell.members.voters().size();
     boolean isSurplus =
@@ -229,7 +232,7 @@ final class CachePolicy {
             keptCount,
             cacheCount));
     cell.provisionedCores = demandCores;
- cell.provisionedRate = cell.steadyRate;
+    cell.provisionedRate = cell.steadyRate;
     cell.surplusTimer.reset();
   }
 }

@@ -51,7 +51,7 @@ final class CacheTracker {
   void addCache(GroupModel cell, NodeModel node) {
     ReplicaModel cache = node.getOrCreateReplica(cell.id);
     cache.report = null;
- cache.lastUnreadyNanos = model.nowNanos;
+    cache.lastUnreadyNanos = model.nowNanos;
     cache.lastHealthyNanos = model.nowNanos;
     cache.markMember(model.round, model.nowNanos);
     cell.caches = Stream.concat(cell.caches.stream(), Stream.of(cache)).toList();

@@ -51,9 +51,9 @@ final class ClusterModel {
   private static final double MIN_SHARE_GROWTH = 1.5;
 
   /** The noise of a scan rate, in standard deviations of the Poisson count of one second. */
- private static final double NOISE_DEVIATION_COUNT = 4;
+  private static final double NOISE_DEVIATION_COUNT = 4;
 
- /** The weight of a planned cell until it is filled. */
+  /** The weight of a planned cell until it is filled. */
   private static final double PLANNED_CELL_WEIGHT = 0.6;
 
   /** The weight of an empty cell. It is positive so that empty cells spread over the nodes too. */
@@ -212,8 +212,9 @@ final class ClusterModel {
   }
 
   /**
-   * Returns whether a cell's scan rate has grown much faster than that of all cells together. Unlike
-   * the cost of the scans, it does not rise when a node stalls or has yet to compile its code.
+   * Returns whether a cell's scan rate has grown much faster than that of all cells together.
+   * Unlike the cost of the scans, it does not rise when a node stalls or has yet to compile its
+   * code.
    */
   boolean hasShareGrown(GroupModel cell) {
     double certainRate = cell.scanRate - NOISE_DEVIATION_COUNT * Math.sqrt(cell.scanRate);
@@ -358,9 +359,10 @@ final class ClusterModel {
   private void refreshGroup(GroupModel group) {
     if (group.isCell()) {
       double gain = elapsedNanos / (elapsedNanos + options.settleTimeNanos() + 1.0);
-      group.steadyCores += gain * ((group.servingCount == 0 ? 0 : group.getServableCores()) - group.steadyCores);
+      group.steadyCores +=
+          gain * ((group.servingCount == 0 ? 0 : group.getServableCores()) - group.steadyCores);
       group.steadyRate += gain * (group.scanRate - group.steadyRate);
-if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
+      if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
         group.isPlanned = true;
         group.lastSplitNanos = nowNanos;
       }

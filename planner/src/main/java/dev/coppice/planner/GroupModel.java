@@ -1,8 +1,8 @@
 package dev.coppice.planner;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.ReplicaReport;
@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** What the planner knows about one Raft group, and the policies' memory of it. */
 final class GroupModel {
   /** A new cache has served the clients' backlog after this time, and all reports reflect it. */
- private static final long CACHE_SETTLE_NANOS = SECONDS.toNanos(2);
+  private static final long CACHE_SETTLE_NANOS = SECONDS.toNanos(2);
 
- final long id;
+  final long id;
 
   /**
    * The version of the placement, or -1 for the new cell of a split until its placement arrives.
@@ -56,7 +56,7 @@ final class GroupModel {
   /** {@link #scanCores} with the increase that {@link #trend} predicts. */
   double forecastCores;
 
- double forecastRate;
+  double forecastRate;
 
   final DemandTrend trend = new DemandTrend();
   double writeRate;
@@ -75,8 +75,8 @@ final class GroupModel {
   /** {@link #scanCores}, averaged over the settle time. */
   double steadyCores;
 
- /** The same for {@link #scanRate}. */
- double steadyRate;
+  /** The same for {@link #scanRate}. */
+  double steadyRate;
 
   final CoVisits coVisits = new CoVisits();
 
@@ -113,8 +113,8 @@ final class GroupModel {
   /** The demand that the caches were added for, or the highest since. */
   double provisionedCores;
 
- /** The same as a scan rate. */
- double provisionedRate;
+  /** The same as a scan rate. */
+  double provisionedRate;
 
   /** The cost of a scan before the latest copies of caches, and until when they disturb it. */
   private double coresPerScanBeforeCopies;
@@ -122,9 +122,9 @@ final class GroupModel {
   private long disturbanceEndNanos = ClusterModel.NEVER;
 
   /** The part of {@link #scanRate} that caches report which have only just become ready. */
- double newCacheScanRate;
+  double newCacheScanRate;
 
-/** For how long the caches have been too many. */
+  /** For how long the caches have been too many. */
   final ConditionTimer surplusTimer = new ConditionTimer();
 
   private long highestTerm;
@@ -188,7 +188,7 @@ final class GroupModel {
   }
 
   /** Notes that a cache is being copied, which disturbs the costs. */
- void recordCacheCopy(long nowNanos) {
+  void recordCacheCopy(long nowNanos) {
     if (nowNanos >= disturbanceEndNanos) {
       coresPerScanBeforeCopies = scanRate > 0 ? scanCores / scanRate : Double.MAX_VALUE;
     }

@@ -42,7 +42,7 @@ final class HiddenDemand {
       }
       cell.forecastCores = scanRate * coresPerScan + trendCores;
       cell.forecastRate = coresPerScan > 0 ? cell.forecastCores / coresPerScan : 0;
- addToNodes(cell, trendCores);
+      addToNodes(cell, trendCores);
     }
   }
 

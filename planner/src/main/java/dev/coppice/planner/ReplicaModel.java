@@ -13,9 +13,9 @@ final class ReplicaModel {
   long lastHealthyNanos;
 
   /** The last round in which this was a cache that answered no scans. */
- long lastUnreadyNanos = ClusterModel.NEVER;
+  long lastUnreadyNanos = ClusterModel.NEVER;
 
- /** Whether the replica has served since it became a member. */
+  /** Whether the replica has served since it became a member. */
   boolean hasServed;
 
   /** Whether the group has taken this voter out of its quorum because it is absent. */

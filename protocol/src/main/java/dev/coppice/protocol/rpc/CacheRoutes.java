@@ -79,7 +79,9 @@ final class CacheRoutes {
       route =
           new Route(
               nodeIds.length,
-              getPeers(sortNodeIds(nodeIds), Math.clamp(nodeIds.length / CACHES_PER_PREFERRED, 1, MAX_PREFERRED_COUNT)),
+              getPeers(
+                  sortNodeIds(nodeIds),
+                  Math.clamp(nodeIds.length / CACHES_PER_PREFERRED, 1, MAX_PREFERRED_COUNT)),
               getPeers(readyNodeIds, readyNodeIds.length),
               readyNodeIds);
       routesByLabel.put(placement.groupId(), route);

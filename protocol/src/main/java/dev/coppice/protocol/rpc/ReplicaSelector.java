@@ -261,7 +261,10 @@ public final class ReplicaSelector {
     }
   }
 
-  /** Connects to a replica of a group that has just shown, through a proxy, that it has time. The voters of a cell with caches have none for the handshakes of all clients. */
+  /**
+   * Connects to a replica of a group that has just shown, through a proxy, that it has time. The
+   * voters of a cell with caches have none for the handshakes of all clients.
+   */
   void dialReplica(ReadQueue queue, long nowNanos) {
     if (map.getCacheNodeIds(queue.groupId).length > 0) {
       return;

@@ -87,8 +87,8 @@ final class NodeCover {
       Placement placement = context.map().getPlacement(read.label);
       if (placement != null) {
         addHosts(read, placement, hosts);
-}
-hostsByRead.add(hosts);
+      }
+      hostsByRead.add(hosts);
     }
     for (int index = 0; index < reads.size(); index++) {
       assignRead(reads.get(index), hostsByRead.get(index), scanNanos / 1e3);
