@@ -12,6 +12,9 @@ final class ReplicaModel {
   /** The last time at which the replica was serving, was receiving data, or could do neither. */
   long lastHealthyNanos;
 
+  /** The last round in which this was a cache that answered no scans. */
+  long lastUnreadyNanos = ClusterModel.NEVER;
+
   /** Whether the replica has served since it became a member. */
   boolean hasServed;
 
