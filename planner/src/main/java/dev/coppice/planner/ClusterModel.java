@@ -50,6 +50,9 @@ final class ClusterModel {
   /** A ramp of a minute keeps a share this far above its mean over the settle time. */
   private static final double MIN_SHARE_GROWTH = 1.5;
 
+  /** The noise of a scan rate, in standard deviations of the Poisson count of one second. */
+  private static final double NOISE_DEVIATION_COUNT = 4;
+
   /** The weight of a planned cell until it is filled. */
   private static final double PLANNED_CELL_WEIGHT = 0.6;
 
@@ -100,8 +103,8 @@ final class ClusterModel {
   private final Long2ObjectMap<GroupModel> groupsById = new Long2ObjectOpenHashMap<>();
   private final Map<String, Integer> zoneIndexesByName = new HashMap<>();
   private final Map<String, Integer> machineIndexesById = new HashMap<>();
-  private double totalScanCores;
-  private double totalSteadyCores;
+  private double totalScanRate;
+  private double totalSteadyRate;
   private int liveNodeCount;
   private long growthCheckNanos = NEVER;
   private long pointCountAtGrowthCheck;
@@ -204,13 +207,18 @@ final class ClusterModel {
   }
 
   void sumDemand() {
-    totalScanCores = cells.stream().mapToDouble(cell -> cell.scanCores).sum();
-    totalSteadyCores = cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
+    totalScanRate = cells.stream().mapToDouble(cell -> cell.scanRate).sum();
+    totalSteadyRate = cells.stream().mapToDouble(cell -> cell.steadyRate).sum();
   }
 
-  /** Returns whether a demand has grown much faster than that of all cells together. */
-  boolean hasShareGrown(double demandCores, double steadyCores) {
-    return demandCores * totalSteadyCores > MIN_SHARE_GROWTH * steadyCores * totalScanCores;
+  /**
+   * Returns whether a cell's scan rate has grown much faster than that of all cells together.
+   * Unlike the cost of the scans, it does not rise when a node stalls or has yet to compile its
+   * code.
+   */
+  boolean hasShareGrown(GroupModel cell) {
+    double certainRate = cell.scanRate - NOISE_DEVIATION_COUNT * Math.sqrt(cell.scanRate);
+    return certainRate * totalSteadyRate > MIN_SHARE_GROWTH * cell.steadyRate * totalScanRate;
   }
 
   /** Returns the utilization to which caches bring the nodes of a hotspot. */
@@ -350,10 +358,10 @@ final class ClusterModel {
 
   private void refreshGroup(GroupModel group) {
     if (group.isCell()) {
+      double gain = elapsedNanos / (elapsedNanos + options.settleTimeNanos() + 1.0);
       group.steadyCores +=
-          ((group.servingCount == 0 ? 0 : group.getServableCores()) - group.steadyCores)
-              * elapsedNanos
-              / (elapsedNanos + options.settleTimeNanos() + 1.0);
+          gain * ((group.servingCount == 0 ? 0 : group.getServableCores()) - group.steadyCores);
+      group.steadyRate += gain * (group.scanRate - group.steadyRate);
       if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
         group.isPlanned = true;
         group.lastSplitNanos = nowNanos;

@@ -182,13 +182,21 @@ public final class ReplicaSelector {
       queue.voterPauseEndNanos = 0;
       return false;
     }
-    for (long nodeId : placement.voterNodeIds()) {
-      String address = queue.voterPauseEndNanos == 0 ? map.getAddress(nodeId) : null;
-      if (address != null && queue.getWindow(rpc.getPeer(address)).isCongested(nowNanos)) {
-        queue.voterPauseEndNanos = nowNanos + VOTER_PAUSE_NANOS;
-      }
+    if (queue.voterPauseEndNanos == 0 && isCongested(queue, placement, nowNanos)) {
+      queue.voterPauseEndNanos = nowNanos + VOTER_PAUSE_NANOS;
     }
     return nowNanos < queue.voterPauseEndNanos;
+  }
+
+  /** A client without a connection to the voters sees their congestion through its proxies. */
+  private boolean isCongested(ReadQueue queue, Placement placement, long nowNanos) {
+    for (long nodeId : placement.voterNodeIds()) {
+      String address = map.getAddress(nodeId);
+      if (address != null && queue.getWindow(rpc.getPeer(address)).isCongested(nowNanos)) {
+        return true;
+      }
+    }
+    return queue.hasWaiters() || queue.proxyWindow.isCongested(nowNanos);
   }
 
   /** Returns whether {@code peer} is no replica to read from yet, but a cache to wait for. */
@@ -220,7 +228,7 @@ public final class ReplicaSelector {
    */
   public long[] chooseCacheNodeIds(Placement placement, long localNodeId) {
     long[] readyNodeIds = cacheRoutes.getRoute(placement).readyNodeIds();
-    int count = Math.min(readyNodeIds.length, CacheRoutes.PREFERRED_COUNT);
+    int count = Math.min(readyNodeIds.length, CacheRoutes.MAX_PREFERRED_COUNT);
     if (!LongArrayList.wrap(map.getCacheNodeIds(placement.groupId())).contains(localNodeId)
         || placement.hasNode(localNodeId)
         || LongArrayList.wrap(readyNodeIds, count).contains(localNodeId)) {
@@ -253,8 +261,14 @@ public final class ReplicaSelector {
     }
   }
 
-  /** Connects to a replica of a group that has just shown, through a proxy, that it has time. */
+  /**
+   * Connects to a replica of a group that has just shown, through a proxy, that it has time. The
+   * voters of a cell with caches have none for the handshakes of all clients.
+   */
   void dialReplica(ReadQueue queue, long nowNanos) {
+    if (map.getCacheNodeIds(queue.groupId).length > 0) {
+      return;
+    }
     PeerState replica = chooseReplica(queue, List.of(), true, nowNanos);
     if (replica != null && !isConnected(replica, nowNanos)) {
       connectToPeer(replica, nowNanos);
@@ -314,6 +328,11 @@ public final class ReplicaSelector {
       }
     }
     return true;
+  }
+
+  /** Returns whether the cell has so many ready caches that reads should avoid its voters. */
+  public boolean hasIdleVoters(Placement placement) {
+    return cacheRoutes.getRoute(placement).hasIdleVoters();
   }
 
   boolean hasCaches(long groupId) {
