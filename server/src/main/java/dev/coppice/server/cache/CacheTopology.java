@@ -1,6 +1,7 @@
 package dev.coppice.server.cache;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.NodeState;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.Collections;
 
 /**
  * The position of one cache in the trees of its cell. Each cache derives it from the map, so the
@@ -56,30 +58,52 @@ record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fa
     return depth == 1 ? 0 : fanOut * (FOLLOWER_COUNT + getLevelStart(depth - 1));
   }
 
-  /**
-   * Returns the nodes to pull from, best first: caches of the level above, the followers, and the
-   * leader, which also sends every write to the followers.
-   */
-  LongList listPullSources(long leaderNodeId) {
+  /** Returns the nodes that this cache normally pulls from, best first. */
+  LongList listParents(long leaderNodeId) {
     var sources = new LongArrayList();
     int depth = getDepth();
-    if (depth > 1) {
-      int levelStart = getLevelStart(depth - 1);
-      int levelSize = getLevelStart(depth) - levelStart;
-      // The step differs between siblings, so that those of a silent relay take different ones.
-      int step = 1 + index / levelSize % Math.max(1, levelSize / CACHE_SOURCE_COUNT);
-      for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, levelSize); count++) {
-        sources.add(cacheNodeIds[levelStart + (index + count * step) % levelSize]);
-      }
+    if (depth == 1) {
+      return listFollowers(leaderNodeId);
     }
-    long[] followers = Arrays.stream(voterNodeIds).filter(id -> id != leaderNodeId).toArray();
-    for (int count = 0; count < followers.length; count++) {
-      sources.add(followers[(index + count) % followers.length]);
-    }
-    if (followers.length < voterNodeIds.length) {
-      sources.add(leaderNodeId);
+    int levelStart = getLevelStart(depth - 1);
+    // The other parents are relays anyway, unless those are too few.
+    int relayCount =
+        Math.min(
+                getLevelStart(depth),
+                Math.max(
+                    CacheSet.countRelays(cacheNodeIds.length, fanOut),
+                    levelStart + CACHE_SOURCE_COUNT))
+            - levelStart;
+    int offset = (index - getLevelStart(2)) / fanOut - levelStart;
+    // The step differs between siblings, so that those of a silent relay take different ones.
+    int step = 1 + index % Math.max(1, relayCount / CACHE_SOURCE_COUNT);
+    for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, relayCount); count++) {
+      sources.add(cacheNodeIds[levelStart + (offset + count * step) % relayCount]);
     }
     return sources;
+  }
+
+  /**
+   * Returns the sources for when no parent serves. Only the first level may pull from voters, which
+   * bounds their work.
+   */
+  LongList listFallbacks(long leaderNodeId) {
+    int depth = getDepth();
+    if (depth == 1) {
+      return LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id == leaderNodeId));
+    }
+    var relays =
+        LongArrayList.wrap(
+            Arrays.copyOfRange(cacheNodeIds, getLevelStart(depth - 1), getLevelStart(depth)));
+    Collections.rotate(relays, index);
+    return relays;
+  }
+
+  private LongList listFollowers(long leaderNodeId) {
+    var followers =
+        LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id != leaderNodeId));
+    Collections.rotate(followers, index);
+    return followers;
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.StoreOptions;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.raft.RaftOptions;
 
 /**
@@ -29,7 +30,6 @@ public record NodeTuning(
     long writeMemoryBytes,
     int cacheFanOut,
     int maxPullBytes) {
-  private static final int DEFAULT_CACHE_FAN_OUT = 10;
 
   public NodeTuning(
       RaftOptions raft,
@@ -47,7 +47,7 @@ public record NodeTuning(
         chunkBytes,
         scrubIntervalNanos,
         writeMemoryBytes,
-        DEFAULT_CACHE_FAN_OUT,
+        CacheSet.FAN_OUT,
         chunkBytes);
   }
 
