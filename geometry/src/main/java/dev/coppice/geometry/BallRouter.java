@@ -74,10 +74,15 @@ final class BallRouter implements Router {
     if (anchor != BallSketches.NOT_FOUND) {
       candidates.limitIfInside(chain, anchor, anchorEstimate, radius);
     }
+    double uselessLimit = Double.POSITIVE_INFINITY;
+    boolean isFiltering = BallChain.HAS_FILTERS && chain.getBallCount() >= MIN_INDEXED_BALL_COUNT;
     for (int start = 0; start < candidates.getEndBall(); start += BallChain.BLOCK_SIZE) {
       int blockSize = Math.min(BallChain.BLOCK_SIZE, chain.getBallCount() - start);
       int block = start / BallChain.BLOCK_SIZE;
-      if (!tryFilterBlock(traversal, block, blockSize, radius)) {
+      double limit = candidates.computeMaxSquaredDistance(chain, block, radius);
+      // A limit that has left too many balls of one block will do so in the others.
+      if (!isFiltering || limit >= uselessLimit || !tryFilterBlock(traversal, block, blockSize, limit, radius)) {
+        uselessLimit = Math.min(uselessLimit, limit);
         candidates.offerBlock(
             chain, start, getEstimates(traversal.getQuery(), block, blockSize), blockSize, radius);
       }
@@ -86,10 +91,8 @@ final class BallRouter implements Router {
   }
 
   /** Offers the balls that the block's filter leaves, or returns false if its table is faster. */
-  private boolean tryFilterBlock(Traversal traversal, int block, int blockSize, double radius) {
-    if (!BallChain.HAS_FILTERS
-        || chain.getBallCount() < MIN_INDEXED_BALL_COUNT
-        || blockSize < BallChain.MIN_TABLE_SIZE
+  private boolean tryFilterBlock(Traversal traversal, int block, int blockSize, double limit, double radius) {
+    if (blockSize < BallChain.MIN_TABLE_SIZE
         || estimatedBlocks.get(block)) {
       return false;
     }
@@ -102,7 +105,7 @@ final class BallRouter implements Router {
         chain
             .getFilter(block)
             .findCenters(
-                query, candidates.computeMaxSquaredDistance(chain, block, radius), filteredIndexes);
+                query, limit, filteredIndexes);
     if (BallCandidates.ROW_COST * count > blockSize) {
       return false;
     }

@@ -42,6 +42,12 @@ public final class ClusterFinder {
 
   private static final double MIN_SPARSE_RADIUS_RATIO = 4;
 
+  /**
+   * Such a small component that is this much wider than the typical cluster may mix a few thinly
+   * sampled clusters, with its median in one of them. All centers in its ball count as surrounded.
+   */
+  private static final double MIN_MIXTURE_RADIUS_RATIO = 2;
+
   private ClusterFinder() {}
 
   /**
@@ -145,8 +151,8 @@ public final class ClusterFinder {
     for (int outer = 0; outer < balls.size(); outer++) {
       Enclosure ball = balls.get(outer);
       double[] squaredDistances = matrix.getRow(outer);
-      double radius =
-          Math.min(ball.radius(), MAX_SURROUNDED_DISTANCE_RATIO * ball.medianDistance());
+      boolean isSmall = components.get(outer).size() <= MAX_SPARSE_SIZE;
+      double radius = isSmall && ball.radius() > MIN_MIXTURE_RADIUS_RATIO * medianRadius ? ball.radius() : Math.min(ball.radius(), MAX_SURROUNDED_DISTANCE_RATIO * ball.medianDistance());
       double squaredRadius = radius * radius;
       int surroundedCount = 0;
       int surroundedSize = 0;
@@ -162,8 +168,7 @@ public final class ClusterFinder {
           (surroundedCount >= MIN_SURROUNDED_COUNT
                   && surroundedSize >= MIN_SURROUNDED_SHARE * components.get(outer).size())
               || surroundedSize > components.get(outer).size()
-              || (components.get(outer).size() <= MAX_SPARSE_SIZE
-                  && ball.radius() > MIN_SPARSE_RADIUS_RATIO * medianRadius);
+              || (isSmall && ball.radius() > MIN_SPARSE_RADIUS_RATIO * medianRadius);
     }
     return isBackground;
   }

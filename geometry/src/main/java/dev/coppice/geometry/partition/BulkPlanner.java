@@ -27,11 +27,14 @@ public final class BulkPlanner {
   /** Resolves a few thousand clusters, however few cells there are. */
   private static final int MIN_SAMPLE_SIZE = 100_000;
 
-  /** Above that, one row in this many gives a cluster of a few hundred points its own ball. */
-  private static final int ROWS_PER_SAMPLED_ROW = 20;
+  /**
+   * Above that the sample is this multiple of the square root of the row count, so that small
+   * clusters get their own balls. The other queries visit many cells.
+   */
+  private static final int SQUARE_ROOT_FACTOR = 200;
 
   /** Where that rule ends, because planning takes minutes. */
-  private static final int MAX_PROPORTIONAL_SAMPLE_SIZE = 500_000;
+  private static final int MAX_SQUARE_ROOT_SAMPLE_SIZE = 500_000;
 
   /** Resolves 60,000 clusters of unequal sizes. */
   private static final int MAX_SAMPLE_SIZE = 4_000_000;
@@ -56,7 +59,7 @@ public final class BulkPlanner {
     double size =
         Math.max(
             (double) totalCount / targetCellSize * SAMPLE_SIZE_PER_CELL,
-            Math.min((double) totalCount / ROWS_PER_SAMPLED_ROW, MAX_PROPORTIONAL_SAMPLE_SIZE));
+            Math.min(SQUARE_ROOT_FACTOR * Math.sqrt((double) totalCount), MAX_SQUARE_ROOT_SAMPLE_SIZE));
     return (int) Math.min(totalCount, Math.clamp((long) size, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE));
   }
 
