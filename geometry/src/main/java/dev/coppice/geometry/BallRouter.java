@@ -81,7 +81,9 @@ final class BallRouter implements Router {
       int block = start / BallChain.BLOCK_SIZE;
       double limit = candidates.computeMaxSquaredDistance(chain, block, radius);
       // A limit that has left too many balls of one block will do so in the others.
-      if (!isFiltering || limit >= uselessLimit || !tryFilterBlock(traversal, block, blockSize, limit, radius)) {
+      if (!isFiltering
+          || limit >= uselessLimit
+          || !tryFilterBlock(traversal, block, blockSize, limit, radius)) {
         uselessLimit = Math.min(uselessLimit, limit);
         candidates.offerBlock(
             chain, start, getEstimates(traversal.getQuery(), block, blockSize), blockSize, radius);
@@ -91,9 +93,9 @@ final class BallRouter implements Router {
   }
 
   /** Offers the balls that the block's filter leaves, or returns false if its table is faster. */
-  private boolean tryFilterBlock(Traversal traversal, int block, int blockSize, double limit, double radius) {
-    if (blockSize < BallChain.MIN_TABLE_SIZE
-        || estimatedBlocks.get(block)) {
+  private boolean tryFilterBlock(
+      Traversal traversal, int block, int blockSize, double limit, double radius) {
+    if (blockSize < BallChain.MIN_TABLE_SIZE || estimatedBlocks.get(block)) {
       return false;
     }
     if (filteredIndexes.length == 0) {
@@ -101,11 +103,7 @@ final class BallRouter implements Router {
     }
     BallCandidates candidates = traversal.getCandidates();
     float[] query = traversal.getQuery();
-    int count =
-        chain
-            .getFilter(block)
-            .findCenters(
-                query, limit, filteredIndexes);
+    int count = chain.getFilter(block).findCenters(query, limit, filteredIndexes);
     if (BallCandidates.ROW_COST * count > blockSize) {
       return false;
     }

@@ -152,7 +152,10 @@ public final class ClusterFinder {
       Enclosure ball = balls.get(outer);
       double[] squaredDistances = matrix.getRow(outer);
       boolean isSmall = components.get(outer).size() <= MAX_SPARSE_SIZE;
-      double radius = isSmall && ball.radius() > MIN_MIXTURE_RADIUS_RATIO * medianRadius ? ball.radius() : Math.min(ball.radius(), MAX_SURROUNDED_DISTANCE_RATIO * ball.medianDistance());
+      double radius =
+          isSmall && ball.radius() > MIN_MIXTURE_RADIUS_RATIO * medianRadius
+              ? ball.radius()
+              : Math.min(ball.radius(), MAX_SURROUNDED_DISTANCE_RATIO * ball.medianDistance());
       double squaredRadius = radius * radius;
       int surroundedCount = 0;
       int surroundedSize = 0;

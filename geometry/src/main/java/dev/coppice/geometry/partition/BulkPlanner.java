@@ -59,7 +59,8 @@ public final class BulkPlanner {
     double size =
         Math.max(
             (double) totalCount / targetCellSize * SAMPLE_SIZE_PER_CELL,
-            Math.min(SQUARE_ROOT_FACTOR * Math.sqrt((double) totalCount), MAX_SQUARE_ROOT_SAMPLE_SIZE));
+            Math.min(
+                SQUARE_ROOT_FACTOR * Math.sqrt((double) totalCount), MAX_SQUARE_ROOT_SAMPLE_SIZE));
     return (int) Math.min(totalCount, Math.clamp((long) size, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE));
   }
 
