@@ -1,5 +1,7 @@
 package dev.coppice.index.kernel;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
@@ -56,6 +58,7 @@ public final class ByteCodes {
 
     int[] blocks = IntArrays.EMPTY_ARRAY;
     float[] estimates = FloatArrays.EMPTY_ARRAY;
+    
     private long[] candidates = LongArrays.EMPTY_ARRAY;
 
     /**
@@ -84,7 +87,7 @@ public final class ByteCodes {
    */
   private final int[] words;
 
-  /** Code units per unit of a component, or 0 if the rows are too large to encode. */
+  /** Code units per unit of a component, or 0 if every row is a candidate: the rows are too large to encode, or the processor lacks an instruction of the kernel. */
   private final float scale;
 
   private final double maxCodeError;
@@ -125,7 +128,7 @@ public final class ByteCodes {
       order[index] = (long) ~Float.floatToIntBits(spread) << 32 | index;
     }
     Arrays.sort(order);
-    scale = magnitude > MAX_MAGNITUDE ? 0 : (float) (MAX_CODE / maxDeviation);
+    scale = magnitude > MAX_MAGNITUDE || !FloatKernels.HAS_FUSED_MULTIPLY_ADD ? 0 : (float) (MAX_CODE / maxDeviation);
     words = new int[Math.ceilDiv(dimension, STAGE_COMPONENT_COUNT) * getStageWordCount()];
     for (int field = dimension - 1; field >= 0; field--) {
       encodeComponent(vectors, field, (int) order[field], center[(int) order[field]]);
@@ -244,21 +247,21 @@ public final class ByteCodes {
     Arrays.fill(scratch.estimates, 0, count * BLOCK_SIZE, 0);
     float[] operands = scratch.operands;
     operands[STAGE_COMPONENT_COUNT] = maxEstimate;
-    int header = 0;
-    for (int field = 0;
-        field < dimension && count > 0 && scale != 0;
-        field += STAGE_COMPONENT_COUNT) {
-      for (int position = 0; position < STAGE_COMPONENT_COUNT; position++) {
-        float center = Float.intBitsToFloat(words[header + 2 * position + 1]);
-        operands[position] =
-            field + position < dimension
-                ? (query[words[header + 2 * position]] - center) * scale
-                : 0;
-      }
-      count = estimateStage(words, header + HEADER_WORD_COUNT, count, scratch);
-      header += getStageWordCount();
+    for (int stage = 0; stage * STAGE_COMPONENT_COUNT < dimension && count > 0 && scale != 0; stage++) {
+      scaleQuery(query, stage, operands);
+      count = estimateStage(words, stage * getStageWordCount() + HEADER_WORD_COUNT, count, scratch);
     }
     return count;
+  }
+
+  /** Writes the components of one stage in code units. Those past the dimension are 0. */
+  private void scaleQuery(float[] query, int stage, float[] target) {
+ int header = stage * getStageWordCount();
+    int count = dimension - stage * STAGE_COMPONENT_COUNT;
+    for (int position = 0; position < STAGE_COMPONENT_COUNT; position++) {
+      float center = Float.intBitsToFloat(words[header + 2 * position + 1]);
+      target[position] = position < count ? (query[words[header + 2 * position]] - center) * scale : 0;
+    }
   }
 
   /** Adds one stage to the estimates of the first blocks, and retains those within the limit. */
@@ -285,22 +288,22 @@ public final class ByteCodes {
         IntVector word = IntVector.fromArray(INTS, words, offset);
         FloatVector gap = component0.sub(word.convert(I2F, 0));
         FloatVector first =
-            gap.mul(gap).add(FloatVector.fromArray(FLOATS, estimates, block * BLOCK_SIZE + lane));
+            gap.fma(gap, FloatVector.fromArray(FLOATS, estimates, block * BLOCK_SIZE + lane));
         gap = component1.sub(word.lanewise(LSHL, 8).convert(I2F, 0));
-        first = gap.mul(gap).add(first);
+        first = gap.fma(gap, first);
         gap = component2.sub(word.lanewise(LSHL, 16).convert(I2F, 0));
-        first = gap.mul(gap).add(first);
+        first = gap.fma(gap, first);
         gap = component3.sub(word.lanewise(LSHL, 24).convert(I2F, 0));
-        first = gap.mul(gap).add(first);
+        first = gap.fma(gap, first);
         word = IntVector.fromArray(INTS, words, offset + BLOCK_SIZE);
         gap = component4.sub(word.convert(I2F, 0));
         FloatVector second = gap.mul(gap);
         gap = component5.sub(word.lanewise(LSHL, 8).convert(I2F, 0));
-        second = gap.mul(gap).add(second);
+        second = gap.fma(gap, second);
         gap = component6.sub(word.lanewise(LSHL, 16).convert(I2F, 0));
-        second = gap.mul(gap).add(second);
+        second = gap.fma(gap, second);
         gap = component7.sub(word.lanewise(LSHL, 24).convert(I2F, 0));
-        FloatVector sums = gap.mul(gap).add(second).add(first);
+        FloatVector sums = gap.fma(gap, second).add(first);
         sums.intoArray(estimates, block * BLOCK_SIZE + lane);
         mask |= sums.compare(LE, limits).toLong();
       }

@@ -1,5 +1,7 @@
 package dev.coppice.index.kernel;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.FloatVector;
@@ -18,6 +20,11 @@ public final class FloatKernels {
 
   /** A matrix for {@link #combineRows} is fastest if its column count is a multiple of this. */
   public static final int COLUMN_ALIGNMENT = 16;
+
+  /** Without this instruction, Java emulates {@code fma} a thousand times more slowly. */
+  static final boolean HAS_FUSED_MULTIPLY_ADD =
+      Boolean.parseBoolean(
+          ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("UseFMA").getValue());
 
   private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_PREFERRED;
   private static final int LANES = SPECIES.length();

@@ -55,6 +55,7 @@ public final class KernelWarmUp {
   private final int[] byteCodeWords = new int[ByteCodes.BLOCK_WORD_COUNT];
   private final float[] matrix;
   private final float[] results = new float[MAX_COLUMN_COUNT];
+  private final float[] products = new float[MatrixKernels.TILE_ROW_COUNT * MAX_COLUMN_COUNT];
   private final int[] terms = new int[MAX_WORD_COUNT * TERM_STRIDE];
   private final float[] partRadii = new float[PartKernels.padCount(33)];
   private final int[] supports = new int[partRadii.length];
@@ -131,7 +132,9 @@ public final class KernelWarmUp {
             () ->
                 ByteCodes.estimateLowerBounds(
                     byteScratch.estimates, drawCount() * ByteCodes.BLOCK_SIZE, 1, 0, 1, results, 0),
-            () -> ByteCodes.estimateStage(byteCodeWords, 0, drawCount(), byteScratch),
+            () -> ByteCodes.estimateStage(byteCodeWords, 0, FloatKernels.HAS_FUSED_MULTIPLY_ADD ? drawCount() : 0, byteScratch),
+            () -> MatrixKernels.combineTile(matrix, 0, random.nextInt(1, 12), matrix, FloatKernels.COLUMN_ALIGNMENT * random.nextInt(1, 4), products),
+            () -> MatrixKernels.findNearPairs(products, 0, matrix, matrix, 0, 0),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->
                 FloatKernels.combineRows(

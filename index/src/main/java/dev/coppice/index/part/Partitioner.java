@@ -33,10 +33,10 @@ final class Partitioner {
   private static final int MAX_GRAPH_SAMPLE_COUNT = 6400;
 
   /**
-   * A graph samples at least one row for this many that a part can hold. The sample of a small
-   * group is therefore dense, and resolves the clusters that an earlier one has missed.
+   * Where a graph finds no clusters, a second one samples a row for this many that a part can hold.
+   * It resolves the clusters of which the first had too few rows.
    */
-  private static final int ROWS_PER_MIN_GRAPH_SAMPLE = 32;
+  private static final int ROWS_PER_DENSE_SAMPLE = 32;
 
   private static final int MIN_RESAMPLED_CLUSTER_COUNT = 8;
 
@@ -58,7 +58,7 @@ final class Partitioner {
   private final VectorSource source;
   private final int dimension;
   private final int maxPartRowCount;
-  private final int minGraphSampleCount;
+  private final int denseSampleCount;
   private final SplittableRandom random = new SplittableRandom(0);
   private final List<int[]> parts = new ArrayList<>();
   private final IntArrayList outliers;
@@ -69,7 +69,7 @@ final class Partitioner {
     this.source = source;
     this.dimension = dimension;
     maxPartRowCount = getMaxPartRowCount(dimension);
-    minGraphSampleCount = Math.max(SAMPLE_COUNT, maxPartRowCount / ROWS_PER_MIN_GRAPH_SAMPLE);
+    denseSampleCount = Math.max(SAMPLE_COUNT, maxPartRowCount / ROWS_PER_DENSE_SAMPLE);
     vector = new float[dimension];
   }
 
@@ -104,7 +104,7 @@ final class Partitioner {
       return;
     }
     boolean triesGraph = depth < MAX_DEPTH && rows.length <= maxGraphRowCount;
-    if (triesGraph && tryDivideByClusters(rows, depth, minGraphSampleCount)) {
+    if (triesGraph && tryDivideByClusters(rows, depth, SAMPLE_COUNT)) {
       return;
     }
     if (isTooLarge || rows.length >= 4 * MIN_PART_ROW_COUNT) {
@@ -146,7 +146,9 @@ final class Partitioner {
             dimension,
             MIN_CLUSTER_ROW_COUNT * sampleCount / rows.length);
     if (clusters.getCount() < 2) {
-      return false;
+      return !clusters.isOneResolvedCluster()
+          && sampleCount < Math.min(rows.length, denseSampleCount)
+          && tryDivideByClusters(rows, depth, denseSampleCount);
     }
     List<IntArrayList> groups = groupRows(rows, clusters.getCount() + 1, clusters::findCluster);
     if (groups.stream().anyMatch(group -> rows.length - group.size() < MIN_CLUSTER_ROW_COUNT)) {

@@ -1,5 +1,6 @@
 package dev.coppice.index.part;
 
+import java.util.stream.IntStream;
 import dev.coppice.geometry.clustering.DisjointSets;
 import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -11,12 +12,8 @@ import java.util.List;
  * SeparatedBalls}, they need no empty shell around them.
  */
 final class SampledClusters {
-  private static final int NEIGHBOR_COUNT = 4;
+  
 
-  /** An edge is dropped if it is this much longer, squared, than the third edge of either end. */
-  private static final float MAX_EDGE_RATIO = 1.7f;
-
-  private static final int REFERENCE_RANK = 2;
   private static final int MIN_COMPONENT_SIZE = 4;
 
   /**
@@ -31,8 +28,8 @@ final class SampledClusters {
   /** A row belongs to no component beyond this multiple of its variance. */
   private static final float MAX_VARIANCE_RATIO = 6;
 
-  /** The columns of so many sampled rows stay in the L1 cache. */
-  private static final int TILE_ROW_COUNT = 64;
+  /** Thinly sampled clusters form a component whose spacing is about its variance. */
+  private static final float MAX_RESOLVED_SPACING = 0.75f;
 
   private final int dimension;
 
@@ -48,6 +45,7 @@ final class SampledClusters {
 
   private final int[] clustersByComponent;
   private final int clusterCount;
+  private final boolean isResolved;
 
   private final float[] dots;
 
@@ -59,7 +57,7 @@ final class SampledClusters {
   SampledClusters(float[] sample, int dimension, int minRowCount) {
     this.dimension = dimension;
     origin = Matrices.centerRows(sample, dimension);
-    NearestEdges edges = findEdges(sample);
+    var edges = new NearestEdges(sample, dimension);
 
     List<IntList> components =
         edges.findComponents().stream()
@@ -83,10 +81,12 @@ final class SampledClusters {
       variances[component] =
           Matrices.computeSquaredNorm(members, 0, members.length) / (rows.size() - 1);
     }
+    
     centerColumns = Matrices.transpose(centers, components.size(), dimension);
     dots = new float[Matrices.padColumnCount(components.size())];
     List<IntList> clusters = mergeOverlappingComponents(centers);
     clusterCount = clusters.size();
+    isResolved = clusterCount == 1 && IntStream.range(0, variances.length).anyMatch(component -> 2 * components.get(component).size() * dimension > sample.length && spacings[component] < MAX_RESOLVED_SPACING * variances[component]);
     clustersByComponent = new int[components.size()];
     for (int cluster = 0; cluster < clusterCount; cluster++) {
       for (int component : clusters.get(cluster)) {
@@ -97,6 +97,11 @@ final class SampledClusters {
 
   int getCount() {
     return clusterCount;
+  }
+
+  /** Returns whether the sample is one cluster, in which a denser sample would find no others. */
+  boolean isOneResolvedCluster() {
+    return isResolved;
   }
 
   /** Returns the cluster of {@code vector}, which it modifies, or {@link #getCount} for none. */
@@ -117,30 +122,6 @@ final class SampledClusters {
       }
     }
     return cluster;
-  }
-
-  private NearestEdges findEdges(float[] sample) {
-    int rowCount = sample.length / dimension;
-    var edges = new NearestEdges(rowCount);
-    float[] squaredNorms = new float[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      squaredNorms[row] = Matrices.computeSquaredNorm(sample, row * dimension, dimension);
-    }
-    float[] tileDots = new float[TILE_ROW_COUNT];
-    for (int start = 0; start < rowCount; start += TILE_ROW_COUNT) {
-      float[] tile =
-          Arrays.copyOfRange(sample, start * dimension, (start + TILE_ROW_COUNT) * dimension);
-      float[] columns = Matrices.transpose(tile, TILE_ROW_COUNT, dimension);
-      for (int row = start + 1; row < rowCount; row++) {
-        FloatKernels.combineRows(
-            columns, dimension, TILE_ROW_COUNT, sample, row * dimension, tileDots, 0);
-        for (int other = start; other < Math.min(row, start + TILE_ROW_COUNT); other++) {
-          edges.offerEdge(
-              row, other, squaredNorms[row] + squaredNorms[other] - 2 * tileDots[other - start]);
-        }
-      }
-    }
-    return edges;
   }
 
   private List<IntList> mergeOverlappingComponents(float[] centers) {
@@ -164,50 +145,4 @@ final class SampledClusters {
     return sets.listSets();
   }
 
-  /** The shortest edges of each row so far, ascending. */
-  private static final class NearestEdges {
-    private final float[] squaredLengths;
-    private final int[] neighbors;
-
-    NearestEdges(int rowCount) {
-      squaredLengths = new float[rowCount * NEIGHBOR_COUNT];
-      neighbors = new int[squaredLengths.length];
-      Arrays.fill(squaredLengths, Float.POSITIVE_INFINITY);
-    }
-
-    void offerEdge(int first, int second, float squaredLength) {
-      if (squaredLength < squaredLengths[(first + 1) * NEIGHBOR_COUNT - 1]) {
-        insertEdge(first, second, squaredLength);
-      }
-      if (squaredLength < squaredLengths[(second + 1) * NEIGHBOR_COUNT - 1]) {
-        insertEdge(second, first, squaredLength);
-      }
-    }
-
-    private void insertEdge(int row, int neighbor, float squaredLength) {
-      int index = (row + 1) * NEIGHBOR_COUNT - 1;
-      for (; index > row * NEIGHBOR_COUNT && squaredLengths[index - 1] > squaredLength; index--) {
-        squaredLengths[index] = squaredLengths[index - 1];
-        neighbors[index] = neighbors[index - 1];
-      }
-      squaredLengths[index] = squaredLength;
-      neighbors[index] = neighbor;
-    }
-
-    float getReferenceLength(int row) {
-      return squaredLengths[row * NEIGHBOR_COUNT + REFERENCE_RANK];
-    }
-
-    List<IntList> findComponents() {
-      var sets = new DisjointSets(neighbors.length / NEIGHBOR_COUNT);
-      for (int edge = 0; edge < neighbors.length; edge++) {
-        int row = edge / NEIGHBOR_COUNT;
-        float reference = Math.min(getReferenceLength(row), getReferenceLength(neighbors[edge]));
-        if (squaredLengths[edge] <= MAX_EDGE_RATIO * reference) {
-          sets.unite(row, neighbors[edge]);
-        }
-      }
-      return sets.listSets();
-    }
-  }
 }

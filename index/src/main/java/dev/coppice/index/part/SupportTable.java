@@ -1,5 +1,7 @@
 package dev.coppice.index.part;
 
+import static dev.coppice.index.kernel.MatrixKernels.TILE_ROW_COUNT;
+import dev.coppice.index.kernel.MatrixKernels;
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.kernel.PartKernels;
@@ -66,17 +68,25 @@ public final class SupportTable {
       }
     }
     float[] vector = new float[dimension];
-    float[] dots = new float[stride];
-    float[] maxDots = new float[stride];
-    for (int row : part.rows()) {
-      source.copyVector(row, vector, 0);
-      for (int index = 0; index < dimension; index++) {
-        vector[index] -= centroid[index];
+    float[] tile = new float[TILE_ROW_COUNT * dimension];
+    float[] dots = new float[TILE_ROW_COUNT * stride];
+    float[] maxDots = new float[dots.length];
+    int[] rows = part.rows();
+    for (int first = 0; first < rows.length; first += TILE_ROW_COUNT) {
+      for (int position = 0; position < TILE_ROW_COUNT; position++) {
+        source.copyVector(rows[Math.min(first + position, rows.length - 1)], vector, 0);
+        for (int index = 0; index < dimension; index++) {
+          vector[index] -= centroid[index];
+        }
+        System.arraycopy(vector, 0, tile, position * dimension, dimension);
       }
-      FloatKernels.combineRows(columns, dimension, stride, vector, 0, dots, 0);
-      for (int pivot = 0; pivot < stride; pivot++) {
-        maxDots[pivot] = Math.max(maxDots[pivot], dots[pivot]);
+      MatrixKernels.combineTile(tile, 0, dimension, columns, stride, dots);
+      for (int index = 0; index < dots.length; index++) {
+        maxDots[index] = Math.max(maxDots[index], dots[index]);
       }
+    }
+    for (int index = stride; index < dots.length; index++) {
+      maxDots[index % stride] = Math.max(maxDots[index % stride], maxDots[index]);
     }
     return maxDots;
   }
