@@ -151,7 +151,7 @@ public record ClusterStatus(
           state,
           replicaCount,
           leaderCount,
-          load,
+          load == null ? null : load.withoutAddedComponents(),
           health == null ? null : health.withoutAddedComponents());
     }
   }
