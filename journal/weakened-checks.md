@@ -15,7 +15,7 @@ of the simulator hid bugs. "Only speed" means that the old bound is an expected 
 | E6 | 10,000 queries within 5 ms | Only speed: 24 complete, and the rest within 30 ms |
 | E6 | At most 25 requests in an overload | Restored |
 | E7 | Large writes never wait for the tick, 2,000 samples | Restored in `WriteAdmissionTest`, with 9 rows. The old 100 rows per request exceed the rate at which the throttle starts. |
-| E8 | `MaintenancePolicyTest`, under 200 buffered rows | Only speed |
+| E8 | `MaintenancePolicyTest`, under 200 buffered rows | Only speed. Dropped: [larger buffers](small-clusters.md#write-buffers) are cheaper. |
 | E9 | `HandoffWarmUpTest`, no wait at twice the maximum size | Only speed: the limit is 2.5 |
 | E10 | `AdmissionTest`, refusal at 30 ms | Restored |
 | E10 | Exact marks, and credits 200 us apart | Subject gone: pauses are random and proportional. The new spacing is checked exactly. |

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import java.util.Arrays;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.part.SortKeys;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -101,7 +102,7 @@ final class Shortlist {
   /** Drops the rows beyond the final radius, and orders the others by their estimates. */
   void sort() {
     pruneRows();
-    LongArrays.quickSort(keys, 0, size);
+    Arrays.sort(keys, 0, size);
   }
 
   /** Updates the radius, and drops the rows beyond it. */

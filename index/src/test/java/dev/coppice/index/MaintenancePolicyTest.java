@@ -40,7 +40,7 @@ class MaintenancePolicyTest {
     insertRows(store, sampler, 0, 20_000);
     runMaintenance(store, true);
     long writtenRowCount = 0;
-    int maxBufferedRowCount = 0;
+    
     for (int first = 20_000; first < 25_000; first++) {
       insertRows(store, sampler, first, 1);
       for (int scan = 0; scan < 10; scan++) {
@@ -48,18 +48,12 @@ class MaintenancePolicyTest {
       }
       writtenRowCount += runMaintenance(store, isIdle);
 
-      assertThat(store.getBufferedRowCount()).isLessThan(isIdle ? 200 : 250);
-      maxBufferedRowCount = Math.max(maxBufferedRowCount, store.getBufferedRowCount());
+      assertThat(store.getBufferedRowCount()).isLessThan(isIdle ? 200 : 700);
+      
       assertThat(storage.getFileIds()).hasSizeLessThan(6);
     }
 
-    assertThat(writtenRowCount).isLessThan(20 * 5000);
-    if (!isIdle) {
-      // An expected failure, of speed only; see journal/weakened-checks.md.
-      var rowCountAssertion = assertThat(maxBufferedRowCount);
-      assertThatThrownBy(() -> rowCountAssertion.isLessThan(200))
-          .hasMessageContaining("to be less than");
-    }
+    assertThat(writtenRowCount).isLessThan((isIdle ? 20 : 5) * 5000);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.coppice.bench.workload;
 
+import java.util.concurrent.TimeUnit;
 import dev.coppice.bench.data.Dataset;
 import dev.coppice.bench.data.Family;
 import dev.coppice.bench.data.ImportedTrees;
@@ -34,7 +35,9 @@ final class ScanBenchmark {
   private static final int WRITE_SECONDS = Integer.getInteger("writeSeconds", 30);
   private static final int MAX_CELL_SIZE = Integer.getInteger("maxCellSize", 130_000);
   private static final long SEED = Long.getLong("seed", 1);
-  private static final int WARM_UP_ROUND_COUNT = 3;
+  
+  /** On one core, the compiler needs a few seconds for each build. */
+  private static final long WARM_UP_NANOS_PER_BUILD = TimeUnit.SECONDS.toNanos(3);
 
   /** The builds take turns this often in a round, so that other load affects all of them alike. */
   private static final int SLICE_COUNT = 32;
@@ -194,7 +197,13 @@ final class ScanBenchmark {
     plan.checkAgainstLinearScan(liveRows);
     double[][] micros = new double[builds.size()][ROUND_COUNT];
     long[] scannedCounts = new long[builds.size()];
-    for (int round = -WARM_UP_ROUND_COUNT; round < ROUND_COUNT; round++) {
+    long warmUpEndNanos = getCpuNanos() + WARM_UP_NANOS_PER_BUILD * builds.size();
+    for (int slice = 0; getCpuNanos() < warmUpEndNanos; slice = (slice + 1) % SLICE_COUNT) {
+      for (Build build : builds) {
+        plan.runAndCheckPasses(build.stores(), slice, SLICE_COUNT);
+      }
+    }
+    for (int round = 0; round < ROUND_COUNT; round++) {
       for (int turn = 0; turn < SLICE_COUNT * builds.size(); turn++) {
         int slice = turn / builds.size();
         int index = (turn + slice) % builds.size();
@@ -202,10 +211,8 @@ final class ScanBenchmark {
         long scannedCount = stores.getScannedRowCount();
         long startNanos = getCpuNanos();
         plan.runAndCheckPasses(stores, slice, SLICE_COUNT);
-        if (round >= 0) {
-          micros[index][round] += (getCpuNanos() - startNanos) / 1e3 / QUERY_COUNT;
+        micros[index][round] += (getCpuNanos() - startNanos) / 1e3 / QUERY_COUNT;
           scannedCounts[index] += stores.getScannedRowCount() - scannedCount;
-        }
       }
     }
     for (int index = 0; index < builds.size(); index++) {

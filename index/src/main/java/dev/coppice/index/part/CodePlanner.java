@@ -17,10 +17,11 @@ final class CodePlanner {
   /** A choice and its cost in bytes per row. {@code axes} is empty if the part is not rotated. */
   record Plan(float[] axes, int[] features, List<CodeLayout> stages, double cost) {}
 
-  private static final int MIN_ROTATED_ROW_COUNT = 256;
+  /** Axes pay even in a small part, because they exclude it for the queries of other clusters. */
+  private static final int MIN_ROTATED_ROW_COUNT = 96;
 
   /** With fewer rows an axis is larger than the codes that it saves, and dominates the build. */
-  private static final int MIN_ROWS_PER_AXIS = 16;
+  private static final int MIN_ROWS_PER_AXIS = 8;
 
   private static final int AXIS_SAMPLE_COUNT = 768;
   private static final int VARIANCE_SAMPLE_COUNT = 256;

@@ -20,7 +20,7 @@ final class WideParts {
   private static final int MIN_CODE_BYTES = 1 << 18;
 
   /** The axes of a part exclude it sooner, unless its radius is this multiple of the median. */
-  private static final double MIN_ROTATED_RADIUS_RATIO = 2;
+  private static final double MIN_ROTATED_RADIUS_RATIO = 1.75;
 
   private WideParts() {}
 
@@ -33,11 +33,12 @@ final class WideParts {
             .toList();
     long componentCount = parts.stream().mapToLong(Part::rowCount).sum() * dimension;
     long remainingBytes = Math.max(MIN_CODE_BYTES, componentCount / COMPONENTS_PER_CODE_BYTE);
+    double medianRadius = findMedianRadius(parts, indexes);
     var result = new ArrayList<>(parts);
     for (int index : indexes) {
       Part part = parts.get(index);
       PartModel model = part.model();
-      double medianRadius = parts.get(indexes.get(parts.size() / 2)).model().radius();
+      
       boolean isSuitable =
           model.featureMap().axisCount() == 0
               ? model.boxGrid().getAxisCount() == 0 && !part.isSortedTie()
@@ -56,5 +57,17 @@ final class WideParts {
       }
     }
     return result;
+  }
+
+  /** Returns the radius of the part of the median row, given the parts in order of their radii. */
+  private static double findMedianRadius(List<Part> parts, List<Integer> indexes) {
+    int remainingRowCount = parts.stream().mapToInt(Part::rowCount).sum() / 2;
+    for (int index : indexes) {
+      remainingRowCount -= parts.get(index).rowCount();
+      if (remainingRowCount < 0) {
+        return parts.get(index).model().radius();
+      }
+    }
+    return 0;
   }
 }
