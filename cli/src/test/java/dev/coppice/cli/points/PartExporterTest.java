@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.writer.PartWriter;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.message.CoppiceException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -27,7 +28,7 @@ final class PartExporterTest {
         };
     var progress = new AtomicLong();
 
-    try (var writer = new PartWriter(directory.resolve("parts"), 1, 1, 1, false)) {
+    try (var writer = new PartWriter(directory.resolve("parts"), 1, 1, 1, Fields.NONE, false)) {
       new PartExporter(source, writer, progress::addAndGet).exportParts(1);
 
       assertThat(writer.getPointCount()).isEqualTo(1);

@@ -26,6 +26,7 @@ public final class CellLoad {
 
   private final CacheBudget sampleBudget;
   private final Deque<QueryBall> querySample = new ArrayDeque<>();
+  private final RescanRate rescanRate = new RescanRate();
   private double meanScanNanos = INITIAL_SCAN_NANOS;
   private long completedScanCount;
   private double intervalScanNanos;
@@ -38,6 +39,10 @@ public final class CellLoad {
 
   CellLoad(CacheBudget sampleBudget) {
     this.sampleBudget = sampleBudget;
+  }
+
+  public RescanRate getRescanRate() {
+    return rescanRate;
   }
 
   /** Counts a scan that was asked for, whether or not it is then shed. */

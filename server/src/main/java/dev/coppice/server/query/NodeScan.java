@@ -45,7 +45,10 @@ final class NodeScan {
     boolean isConfirmed;
     long targetIndex;
 
-    /** The replica has stalled, so that a scan before the confirmation would probably be wasted. */
+    /**
+     * The replica has stalled or has frequent rescans, so that a scan before the confirmation would
+     * probably be wasted.
+     */
     boolean isPostponed;
 
     @Nullable ClientMessage failure;
@@ -169,13 +172,13 @@ final class NodeScan {
     }
     var cell = new CellScan(target, cellIndex);
     cells[cellIndex] = cell;
-    cell.isPostponed = isStalled;
+    cell.isPostponed = isStalled || target.getLoad().getRescanRate().shouldPostponeScan();
     if (provisionalReply != null && provisionalReply.hasConfirmed(target)) {
       cell.onConfirmed(Long.MAX_VALUE);
     } else {
       confirmer.addRead(label, cell);
     }
-    if (!isStalled) {
+    if (!cell.isPostponed) {
       cell.enqueueScan(arrivalNanos);
     }
   }
@@ -354,18 +357,24 @@ final class NodeScan {
     for (CellScan cell : cells) {
       if (cell != null
           && cell.laterChanges != null
-          && (cell.failure != null
-              || cell.laterChanges.isResultOutdated(
-                  cell.targetIndex,
-                  request.query(),
-                  neighbors.getSquaredRadius(),
-                  qualifier::qualifies,
-                  neighbors::contains))) {
+          && (cell.failure != null || isChanged(cell, cell.laterChanges))) {
         context.counters().increment(Counter.SCANS_OUTDATED);
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isChanged(CellScan cell, ChangeChain.Link laterChanges) {
+    boolean isChanged =
+        laterChanges.isResultOutdated(
+            cell.targetIndex,
+            request.query(),
+            neighbors.getSquaredRadius(),
+            qualifier::qualifies,
+            neighbors::contains);
+    cell.target.getLoad().getRescanRate().recordEarlyScan(isChanged);
+    return isChanged;
   }
 
   /** The cells that had a result are confirmed or have failed by now, so each causes this once. */

@@ -4,6 +4,7 @@ import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.StoreManifest;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -436,6 +437,10 @@ public final class ReplicaSet {
                     .toArray()
                 : new long[0],
         () -> replica.updateRaft(raft -> raft.step(packet.fromMemberId(), packet.message())));
+  }
+
+  public void onCollectionChanged(CollectionRecord collection) {
+    maintainer.checkFields(collection, getAll());
   }
 
   /** Removes the local replica if {@code placement} shows that its group has dropped it. */
