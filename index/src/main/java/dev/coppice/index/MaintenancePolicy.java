@@ -36,7 +36,10 @@ final class MaintenancePolicy {
   /** A store counts as searched if it had this many scans since the flush before the last one. */
   private static final int MIN_SEARCHED_SCAN_COUNT = 128;
 
-  /** Scanning {@code flushRowCount} buffered rows this many times costs as much as their flush and the merges that it causes. */
+  /**
+   * Scanning {@code flushRowCount} buffered rows this many times costs as much as their flush and
+   * the merges that it causes.
+   */
   private static final int SCANS_PER_FLUSH = 1024;
 
   /** Merges four segments of equal size. */

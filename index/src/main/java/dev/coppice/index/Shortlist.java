@@ -1,9 +1,9 @@
 package dev.coppice.index;
 
-import java.util.Arrays;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.part.SortKeys;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /**
  * The rows that may be among the nearest to one query, by their float32 distances. Only the rows

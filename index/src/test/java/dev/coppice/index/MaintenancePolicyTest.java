@@ -3,7 +3,6 @@ package dev.coppice.index;
 import static dev.coppice.index.StoreFixtures.insertRows;
 import static dev.coppice.index.StoreFixtures.runMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,7 +39,7 @@ class MaintenancePolicyTest {
     insertRows(store, sampler, 0, 20_000);
     runMaintenance(store, true);
     long writtenRowCount = 0;
-    
+
     for (int first = 20_000; first < 25_000; first++) {
       insertRows(store, sampler, first, 1);
       for (int scan = 0; scan < 10; scan++) {
@@ -49,7 +48,7 @@ class MaintenancePolicyTest {
       writtenRowCount += runMaintenance(store, isIdle);
 
       assertThat(store.getBufferedRowCount()).isLessThan(isIdle ? 200 : 700);
-      
+
       assertThat(storage.getFileIds()).hasSizeLessThan(6);
     }
 

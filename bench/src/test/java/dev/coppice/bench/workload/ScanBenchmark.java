@@ -1,6 +1,5 @@
 package dev.coppice.bench.workload;
 
-import java.util.concurrent.TimeUnit;
 import dev.coppice.bench.data.Dataset;
 import dev.coppice.bench.data.Family;
 import dev.coppice.bench.data.ImportedTrees;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -35,7 +35,7 @@ final class ScanBenchmark {
   private static final int WRITE_SECONDS = Integer.getInteger("writeSeconds", 30);
   private static final int MAX_CELL_SIZE = Integer.getInteger("maxCellSize", 130_000);
   private static final long SEED = Long.getLong("seed", 1);
-  
+
   /** On one core, the compiler needs a few seconds for each build. */
   private static final long WARM_UP_NANOS_PER_BUILD = TimeUnit.SECONDS.toNanos(3);
 
@@ -212,7 +212,7 @@ final class ScanBenchmark {
         long startNanos = getCpuNanos();
         plan.runAndCheckPasses(stores, slice, SLICE_COUNT);
         micros[index][round] += (getCpuNanos() - startNanos) / 1e3 / QUERY_COUNT;
-          scannedCounts[index] += stores.getScannedRowCount() - scannedCount;
+        scannedCounts[index] += stores.getScannedRowCount() - scannedCount;
       }
     }
     for (int index = 0; index < builds.size(); index++) {

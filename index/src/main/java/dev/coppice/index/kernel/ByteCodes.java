@@ -1,7 +1,5 @@
 package dev.coppice.index.kernel;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.HotSpotDiagnosticMXBean;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
@@ -58,7 +56,7 @@ public final class ByteCodes {
 
     int[] blocks = IntArrays.EMPTY_ARRAY;
     float[] estimates = FloatArrays.EMPTY_ARRAY;
-    
+
     private long[] candidates = LongArrays.EMPTY_ARRAY;
 
     /**
@@ -87,7 +85,10 @@ public final class ByteCodes {
    */
   private final int[] words;
 
-  /** Code units per unit of a component, or 0 if every row is a candidate: the rows are too large to encode, or the processor lacks an instruction of the kernel. */
+  /**
+   * Code units per unit of a component, or 0 if every row is a candidate: the rows are too large to
+   * encode, or the processor lacks an instruction of the kernel.
+   */
   private final float scale;
 
   private final double maxCodeError;
@@ -128,7 +129,10 @@ public final class ByteCodes {
       order[index] = (long) ~Float.floatToIntBits(spread) << 32 | index;
     }
     Arrays.sort(order);
-    scale = magnitude > MAX_MAGNITUDE || !FloatKernels.HAS_FUSED_MULTIPLY_ADD ? 0 : (float) (MAX_CODE / maxDeviation);
+    scale =
+        magnitude > MAX_MAGNITUDE || !FloatKernels.HAS_FUSED_MULTIPLY_ADD
+            ? 0
+            : (float) (MAX_CODE / maxDeviation);
     words = new int[Math.ceilDiv(dimension, STAGE_COMPONENT_COUNT) * getStageWordCount()];
     for (int field = dimension - 1; field >= 0; field--) {
       encodeComponent(vectors, field, (int) order[field], center[(int) order[field]]);
@@ -247,7 +251,9 @@ public final class ByteCodes {
     Arrays.fill(scratch.estimates, 0, count * BLOCK_SIZE, 0);
     float[] operands = scratch.operands;
     operands[STAGE_COMPONENT_COUNT] = maxEstimate;
-    for (int stage = 0; stage * STAGE_COMPONENT_COUNT < dimension && count > 0 && scale != 0; stage++) {
+    for (int stage = 0;
+        stage * STAGE_COMPONENT_COUNT < dimension && count > 0 && scale != 0;
+        stage++) {
       scaleQuery(query, stage, operands);
       count = estimateStage(words, stage * getStageWordCount() + HEADER_WORD_COUNT, count, scratch);
     }
@@ -256,11 +262,12 @@ public final class ByteCodes {
 
   /** Writes the components of one stage in code units. Those past the dimension are 0. */
   private void scaleQuery(float[] query, int stage, float[] target) {
- int header = stage * getStageWordCount();
+    int header = stage * getStageWordCount();
     int count = dimension - stage * STAGE_COMPONENT_COUNT;
     for (int position = 0; position < STAGE_COMPONENT_COUNT; position++) {
       float center = Float.intBitsToFloat(words[header + 2 * position + 1]);
-      target[position] = position < count ? (query[words[header + 2 * position]] - center) * scale : 0;
+      target[position] =
+          position < count ? (query[words[header + 2 * position]] - center) * scale : 0;
     }
   }
 

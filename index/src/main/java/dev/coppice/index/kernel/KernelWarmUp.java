@@ -132,8 +132,20 @@ public final class KernelWarmUp {
             () ->
                 ByteCodes.estimateLowerBounds(
                     byteScratch.estimates, drawCount() * ByteCodes.BLOCK_SIZE, 1, 0, 1, results, 0),
-            () -> ByteCodes.estimateStage(byteCodeWords, 0, FloatKernels.HAS_FUSED_MULTIPLY_ADD ? drawCount() : 0, byteScratch),
-            () -> MatrixKernels.combineTile(matrix, 0, random.nextInt(1, 12), matrix, FloatKernels.COLUMN_ALIGNMENT * random.nextInt(1, 4), products),
+            () ->
+                ByteCodes.estimateStage(
+                    byteCodeWords,
+                    0,
+                    FloatKernels.HAS_FUSED_MULTIPLY_ADD ? drawCount() : 0,
+                    byteScratch),
+            () ->
+                MatrixKernels.combineTile(
+                    matrix,
+                    0,
+                    random.nextInt(1, 12),
+                    matrix,
+                    FloatKernels.COLUMN_ALIGNMENT * random.nextInt(1, 4),
+                    products),
             () -> MatrixKernels.findNearPairs(products, 0, matrix, matrix, 0, 0),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->

@@ -6,7 +6,9 @@ import static jdk.incubator.vector.VectorOperators.LT;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The products of many rows with many columns, which dominate a build. They add in a fixed order. */
+/**
+ * The products of many rows with many columns, which dominate a build. They add in a fixed order.
+ */
 public final class MatrixKernels {
   /** The number of rows of {@link #combineTile}. */
   public static final int TILE_ROW_COUNT = 4;
@@ -31,7 +33,14 @@ public final class MatrixKernels {
       float[] rows, int offset, int dimension, float[] matrix, int columnCount, float[] products) {
     if (!FloatKernels.HAS_FUSED_MULTIPLY_ADD) {
       for (int row = 0; row < TILE_ROW_COUNT; row++) {
-        FloatKernels.combineRows(matrix, dimension, columnCount, rows, offset + row * dimension, products, row * columnCount);
+        FloatKernels.combineRows(
+            matrix,
+            dimension,
+            columnCount,
+            rows,
+            offset + row * dimension,
+            products,
+            row * columnCount);
       }
       return;
     }
@@ -74,8 +83,8 @@ public final class MatrixKernels {
   }
 
   /**
-   * Returns a bit for each of the 64 rows from {@code firstOther} whose squared distance from {@code
-   * row} is below the limit of either row.
+   * Returns a bit for each of the 64 rows from {@code firstOther} whose squared distance from
+   * {@code row} is below the limit of either row.
    *
    * @param products from {@code offset} on, the products of {@code row} with those rows
    */
@@ -86,9 +95,13 @@ public final class MatrixKernels {
       FloatVector distances =
           FloatVector.fromArray(FLOATS, products, offset + lane)
               .mul(-2)
-              .add(FloatVector.fromArray(FLOATS, squaredNorms, firstOther + lane).add(squaredNorms[row]));
+              .add(
+                  FloatVector.fromArray(FLOATS, squaredNorms, firstOther + lane)
+                      .add(squaredNorms[row]));
       mask |= distances.compare(LT, limits[row]).toLong() << lane;
-      mask |= distances.compare(LT, FloatVector.fromArray(FLOATS, limits, firstOther + lane)).toLong() << lane;
+      mask |=
+          distances.compare(LT, FloatVector.fromArray(FLOATS, limits, firstOther + lane)).toLong()
+              << lane;
     }
     return mask;
   }

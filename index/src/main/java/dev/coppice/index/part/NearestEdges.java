@@ -46,12 +46,14 @@ final class NearestEdges {
     float[] paddedRows = Arrays.copyOf(rows, paddedCount * dimension);
     float[] products = new float[MatrixKernels.TILE_ROW_COUNT * COLUMN_COUNT];
     for (int start = 0; start < rowCount; start += COLUMN_COUNT) {
-      float[] tile = Arrays.copyOfRange(paddedRows, start * dimension, (start + COLUMN_COUNT) * dimension);
+      float[] tile =
+          Arrays.copyOfRange(paddedRows, start * dimension, (start + COLUMN_COUNT) * dimension);
       float[] columns = Matrices.transpose(tile, COLUMN_COUNT, dimension);
       for (int row = start; row < rowCount; row++) {
         int position = row % MatrixKernels.TILE_ROW_COUNT;
         if (position == 0) {
-          MatrixKernels.combineTile(paddedRows, row * dimension, dimension, columns, COLUMN_COUNT, products);
+          MatrixKernels.combineTile(
+              paddedRows, row * dimension, dimension, columns, COLUMN_COUNT, products);
         }
         offerEdges(row, start, products, position * COLUMN_COUNT);
       }
@@ -64,7 +66,8 @@ final class NearestEdges {
     mask &= row - start < COLUMN_COUNT ? (1L << (row - start)) - 1 : -1;
     for (; mask != 0; mask &= mask - 1) {
       int column = Long.numberOfTrailingZeros(mask);
-      float squaredLength = squaredNorms[row] + squaredNorms[start + column] - 2 * products[offset + column];
+      float squaredLength =
+          squaredNorms[row] + squaredNorms[start + column] - 2 * products[offset + column];
       offerEdge(row, start + column, squaredLength);
       offerEdge(start + column, row, squaredLength);
     }

@@ -1,18 +1,17 @@
 package dev.coppice.index.part;
 
-import java.util.stream.IntStream;
 import dev.coppice.geometry.clustering.DisjointSets;
 import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The clusters of a sample: the connected components of its nearest-neighbor graph. Unlike {@link
  * SeparatedBalls}, they need no empty shell around them.
  */
 final class SampledClusters {
-  
 
   private static final int MIN_COMPONENT_SIZE = 4;
 
@@ -81,12 +80,18 @@ final class SampledClusters {
       variances[component] =
           Matrices.computeSquaredNorm(members, 0, members.length) / (rows.size() - 1);
     }
-    
+
     centerColumns = Matrices.transpose(centers, components.size(), dimension);
     dots = new float[Matrices.padColumnCount(components.size())];
     List<IntList> clusters = mergeOverlappingComponents(centers);
     clusterCount = clusters.size();
-    isResolved = clusterCount == 1 && IntStream.range(0, variances.length).anyMatch(component -> 2 * components.get(component).size() * dimension > sample.length && spacings[component] < MAX_RESOLVED_SPACING * variances[component]);
+    isResolved =
+        clusterCount == 1
+            && IntStream.range(0, variances.length)
+                .anyMatch(
+                    component ->
+                        2 * components.get(component).size() * dimension > sample.length
+                            && spacings[component] < MAX_RESOLVED_SPACING * variances[component]);
     clustersByComponent = new int[components.size()];
     for (int cluster = 0; cluster < clusterCount; cluster++) {
       for (int component : clusters.get(cluster)) {
@@ -144,5 +149,4 @@ final class SampledClusters {
     }
     return sets.listSets();
   }
-
 }

@@ -1,9 +1,10 @@
 package dev.coppice.index.part;
 
 import static dev.coppice.index.kernel.MatrixKernels.TILE_ROW_COUNT;
-import dev.coppice.index.kernel.MatrixKernels;
+
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.index.kernel.MatrixKernels;
 import dev.coppice.index.kernel.PartKernels;
 import dev.coppice.index.part.PartEncoder.EncodedPart;
 import java.util.List;

@@ -38,7 +38,7 @@ final class WideParts {
     for (int index : indexes) {
       Part part = parts.get(index);
       PartModel model = part.model();
-      
+
       boolean isSuitable =
           model.featureMap().axisCount() == 0
               ? model.boxGrid().getAxisCount() == 0 && !part.isSortedTie()
