@@ -59,6 +59,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Watermarks without tombstones](watermarks-without-tombstones.md)
 - [The cost of a small write](write-ticks.md)
 - [Writes into a hot cell](hot-writes.md)
+- [Write relays, and a simulator that shows why they are needed](write-relays.md)
 - [Pauses that ended in a wrong answer](pauses.md) **Removed:** pause detection.
 
 ### Replication, restarts and repair
