@@ -209,6 +209,10 @@ final class NodeServices implements GroupFactory {
                   replicas.onPlacementChanged(placement);
                 } else if (fact instanceof CollectionRecord record) {
                   fence.updateRecord(record);
+                  replicas.onCollectionChanged(record);
+                  if (record.isDeleted()) {
+                    tokenIssuer.removeCollection(record.spec());
+                  }
                 }
               }
               caches.onMapChanged(facts);

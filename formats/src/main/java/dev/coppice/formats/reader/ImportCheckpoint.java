@@ -4,6 +4,7 @@ import dev.coppice.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 
 /**
  * The progress of an import.
@@ -33,7 +34,7 @@ public record ImportCheckpoint(
       return initial;
     }
     ImportCheckpoint saved =
-        Json.readVersionedFile(path, VERSION, ImportCheckpoint.class, "recovery_id");
+        Json.readVersionedFile(path, VERSION, ImportCheckpoint.class, Map.of("recovery_id", 0));
     if (saved.clusterId.equals(initial.clusterId) && saved.recoveryId != recoveryId) {
       throw new IllegalArgumentException(
           "--checkpoint=%s precedes a recovery, which may have lost its rows; delete it to import from the first row"

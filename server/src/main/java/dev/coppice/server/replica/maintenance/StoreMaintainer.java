@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.replica.GroupCopy;
@@ -57,6 +58,18 @@ public final class StoreMaintainer {
     this.memory = memory;
     this.scrubber = scrubber;
     this.context = context;
+  }
+
+  /** Examines the idle cells of a collection again, since a new field needs a column. */
+  public void checkFields(CollectionRecord collection, Iterable<? extends GroupCopy> copies) {
+    for (GroupCopy copy : copies) {
+      if (Ids.isCell(copy.getGroupId())
+          && Ids.getCollectionId(copy.getGroupId()) == collection.getId()) {
+        changedCopies.add(copy);
+        lastWriteNanos.putIfAbsent(copy, context.nanoTime());
+        schedulePoll();
+      }
+    }
   }
 
   public void recordWrite(GroupCopy copy) {
@@ -145,6 +158,7 @@ public final class StoreMaintainer {
               || largeRewriteCount >= Math.max(1, parallelism - 1);
       for (PointStore store : copy.getMachine().getStores()) {
         store.setDefersLargeRewrites(isDeferring);
+        store.setFields(copy.getMachine().getColumnFields());
         boolean wasLargeRewriteRunning = store.isLargeRewriteRunning();
         MaintenanceTask task = store.startMaintenance(isIdle);
         if (task != null) {
