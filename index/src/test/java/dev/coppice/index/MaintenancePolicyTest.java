@@ -52,7 +52,7 @@ class MaintenancePolicyTest {
       assertThat(storage.getFileIds()).hasSizeLessThan(6);
     }
 
-    assertThat(writtenRowCount).isLessThan((isIdle ? 20 : 5) * 5000);
+    assertThat(writtenRowCount).isLessThan((isIdle ? 20 : 5) * 5000L);
   }
 
   @Test
