@@ -15,6 +15,14 @@ final class PartPass {
   /** Re-ranking one row costs about as much as scoring the codes of this many. */
   private static final int ROWS_PER_DIRECT_ROW = 32;
 
+  /** Up to this many rows, all stages of byte codes cost less than preparing other codes. */
+  private static final int MAX_NEAR_BYTE_CODE_ROW_COUNT = 192;
+
+  // More rows need a ball that holds few of them, so that the first stages drop most. Its squared
+  // radius must be below these fractions of the squared centroid distance and part radius together.
+  private static final double MAX_DISTANCE_RATIO = 0.75;
+  private static final double MAX_RADIUS_RATIO = 0.25;
+
   private final BlockVerifier blockVerifier = new BlockVerifier();
   private final Reranker reranker;
   private final ByteCodeScanner byteCodeScanner;
@@ -50,7 +58,7 @@ final class PartPass {
           && matchCount <= MAX_UNFILTERED_ROW_COUNT + rowCount / ROWS_PER_DIRECT_ROW) {
         reranker.rerankRange(scan, segment, viewIndex, part.firstRow(), part.firstRow() + rowCount);
         scannedCount += matchCount;
-      } else if (byteCodes != null) {
+      } else if (byteCodes != null && prefersByteCodes(scan, part)) {
         byteCodeScanner.scanRows(scan, segment, viewIndex, part.firstRow(), byteCodes);
         scannedCount += rowCount;
       } else if (rowCount <= MAX_UNFILTERED_ROW_COUNT) {
@@ -63,6 +71,13 @@ final class PartPass {
     }
     return scannedCount
         + (remainingCount == 0 ? 0 : scanCodes(scans, remainingCount, view, viewIndex, part));
+  }
+
+  private static boolean prefersByteCodes(QueryScan scan, Part part) {
+    return part.rowCount() <= MAX_NEAR_BYTE_CODE_ROW_COUNT
+        || scan.getSquaredRadius()
+            < MAX_RADIUS_RATIO * part.model().radius() * part.model().radius()
+                + MAX_DISTANCE_RATIO * scan.getParts().getTakenCentroidDistance();
   }
 
   private long scanCodes(QueryScan[] scans, int count, RowView view, int viewIndex, Part part) {

@@ -33,6 +33,7 @@ final class PartQueue {
   private int partCount;
   private int takenCount;
   private float minCentroidDistance;
+  private float takenCentroidDistance;
 
   /** Fills the queue with the parts of the views whose indexes pass {@code isNeeded}. */
   void addParts(
@@ -102,9 +103,15 @@ final class PartQueue {
   boolean takePart(int part, double squaredRadius) {
     boolean isNeeded = lowerBounds[part] <= PartBounds.getMaxBound(squaredRadius);
     lowerBounds[part] = Float.NaN;
+    takenCentroidDistance = centroidDistances[part];
 
     takenCount += isNeeded ? 1 : 0;
     return isNeeded;
+  }
+
+  /** Returns the squared centroid distance of the part that was taken last. */
+  float getTakenCentroidDistance() {
+    return takenCentroidDistance;
   }
 
   /** Returns how often {@link #takePart} has returned true. */
