@@ -257,8 +257,7 @@ final class ClusterModel {
    * since.
    */
   boolean isRecentlySplit(GroupModel cell) {
-    return nowNanos - cell.lastSplitNanos < options.cooldownNanos()
-        && 3 * cell.pointCount >= cell.peakPointCount;
+    return nowNanos - cell.lastSplitNanos < options.cooldownNanos();
   }
 
   /**
@@ -365,6 +364,10 @@ final class ClusterModel {
       if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
         group.isPlanned = true;
         group.lastSplitNanos = nowNanos;
+      }
+      // An emptied cell stays free to merge, even after other cells have merged into it.
+      if (3 * group.pointCount < group.peakPointCount) {
+        group.lastSplitNanos = NEVER;
       }
       group.isPlanned = group.isPlanned && isRecentlySplit(group);
     }

@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.geometry.partition.MergePartners;
 import static dev.coppice.planner.SimulatedCluster.MAX_CELL_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -63,6 +64,14 @@ final class CellSizeTest {
     cluster.clearHistory();
     cluster.runFor(90);
     assertThat(cluster.getCells().size()).isLessThan(cellCount / 5);
+    for (SimulatedGroup cell : cluster.getCells()) {
+      for (long label : MergePartners.findNeighbors(cluster.tree, cell.id)) {
+        double mergedPointCount = cell.pointCount + cluster.groups.get(label).pointCount;
+        assertThat(cell.pointCount < 0.25 * MAX_CELL_SIZE && mergedPointCount < 0.7 * MAX_CELL_SIZE)
+            .as("cell %d can be merged into cell %d", cell.id, label)
+            .isFalse();
+      }
+    }
     assertThat(cluster.countEvents(EventKind.SPLIT)).isZero();
   }
 
