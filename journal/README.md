@@ -16,6 +16,11 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Rebuilding subtrees that span several cells](subtree-rebuild.md)
 - [Handoff](handoff.md)
 
+### Collections
+
+- [Collections in one cluster](collections.md)
+- [Switching an alias without clocks](aliases.md)
+
 ### Scans and segments
 
 - [Scan kernel and segment design](scan-kernel.md)
@@ -59,6 +64,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Watermarks without tombstones](watermarks-without-tombstones.md)
 - [The cost of a small write](write-ticks.md)
 - [Writes into a hot cell](hot-writes.md)
+- [Write relays, and a simulator that shows why they are needed](write-relays.md)
 - [Pauses that ended in a wrong answer](pauses.md) **Removed:** pause detection.
 
 ### Replication, restarts and repair

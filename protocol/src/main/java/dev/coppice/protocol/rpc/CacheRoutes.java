@@ -62,7 +62,7 @@ final class CacheRoutes {
     CacheSet cacheSet = map.getCacheSet(placement.groupId());
     long[] nodeIds =
         cacheSet != null
-            ? cacheSet.nodeIds()
+            ? cacheSet.excludeRelays(cacheSet.nodeIds())
             : map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
                 ? placement.learnerNodeIds()
                 : Route.EMPTY.readyNodeIds();
@@ -75,7 +75,8 @@ final class CacheRoutes {
     }
     Route route = routesByLabel.get(placement.groupId());
     if (route == null) {
-      long[] readyNodeIds = sortNodeIds(cacheSet == null ? nodeIds : cacheSet.readyNodeIds());
+      long[] readyNodeIds =
+          sortNodeIds(cacheSet == null ? nodeIds : cacheSet.excludeRelays(cacheSet.readyNodeIds()));
       route =
           new Route(
               nodeIds.length,

@@ -43,8 +43,12 @@ final class PullServer {
   }
 
   void handlePull(CachePull pull, Request request) {
-    GroupCopy copy = replicas.getServingCopy(pull.label());
+    // A relay that is still catching up holds the pull, which is sooner than any other source would
+    // answer.
+    GroupCopy cache = replicas.getCacheRegistry().findCache(pull.label());
+    GroupCopy copy = cache != null ? cache : replicas.getServing(pull.label());
     if (copy == null
+        || (!pull.allowsLeader() && copy instanceof Replica replica && replica.getRaft().isLeader())
         || (copy instanceof CellCache relay
             && relay.getPuller().getTopology().getDepth() >= pull.depth())) {
       request.reply(replicas.createRedirect(pull.label()));
@@ -90,7 +94,9 @@ final class PullServer {
         || buffer.findTerm(pull.appliedIndex()) != pull.appliedTerm()) {
       return new CachePullReply(PullStatus.DIVERGED, List.of(), leaderNodeId);
     }
+
     List<Entry> entries = buffer.getEntries(pull.appliedIndex(), context.tuning().maxPullBytes());
+
     for (Entry entry : entries) {
       context.counters().add(Counter.CACHE_SENT_BYTES, entry.command().length);
     }
