@@ -158,6 +158,11 @@ public sealed interface Fact
       this(label, version, nodeIds, new long[0]);
     }
 
+    /** Returns how many of the first caches of a set get no queries. */
+    public static int countIdleRelays(int cacheCount) {
+      return cacheCount < MIN_COUNT_FOR_IDLE_RELAYS ? 0 : countRelays(cacheCount, FAN_OUT);
+    }
+
     /** Returns how many of the first caches of a set have children in its pull tree. */
     public static int countRelays(int cacheCount, int fanOut) {
       return Math.max(0, Math.ceilDiv(cacheCount, fanOut) - (ClusterSettings.CELL_VOTER_COUNT - 1));
@@ -168,11 +173,8 @@ public sealed interface Fact
      * no queries, whose delays they would pass on to all their children.
      */
     public long[] excludeRelays(long[] candidateIds) {
-      if (nodeIds.length < MIN_COUNT_FOR_IDLE_RELAYS) {
-        return candidateIds;
-      }
-      var relayIds = LongArrayList.wrap(nodeIds, countRelays(nodeIds.length, FAN_OUT));
-      return Arrays.stream(candidateIds).filter(nodeId -> !relayIds.contains(nodeId)).toArray();
+      var relayIds = LongArrayList.wrap(nodeIds, countIdleRelays(nodeIds.length));
+return Arrays.stream(candidateIds).filter(nodeId -> !relayIds.contains(nodeId)).toArray();
     }
   }
 

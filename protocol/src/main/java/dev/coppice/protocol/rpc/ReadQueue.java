@@ -39,6 +39,11 @@ final class ReadQueue {
   /** Until when the voters get no reads, because they copy the cell to its caches; or 0. */
   long voterPauseEndNanos;
 
+  int readyCacheCountAtPause;
+
+  /** When most of the cell's caches were last seen to be still copying it. */
+  long lastCacheStartNanos = Long.MIN_VALUE;
+
   /** Since when every reply has reported an unavailable cell; see {@link OutageWait}. */
   long outageStartNanos = Long.MAX_VALUE;
 

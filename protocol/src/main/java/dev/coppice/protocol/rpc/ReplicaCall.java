@@ -79,8 +79,11 @@ final class ReplicaCall {
     return (deadlineNanos - startNanos) / 2;
   }
 
+  /** A read that has waited for new caches may go on waiting, since they soon end the overload. */
   long getExpiryNanos() {
-    return startNanos + getMaxWaitNanos();
+    return startNanos <= queue.lastCacheStartNanos
+        ? deadlineNanos - getMaxWaitNanos() / 5
+        : startNanos + getMaxWaitNanos();
   }
 
   boolean isPastDeadline(long nowNanos) {

@@ -51,7 +51,7 @@ public final class ReplicaSelector {
   /** The voters of a cell that needs this many caches could answer few of its queries. */
   private static final int MIN_CACHE_COUNT_FOR_PAUSE = 24;
 
-  /** Outlasts the copies, and ends before a waiting query with the default timeout fails. */
+  /** Outlasts the first copy, and ends before a waiting query with the default timeout fails. */
   private static final long VOTER_PAUSE_NANOS = SECONDS.toNanos(4);
 
   private final Rpc rpc;
@@ -133,6 +133,9 @@ public final class ReplicaSelector {
       return null;
     }
     Route route = cacheRoutes.getRoute(placement);
+    if (route.isStarting()) {
+      queue.lastCacheStartNanos = nowNanos;
+    }
     if (triedPeers.size() < MAX_CACHE_ATTEMPT_COUNT) {
       collectCaches(queue, route, triedPeers, nowNanos);
     }
@@ -172,7 +175,7 @@ public final class ReplicaSelector {
 
   /**
    * Returns whether this client leaves congested voters alone, so that they have time to start the
-   * copies of a large cache set. That happens once per start, and for a limited time.
+   * copies of a large cache set. That ends if no further cache becomes ready for a while.
    */
   private boolean areVotersPaused(
       ReadQueue queue, Placement placement, Route route, long nowNanos) {
@@ -182,7 +185,9 @@ public final class ReplicaSelector {
       queue.voterPauseEndNanos = 0;
       return false;
     }
-    if (queue.voterPauseEndNanos == 0 && isCongested(queue, placement, nowNanos)) {
+    int readyCount = route.readyPeers().size();
+    if (queue.voterPauseEndNanos == 0 ? isCongested(queue, placement, nowNanos) : readyCount > queue.readyCacheCountAtPause) {
+      queue.readyCacheCountAtPause = readyCount;
       queue.voterPauseEndNanos = nowNanos + VOTER_PAUSE_NANOS;
     }
     return nowNanos < queue.voterPauseEndNanos;

@@ -87,6 +87,25 @@ class QueryRoutingTest {
   }
 
   @Test
+  void leavesCongestedVotersAloneAndWaitsForALargeCacheSet() {
+    var cluster = new ScriptedCluster(10);
+    List<ScriptedNode> voters = cluster.nodes.subList(0, 3);
+    voters.forEach(node -> node.isOverloaded = true);
+    long[] nodeIds = LongStream.rangeClosed(4, 28).toArray();
+    cluster.map.publishFacts(List.of(new CacheSet(1, 1, nodeIds)));
+    var results = cluster.searchRepeatedly(0, 500);
+    int searchCount = cluster.countSearchRequests();
+
+    cluster.scheduler.advanceMillis(3000);
+    assertThat(cluster.countSearchRequests()).isEqualTo(searchCount);
+
+    cluster.scheduler.advanceMillis(3500);
+    cluster.map.publishFacts(List.of(new CacheSet(1, 2, nodeIds, nodeIds)));
+    cluster.scheduler.advanceMillis(1000);
+    assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+  }
+
+  @Test
   void connectsToAFewCachesAndLeavesAPausedOneSoon() {
     var cluster = new ScriptedCluster(100);
     for (int cell = 60; cell < 100; cell++) {
