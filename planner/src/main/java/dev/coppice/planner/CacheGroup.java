@@ -67,7 +67,7 @@ final class CacheGroup {
   /** Returns the nodes that answer the first cell's queries. */
   private List<NodeModel> getNodes() {
     var nodes = new ArrayList<>(cacheNodes);
- nodes.subList(0, CacheSet.countIdleRelays(nodes.size())).clear();
+    nodes.subList(0, CacheSet.countIdleRelays(nodes.size())).clear();
     if (cacheNodes.size() < CacheSet.MIN_COUNT_FOR_IDLE_VOTERS) {
       nodes.addAll(voterNodes);
     }

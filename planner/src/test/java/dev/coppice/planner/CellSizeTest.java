@@ -1,10 +1,10 @@
 package dev.coppice.planner;
 
-import dev.coppice.geometry.partition.MergePartners;
 import static dev.coppice.planner.SimulatedCluster.MAX_CELL_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.geometry.partition.MergePartners;
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;

@@ -174,7 +174,7 @@ public sealed interface Fact
      */
     public long[] excludeRelays(long[] candidateIds) {
       var relayIds = LongArrayList.wrap(nodeIds, countIdleRelays(nodeIds.length));
-return Arrays.stream(candidateIds).filter(nodeId -> !relayIds.contains(nodeId)).toArray();
+      return Arrays.stream(candidateIds).filter(nodeId -> !relayIds.contains(nodeId)).toArray();
     }
   }
 

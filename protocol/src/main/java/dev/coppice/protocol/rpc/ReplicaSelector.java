@@ -186,7 +186,9 @@ public final class ReplicaSelector {
       return false;
     }
     int readyCount = route.readyPeers().size();
-    if (queue.voterPauseEndNanos == 0 ? isCongested(queue, placement, nowNanos) : readyCount > queue.readyCacheCountAtPause) {
+    if (queue.voterPauseEndNanos == 0
+        ? isCongested(queue, placement, nowNanos)
+        : readyCount > queue.readyCacheCountAtPause) {
       queue.readyCacheCountAtPause = readyCount;
       queue.voterPauseEndNanos = nowNanos + VOTER_PAUSE_NANOS;
     }
