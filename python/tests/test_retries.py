@@ -347,9 +347,10 @@ def test_only_failed_queries_are_repeated(server: ScriptedServer) -> None:
 def test_has_more_needs_no_answer_of_the_node(server: ScriptedServer) -> None:
     """The results have version 1, like those of a node of 0.6.0."""
     partial = {"index": 3, "missing_cells": ["7"], "exact_within_distance": 0.5}
-    server.replies = [create_results([[1], [1, 2], [1, 2, 3], [1]], [partial])]
+    server.replies = [create_results([[1], [1, 2], [1, 2], [1]], [partial]), create_results([[1, 2], [1, 2, 3]], [])]
     result = server.connect_client().search(np.zeros((4, 1)), k=2, max_distance=5, allow_partial=True)
-    assert struct.unpack_from("<I", server.bodies[0], 16) == (3,)
+    # The two full results are requested again, with one more neighbor.
+    assert [struct.unpack_from("<III", body, 8) for body in server.bodies] == [(4, 1, 2), (2, 1, 3)]
     assert np.array_equal(result.has_more, [False, False, True, True])
     assert result.ids[2].tolist() == [1, 2]
 

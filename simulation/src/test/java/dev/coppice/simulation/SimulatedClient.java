@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryEvent.Export;
@@ -214,9 +215,22 @@ final class SimulatedClient {
 
   /** {@code onDone} receives null if the query fails. */
   void search(Query query, Consumer<@Nullable SearchResult> onDone) {
+    search(query, null, onDone);
+  }
+
+  /** Gives some queries a filter, if the points have payloads. */
+  void searchWithAnyFilter(Query query) {
+    search(query, history.hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null, _ -> {});
+  }
+
+  void declareBucketField() {
+    send(client -> client.changeCatalog(new DeclareField("default", CheckedPayloads.BUCKET_FIELD)), (_, _) -> {});
+  }
+
+  private void search(Query query, @Nullable Integer bucketLimit, Consumer<@Nullable SearchResult> onDone) {
     long startNanos = events.getNowNanos();
     send(
-        client -> client.search(history.hasPayloads ? query.withPayload() : query),
+        client -> client.search(history.hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query),
         (result, failure) -> {
           if (failure != null) {
             onDone.accept(null);
@@ -225,7 +239,7 @@ final class SimulatedClient {
           if (result instanceof SearchResult.Partial partial) {
             recordFailure(startNanos, "partial result, missingCells=" + partial.missingCells());
           }
-          history.add(Search.create(startNanos, events.getNowNanos(), query, result));
+          history.add(Search.create(startNanos, events.getNowNanos(), query, bucketLimit, result));
           if (history.hasPayloads) {
             history.add(
                 CheckedPayloads.createRead(startNanos, events.getNowNanos(), query, result));

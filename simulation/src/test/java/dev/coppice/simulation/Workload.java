@@ -70,6 +70,10 @@ final class Workload {
               address));
     }
     waitForRequests();
+    if (hasPayloads) {
+      clients.getFirst().declareBucketField();
+      requireSuccess("while the field was declared");
+    }
   }
 
   History getHistory() {
@@ -234,14 +238,14 @@ final class Workload {
       }
       case 4 -> client.write(drawIds(random.nextInt(1, 4)), new float[0], this::readAfterWrite);
       case 5 -> client.getPoint(drawIds(1)[0]);
-      case 6, 7 -> client.search(createQueryForAll());
+      case 6, 7 -> client.searchWithAnyFilter(createQueryForAll());
       case 8 -> {
         SimulatedClient pinnedClient = pinnedClients.get(cluster.chooseMachine());
         if (pinnedClient != null) {
-          pinnedClient.search(createQuery());
+          pinnedClient.searchWithAnyFilter(createQuery());
         }
       }
-      default -> client.search(createQuery());
+      default -> client.searchWithAnyFilter(createQuery());
     }
   }
 
@@ -264,7 +268,7 @@ final class Workload {
     SimulatedClient client = pinnedClients.get(machine);
     if (client != null) {
       if (write.vectors().length > 0 && random.nextInt(4) > 0) {
-        client.search(Query.create(getRow(write.vectors(), 0), random.nextInt(1, 4)));
+        client.searchWithAnyFilter(Query.create(getRow(write.vectors(), 0), random.nextInt(1, 4)));
       } else {
         getLocalPoint(machine, client, write.ids()[0]);
       }

@@ -1,5 +1,10 @@
 package dev.coppice.bench.history;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.payload.Filter;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Field;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
@@ -27,7 +32,12 @@ public final class CheckedPayloads {
   /** Stands for a payload that is missing, malformed, or that of another id or vector. */
   static final int MISMATCH = -1;
 
-  private record Content(long id, int[] vectorBits, int revision) {
+  /** A hash of the vector, so that the history tells which versions of a point match a filter. */
+  public static final Field BUCKET_FIELD = new Field("bucket", FieldType.INTEGER);
+
+  private static final int BUCKET_COUNT = 64;
+
+  private record Content(long id, int[] vectorBits, int bucket, int revision) {
     float[] getVector() {
       float[] vector = new float[vectorBits.length];
       IntStream.range(0, vector.length)
@@ -57,7 +67,25 @@ public final class CheckedPayloads {
         IntStream.range(0, vector.length)
             .map(index -> Float.floatToRawIntBits(vector[index]))
             .toArray();
-    return Json.MAPPER.writeValueAsBytes(new Content(id, bits, FIRST_REVISION));
+    return Json.MAPPER.writeValueAsBytes(new Content(id, bits, getBucket(vector), FIRST_REVISION));
+  }
+
+  /**
+   * Chooses by its vector whether a search is filtered, and how selectively. Returns null for half
+   * of the vectors, and otherwise the number of buckets that match.
+   */
+  public static @Nullable Integer chooseBucketLimit(float[] vector) {
+    int bucket = getBucket(vector);
+    return bucket < BUCKET_COUNT / 2 ? null : 1 << (bucket % 6);
+  }
+
+  /** Returns {@code query} for the payloads of the points in the first {@code bucketLimit} buckets, or of all. */
+  public static Query createQuery(Query query, @Nullable Integer bucketLimit) {
+    return (bucketLimit == null ? query : query.withFilter(Filter.lessThan(BUCKET_FIELD.key(), bucketLimit))).withPayload();
+  }
+
+  static int getBucket(float[] vector) {
+    return Math.floorMod(HashCommon.murmurHash3(Arrays.hashCode(vector)), BUCKET_COUNT);
   }
 
   public static PointBatch createUpdate(long id, int revision) {

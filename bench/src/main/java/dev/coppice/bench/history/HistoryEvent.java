@@ -131,6 +131,7 @@ public sealed interface HistoryEvent {
    *
    * @param partial whether the result was flagged as partial
    * @param exactWithinDistance of a partial result, the distance below which no point is missing
+   * @param bucketLimit only the {@linkplain CheckedPayloads buckets} below it match; null for all
    */
   record Search(
       long startNanos,
@@ -141,9 +142,9 @@ public sealed interface HistoryEvent {
       long[] ids,
       double[] squaredDistances,
       boolean partial,
-      double exactWithinDistance)
+      double exactWithinDistance, @Nullable Integer bucketLimit)
       implements HistoryEvent {
-    public static Search create(long startNanos, long endNanos, Query query, SearchResult result) {
+    public static Search create(long startNanos, long endNanos, Query query, @Nullable Integer bucketLimit, SearchResult result) {
       return new Search(
           startNanos,
           endNanos,
@@ -153,7 +154,7 @@ public sealed interface HistoryEvent {
           result.neighbors().stream().mapToLong(Neighbor::id).toArray(),
           result.neighbors().stream().mapToDouble(Neighbor::squaredDistance).toArray(),
           result instanceof SearchResult.Partial,
-          result instanceof SearchResult.Partial partial ? partial.exactWithinDistance() : 0);
+          result instanceof SearchResult.Partial partial ? partial.exactWithinDistance() : 0, bucketLimit);
     }
   }
 

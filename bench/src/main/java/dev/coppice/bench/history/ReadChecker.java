@@ -82,26 +82,40 @@ final class ReadChecker {
     }
     long startNanos = pendingSearches.stream().mapToLong(Search::startNanos).min().orElseThrow();
     long endNanos = pendingSearches.stream().mapToLong(Search::endNanos).max().orElseThrow();
-    var observableWrites =
-        new WriteHistory(
-            Arrays.stream(writtenIds)
-                .parallel()
-                .mapToObj(id -> writes.getPossibleStates(id, startNanos, endNanos))
-                .flatMap(List::stream)
-                .toList());
-    var claimants = new ArrayList<Search>();
+    List<Write> observableWrites =
+        Arrays.stream(writtenIds)
+            .parallel()
+            .mapToObj(id -> writes.getPossibleStates(id, startNanos, endNanos))
+            .flatMap(List::stream)
+            .toList();
+    var claimantsByLimit = new TreeMap<Integer, List<Search>>();
     for (Search search : pendingSearches) {
       Optional<String> defect = findOtherDefect(search);
       if (defect.isPresent()) {
         reportSearch(search, defect.get());
       } else if (!search.partial() || search.exactWithinDistance() > 0) {
-        claimants.add(search);
+        claimantsByLimit.computeIfAbsent(getBucketLimit(search), _ -> new ArrayList<>()).add(search);
       }
     }
-    List<Answer> claims = claimants.stream().map(this::createExactClaim).toList();
-    new TreeMap<>(Oracle.checkWrittenPoints(claims, observableWrites))
-        .forEach((index, defect) -> reportSearch(claimants.get(index), defect));
+    claimantsByLimit.forEach((limit, claimants) -> checkClaims(claimants, observableWrites.stream().map(write -> applyFilter(write, limit)).toList()));
     pendingSearches.clear();
+  }
+
+  private void checkClaims(List<Search> claimants, List<Write> observableWrites) {
+    List<Answer> claims = claimants.stream().map(this::createExactClaim).toList();
+    new TreeMap<>(Oracle.checkWrittenPoints(claims, new WriteHistory(observableWrites)))
+        .forEach((index, defect) -> reportSearch(claimants.get(index), defect));
+  }
+
+  private static int getBucketLimit(Search search) {
+    return search.bucketLimit() == null ? Integer.MAX_VALUE : search.bucketLimit();
+  }
+
+  /** To a filtered search, an upsert that fails the filter is a delete. */
+  private static Write applyFilter(Write write, int bucketLimit) {
+    return write.vector() == null || CheckedPayloads.getBucket(write.vector()) < bucketLimit
+        ? write
+        : new Write(write.id(), null, write.startNanos(), write.endNanos(), write.outcome());
   }
 
   /**

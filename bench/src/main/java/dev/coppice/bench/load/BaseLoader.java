@@ -1,5 +1,7 @@
 package dev.coppice.bench.load;
 
+import dev.coppice.client.PointBatch;
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.data.Points;
 import dev.coppice.bench.data.RandomStream;
 import dev.coppice.bench.load.BenchOptions.Generator;
@@ -15,6 +17,7 @@ import java.util.stream.LongStream;
 public final class BaseLoader {
   private static final int COMPONENTS_PER_CHUNK = 1 << 21;
 
+  private final CoppiceClient client;
   private final Points base;
   private final BulkImporter importer;
   private final Consumer<String> log;
@@ -22,6 +25,7 @@ public final class BaseLoader {
 
   /** Starts the time that {@link #loadSlice} reports. */
   public BaseLoader(CoppiceClient client, Points base, Consumer<String> log) {
+    this.client = client;
     this.base = base;
     this.log = log;
     importer = new BulkImporter(client, _ -> {});
@@ -57,7 +61,10 @@ public final class BaseLoader {
    * Upserts the rows of {@code generator}, and returns when they are durable. Generators divide the
    * ids as ID shards do, so that the rows of one shard and one cell meet in one importer.
    */
-  public LoadResult loadSlice(Generator generator) {
+  public LoadResult loadSlice(Generator generator, boolean hasPayloads) {
+    if (hasPayloads) {
+      client.declareField(IdFilter.FIELD.key(), IdFilter.FIELD.type());
+    }
     long chunkRowCount =
         (long) generator.count() * COMPONENTS_PER_CHUNK / base.vectors().dimension();
     long pointCount = 0;
@@ -68,9 +75,9 @@ public final class BaseLoader {
                   row ->
                       Ids.findShardIndex(base.getId(row), generator.count()) == generator.index())
               .toArray();
-      importer.add(
-          LongStream.of(rows).map(base::getId).toArray(),
-          base.vectors().select(rows.length, index -> rows[(int) index]).readRows(0, rows.length));
+      long[] ids = LongStream.of(rows).map(base::getId).toArray();
+      float[] vectors = base.vectors().select(rows.length, index -> rows[(int) index]).readRows(0, rows.length);
+      importer.add(hasPayloads ? IdFilter.createUpsert(ids, vectors) : new PointBatch(ids, vectors));
       pointCount += rows.length;
     }
     importer.finish();

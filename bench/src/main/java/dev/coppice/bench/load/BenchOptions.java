@@ -1,5 +1,6 @@
 package dev.coppice.bench.load;
 
+import dev.coppice.bench.oracle.IdFilter;
 import static dev.coppice.bench.workload.Ranges.checkRange;
 
 import dev.coppice.bench.workload.Ranges;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param settleSeconds the longest wait for pending rebalancing before the warm-up
  * @param startAtMillis the epoch time at which the first phase starts
  * @param isUndoEnabled whether the written ids get their base state back after the run
+ * @param filter that of every query; null if the points have no payloads
  */
 public record BenchOptions(
     Generator generator,
@@ -27,7 +29,7 @@ public record BenchOptions(
     double settleSeconds,
     double warmUpSeconds,
     @Nullable Long startAtMillis,
-    boolean isUndoEnabled) {
+    boolean isUndoEnabled, @Nullable IdFilter filter) {
 
   /** One of {@code count} processes that share a run. */
   public record Generator(int index, int count) {
@@ -55,6 +57,9 @@ public record BenchOptions(
     checkRange("check_count", checkCount, 0, 10_000_000);
     checkRange("settle", settleSeconds, 0, 86_400);
     checkRange("warm_up", warmUpSeconds, 0, 86_400);
+    if (filter != null) {
+      checkRange("filter_percent", filter.percent(), 0, 100);
+    }
     if (queryRate != null) {
       checkRange("query_rate", queryRate, 0, Ranges.MAX_RATE);
     }

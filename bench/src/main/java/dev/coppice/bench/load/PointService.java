@@ -1,5 +1,6 @@
 package dev.coppice.bench.load;
 
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** The requests that load consists of. Every future completes, at the latest by a timeout. */
 interface PointService {
   CompletableFuture<SearchResult> search(Query query);
+
+  /** Returns the filter that {@link #search} adds to each query. */
+  default IdFilter getFilter() {
+    return IdFilter.ALL;
+  }
 
   /** Upserts {@code vector}, or deletes {@code id} if it is null. */
   CompletableFuture<@Nullable Void> write(long id, float @Nullable [] vector);
@@ -25,17 +31,25 @@ interface PointService {
         : cause.getClass().getSimpleName();
   }
 
-  /** Sends the requests through a routing client. */
-  record Remote(CoppiceClient client) implements PointService {
+  /** Sends the requests through a routing client, and without a {@code filter} no payloads. */
+  record Remote(CoppiceClient client, @Nullable IdFilter filter) implements PointService {
+    @Override
+    public IdFilter getFilter() {
+      return filter == null ? IdFilter.ALL : filter;
+    }
+
     @Override
     public CompletableFuture<SearchResult> search(Query query) {
-      return client.searchAsync(query);
+      return client.searchAsync(getFilter().applyTo(query));
     }
 
     @Override
     public CompletableFuture<@Nullable Void> write(long id, float @Nullable [] vector) {
       long[] ids = {id};
-      return vector == null ? client.deleteAsync(ids) : client.upsertAsync(ids, vector);
+      if (vector == null) {
+        return client.deleteAsync(ids);
+      }
+      return filter == null ? client.upsertAsync(ids, vector) : client.upsertAsync(IdFilter.createUpsert(ids, vector), null);
     }
 
     @Override

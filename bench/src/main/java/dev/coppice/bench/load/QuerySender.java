@@ -1,5 +1,6 @@
 package dev.coppice.bench.load;
 
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.oracle.Answer;
 import dev.coppice.bench.report.Measurement;
 import dev.coppice.client.Query;
@@ -76,9 +77,8 @@ final class QuerySender {
       boolean isSampled = sampledCount < sampleCount * offsetNanos / durationNanos;
       sampledCount += isSampled ? 1 : 0;
       long sentNanos = isSampled ? RunClock.getNanos() : scheduledNanos;
-      var _ =
-          services
-              .get(random.nextInt(services.size()))
+      PointService service = services.get(random.nextInt(services.size()));
+      var _ = service
               .search(query)
               .handle(
                   (result, failure) -> {
@@ -92,7 +92,7 @@ final class QuerySender {
                             nowNanos <= startNanos + durationNanos + COMPLETION_MARGIN_NANOS,
                             exact.stats());
                         if (isSampled) {
-                          answers.add(createAnswer(query, exact, sentNanos, nowNanos));
+                          answers.add(createAnswer(query, service.getFilter(), exact, sentNanos, nowNanos));
                         }
                       } else {
                         measurement.recordQueryError(
@@ -114,13 +114,13 @@ final class QuerySender {
     permits.release(MAX_IN_FLIGHT_COUNT);
   }
 
-  static Answer createAnswer(Query query, SearchResult result, long startNanos, long endNanos) {
+  static Answer createAnswer(Query query, IdFilter filter, SearchResult result, long startNanos, long endNanos) {
     return new Answer(
         query.vector(),
         query.k(),
         startNanos,
         endNanos,
         result.neighbors().stream().mapToLong(SearchResult.Neighbor::id).toArray(),
-        result.neighbors().stream().mapToDouble(SearchResult.Neighbor::squaredDistance).toArray());
+        result.neighbors().stream().mapToDouble(SearchResult.Neighbor::squaredDistance).toArray(), filter);
   }
 }

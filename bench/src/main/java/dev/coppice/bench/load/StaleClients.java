@@ -1,5 +1,6 @@
 package dev.coppice.bench.load;
 
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.data.Rows;
 import dev.coppice.bench.oracle.Answer;
 import dev.coppice.bench.report.RunRecord.StaleClientResult;
@@ -56,7 +57,7 @@ final class StaleClients {
     try {
       long startNanos = RunClock.getNanos();
       SearchResult result = staleClient.search(query);
-      answers.add(QuerySender.createAnswer(query, result, startNanos, RunClock.getNanos()));
+      answers.add(QuerySender.createAnswer(query, IdFilter.ALL, result, startNanos, RunClock.getNanos()));
       int staleCount = result.stats().cellsVisited();
       int freshCount = freshClient.search(query).stats().cellsVisited();
       return new StaleClientResult(

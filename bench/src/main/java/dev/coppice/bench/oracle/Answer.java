@@ -9,13 +9,18 @@ import java.util.Optional;
  *
  * @param startNanos a time at or before the query was sent, on the clock of the writes
  * @param endNanos a time at or after the result arrived
+ * @param filter the ball has only the points that match it
  */
 public record Answer(
-    float[] query, int k, long startNanos, long endNanos, long[] ids, double[] squaredDistances) {
+    float[] query, int k, long startNanos, long endNanos, long[] ids, double[] squaredDistances, IdFilter filter) {
+  public Answer(float[] query, int k, long startNanos, long endNanos, long[] ids, double[] squaredDistances) {
+    this(query, k, startNanos, endNanos, ids, squaredDistances, IdFilter.ALL);
+  }
+
   /** Returns a copy whose interval is longer by {@code marginNanos} at both ends. */
   public Answer widenInterval(long marginNanos) {
     return new Answer(
-        query, k, startNanos - marginNanos, endNanos + marginNanos, ids, squaredDistances);
+        query, k, startNanos - marginNanos, endNanos + marginNanos, ids, squaredDistances, filter);
   }
 
   double getSquaredRadius() {
@@ -23,7 +28,7 @@ public record Answer(
   }
 
   boolean isInBall(long id, double squaredDistance) {
-    return ids.length < k || compareTo(k - 1, id, squaredDistance) >= 0;
+    return filter.matches(id) && (ids.length < k || compareTo(k - 1, id, squaredDistance) >= 0);
   }
 
   /**
@@ -57,6 +62,9 @@ public record Answer(
     for (int index = 0; index < ids.length; index++) {
       if (!(squaredDistances[index] >= 0)) {
         return Optional.of(describeNeighbor(index) + " has no valid distance");
+      }
+      if (!filter.matches(ids[index])) {
+        return Optional.of(describeNeighbor(index) + " fails the filter");
       }
       if (!seenIds.add(ids[index])) {
         return Optional.of(describeNeighbor(index) + " is a duplicate");

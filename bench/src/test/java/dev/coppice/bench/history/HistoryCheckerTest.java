@@ -99,6 +99,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void filteredSearchMustHaveExactlyTheMatchingPoints() {
+    float[] vector = {0.5f};
+    while (CheckedPayloads.getBucket(vector) != 0) {
+ vector[0]++;
+}
+    for (int limit : new int[] {0, 1}) {
+      for (int count : new int[] {0, 1}) {
+        var search = new Search(4 * SECOND, 5 * SECOND, vector, 1, false, Arrays.copyOf(new long[] {1}, count), new double[count], false, 0, limit);
+        assertThat(assertViolated(createUpsert(2, 3, 1, vector[0]), search).actual().isEmpty()).isEqualTo(count == limit);
+      }
+    }
+  }
+
+  @Test
   void rejectsAPayloadThatIsLostOrBelongsToAnotherVector() {
     long[] ids = {1};
     float[] vector = {1};
@@ -327,7 +341,7 @@ class HistoryCheckerTest {
         ids,
         squaredDistances,
         false,
-        0);
+        0, null);
   }
 
   private static Search flagPartial(Search search, boolean isAllowed, double exactWithinDistance) {
@@ -340,6 +354,6 @@ class HistoryCheckerTest {
         search.ids(),
         search.squaredDistances(),
         true,
-        exactWithinDistance);
+        exactWithinDistance, null);
   }
 }

@@ -31,7 +31,7 @@ class HistoryFileTest {
                 ids,
                 new double[] {0.1, 1e300},
                 true,
-                Double.POSITIVE_INFINITY),
+                Double.POSITIVE_INFINITY, 4),
             new HistoryEvent.Export(1, 2, ids, vectors),
             new HistoryEvent.FailedRead(1, 2, "error"),
             new HistoryEvent.Fault(1, 2, "kill", List.of("a")),

@@ -153,7 +153,7 @@ class ReplayTest {
   }
 
   private RunRecord runGenerator(PointService service, Generator generator, long startNanos) {
-    var options = new BenchOptions(generator, 6, 2, null, null, 300, 0, 0, null, false);
+    var options = new BenchOptions(generator, 6, 2, null, null, 300, 0, 0, null, false, null);
     var loadRunner =
         new LoadRunner(
             List.of(List.of(service), List.of(service)),

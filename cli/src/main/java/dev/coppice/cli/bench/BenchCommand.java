@@ -1,5 +1,6 @@
 package dev.coppice.cli.bench;
 
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.load.BaseLoader;
 import dev.coppice.bench.load.BenchOptions;
 import dev.coppice.bench.load.BenchOptions.Generator;
@@ -140,6 +141,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Restore the base afterwards, so that another workload can use --skip-load.")
   private boolean isUndoEnabled;
 
+  @Option(names = "--filter-percent", paramLabel = "PERCENT", description = "Give the points payloads of 200 bytes, and each query a filter that this share of them matches; with 100, no filter.")
+  private @Nullable Double filterPercent;
+
   @Option(
       names = "--generator-index",
       paramLabel = "I",
@@ -211,7 +215,7 @@ public final class BenchCommand implements Callable<Integer> {
         settleSeconds,
         warmUpSeconds,
         startAtMillis,
-        isUndoEnabled);
+        isUndoEnabled, filterPercent == null ? null : new IdFilter(filterPercent));
   }
 
   private WorkloadSource getWorkloadSource() {
@@ -264,7 +268,7 @@ public final class BenchCommand implements Callable<Integer> {
       if (isPartitionOnly || (generator.count() == 1 && !isOnlineLoad)) {
         loader.partitionCluster();
       }
-      return isPartitionOnly ? null : loader.loadSlice(generator);
+      return isPartitionOnly ? null : loader.loadSlice(generator, filterPercent != null);
     }
   }
 

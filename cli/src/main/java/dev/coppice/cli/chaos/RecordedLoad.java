@@ -1,5 +1,7 @@
 package dev.coppice.cli.chaos;
 
+import dev.coppice.bench.history.CheckedPayloads;
+import dev.coppice.payload.Field;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.bench.history.HistoryEvent;
@@ -52,6 +54,10 @@ public final class RecordedLoad implements AutoCloseable {
       dimension = clients.getFirst().client().getSettings().dimension();
       mix = new RequestMix(clients, dimension, options.pointCount());
       clients.getFirst().client().export(batch -> checkIdsAreOwn(batch.ids()));
+      if (options.hasPayloads()) {
+ Field field = CheckedPayloads.BUCKET_FIELD;
+ clients.getFirst().client().declareField(field.key(), field.type());
+}
     } catch (RuntimeException e) {
       close();
       throw e;

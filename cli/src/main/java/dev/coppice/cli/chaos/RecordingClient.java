@@ -93,12 +93,13 @@ record RecordingClient(
   HistoryEvent search(Query query) {
     return recordRead(
         startNanos -> {
-          var result = client.search(hasPayloads ? query.withPayload() : query);
+          Integer bucketLimit = hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null;
+ var result = client.search(hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query);
           long endNanos = history.getNowNanos();
           if (hasPayloads) {
             history.add(CheckedPayloads.createRead(startNanos, endNanos, query, result));
           }
-          return HistoryEvent.Search.create(startNanos, endNanos, query, result);
+          return HistoryEvent.Search.create(startNanos, endNanos, query, bucketLimit, result);
         });
   }
 

@@ -137,7 +137,7 @@ public final class Demo {
       output.printf("Loading %,d vectors of dimension %d.%n", pointCount, DIMENSION);
       var loader = new BaseLoader(client, scenario.base(), output::println);
       loader.partitionCluster();
-      var load = loader.loadSlice(Generator.SINGLE);
+      var load = loader.loadSlice(Generator.SINGLE, /* hasPayloads= */ false);
 
       output.println("Measuring the capacity of one cell.");
       double hotQueryRate = chooseQueryRate(client, scenario.phases().get(1).queries());
@@ -165,7 +165,7 @@ public final class Demo {
               0,
               warmUpSeconds,
               startMillis,
-              false);
+              false, /* filter= */ null);
       var benchmark =
           new Benchmark(spec, workload, options, cluster.createClientOptions(), _ -> {});
       CompletableFuture<RunRecord> record =
