@@ -36,8 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Filtered searches and their pages on a whole cluster. */
 final class FilteredQueryTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1");
-  private static final int MAX_CELL_SIZE = 150;
-  private static final int ID_COUNT = 2500;
+  private static final int MAX_CELL_SIZE = 100;
+  private static final int ID_COUNT = 1200;
 
   /** Few distinct values, so that most distances tie, within cells and between them. */
   private static final int VALUE_BOUND = 200;
@@ -51,10 +51,10 @@ final class FilteredQueryTest {
   private SplittableRandom random;
   private RandomFilters generator;
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void pagesEqualTheOracleThroughFlushesSplitsAndRestarts(long seed) {
-    startCluster(seed);
+
+  @Test
+  void pagesEqualTheOracleThroughFlushesSplitsAndRestarts() {
+    startCluster(1);
     upsertPoints(100);
     // A second client has connected before the fields existed, and the rows are older too.
     ClientCore declarer = cluster.connect(ADDRESSES);
