@@ -16,6 +16,11 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Rebuilding subtrees that span several cells](subtree-rebuild.md)
 - [Handoff](handoff.md)
 
+### Collections
+
+- [Collections in one cluster](collections.md)
+- [Switching an alias without clocks](aliases.md)
+
 ### Scans and segments
 
 - [Scan kernel and segment design](scan-kernel.md)
@@ -80,6 +85,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Placement by locality](placement.md)
 - [Striped voters](stripes.md)
 - [Scaling out a hotspot](scale-out.md)
+- [Sizing and routing caches](cache-policy.md)
 - [Read replicas by water-filling](water-filling.md)
 - [Caches outside Raft](caches.md)
 

@@ -33,14 +33,15 @@ final class HiddenDemand {
       double coresPerScan = cell.getPlannedCoresPerScan(model.nowNanos);
       double trendCores = cell.trend.predictRampIncrease() * coresPerScan;
       double scanRate = cell.scanRate;
-      if (model.nowNanos - cell.lastCacheReadyNanos < 2 * model.options.retryIntervalNanos()) {
+      if (cell.newCacheScanRate > 0) {
         // New caches report the clients' backlog at once, while the voters' reports still count it.
-        scanRate = cell.trend.getSustainedRate();
+        scanRate = Math.max(scanRate - cell.newCacheScanRate, cell.trend.getSustainedRate());
       } else if (isSurging(model, cell)) {
         double surgeCores = cell.trend.predictSurgeIncrease() * coresPerScan;
         trendCores = Math.max(trendCores, Math.min(surgeCores, speculativeCores));
       }
       cell.forecastCores = scanRate * coresPerScan + trendCores;
+      cell.forecastRate = coresPerScan > 0 ? cell.forecastCores / coresPerScan : 0;
       addToNodes(cell, trendCores);
     }
   }
@@ -48,7 +49,7 @@ final class HiddenDemand {
   private static boolean isSurging(ClusterModel model, GroupModel cell) {
     return cell.scanCores > MIN_SURGE_UTILIZATION * cell.servingCores
         && cell.trend.predictSurgeIncrease() > 0
-        && model.hasShareGrown(cell.scanCores, cell.steadyCores);
+        && model.hasShareGrown(cell);
   }
 
   private static void addImpliedScans(ClusterModel model) {
