@@ -12,7 +12,6 @@ import dev.coppice.client.SearchResult;
 import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.payload.Field;
-import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.Payloads;
 import dev.coppice.payload.RandomFilters;
@@ -30,8 +29,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Filtered searches and their pages on a whole cluster. */
 final class FilteredQueryTest {
@@ -51,7 +48,6 @@ final class FilteredQueryTest {
   private SplittableRandom random;
   private RandomFilters generator;
 
-
   @Test
   void pagesEqualTheOracleThroughFlushesSplitsAndRestarts() {
     startCluster(1);
@@ -65,11 +61,14 @@ final class FilteredQueryTest {
     upsertPoints(ID_COUNT);
     checkSearches("during splits", () -> cluster.runSeconds(1));
     cluster.runSeconds(60);
-    assertThat(search(Query.create(new float[1], 1).withFilter(Filter.anyOf())).stats().cellsVisited()).isGreaterThan(10);
+    assertThat(
+            search(Query.create(new float[1], 1).withFilter(Filter.anyOf())).stats().cellsVisited())
+        .isGreaterThan(10);
     checkSearches("after splits", () -> {});
     upsertPoints(200);
     servers.forEach(Server::kill);
-    servers.replaceAll(server -> cluster.start(server.address, ADDRESSES.subList(0, 3), server.disk));
+    servers.replaceAll(
+        server -> cluster.start(server.address, ADDRESSES.subList(0, 3), server.disk));
     cluster.waitUntilRecovered(servers);
     checkSearches("after a restart", () -> {});
   }
@@ -79,13 +78,19 @@ final class FilteredQueryTest {
     startCluster(3);
     upsertPoints(600);
     cluster.runSeconds(60);
-    cluster.network.addRule((_, _, type) -> type.equals("ScanReply") ? MILLISECONDS.toNanos(100) : 0, SECONDS.toNanos(60));
-    var result = cluster.startRequest(() -> client.search(Query.create(new float[1], 5).withFilter(Filter.hasId(-1))));
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("ScanReply") ? MILLISECONDS.toNanos(100) : 0,
+        SECONDS.toNanos(60));
+    var result =
+        cluster.startRequest(
+            () -> client.search(Query.create(new float[1], 5).withFilter(Filter.hasId(-1))));
     while (!result.isDone()) {
       upsertPoints(20);
     }
     assertThat(result.join().neighbors()).isEmpty();
-    assertThat(servers).allMatch(server -> server.node.getContext().counters().get(Counter.DEPARTURES_FOLLOWED) == 0);
+    assertThat(servers)
+        .allMatch(
+            server -> server.node.getContext().counters().get(Counter.DEPARTURES_FOLLOWED) == 0);
   }
 
   @Test
@@ -94,7 +99,8 @@ final class FilteredQueryTest {
     client = cluster.connect(ADDRESSES.subList(0, 3));
     Query query = Query.create(new float[1], 1);
     assertThat(search(query).neighbors()).isEmpty();
-    for (Query refused : List.of(query.withFilter(Filter.hasId(1)), query.withPayload(), query.withProfile())) {
+    for (Query refused :
+        List.of(query.withFilter(Filter.hasId(1)), query.withPayload(), query.withProfile())) {
       assertThatThrownBy(() -> search(refused)).hasMessageContaining("finish the upgrade");
     }
   }
@@ -108,7 +114,8 @@ final class FilteredQueryTest {
   }
 
   private void upsertPoints(int count) {
-    long[] ids = random.longs(0, Math.max(count, pointsById.size())).distinct().limit(count).toArray();
+    long[] ids =
+        random.longs(0, Math.max(count, pointsById.size())).distinct().limit(count).toArray();
     float[] vectors = new float[count];
     var payloads = new ArrayList<byte[]>();
     for (int row = 0; row < count; row++) {
@@ -117,7 +124,8 @@ final class FilteredQueryTest {
       vectors[row] = point.value();
       payloads.add(point.payload().toBytes());
     }
-    cluster.await(() -> client.upsert(new PointBatch(ids, vectors, payloads), null, WriteCaller.WAITING));
+    cluster.await(
+        () -> client.upsert(new PointBatch(ids, vectors, payloads), null, WriteCaller.WAITING));
   }
 
   private void checkSearches(String state, Runnable betweenPages) {
@@ -127,17 +135,35 @@ final class FilteredQueryTest {
       int maxDistance = random.nextBoolean() ? VALUE_BOUND : random.nextInt(30);
       List<Point> expected =
           pointsById.values().stream()
-              .filter(point -> Math.abs(point.value() - center) <= maxDistance && filter.oracle().test(point.id(), point.payload()))
-              .sorted(Comparator.<Point>comparingInt(point -> Math.abs(point.value() - center)).thenComparingLong(Point::id))
+              .filter(
+                  point ->
+                      Math.abs(point.value() - center) <= maxDistance
+                          && filter.oracle().test(point.id(), point.payload()))
+              .sorted(
+                  Comparator.<Point>comparingInt(point -> Math.abs(point.value() - center))
+                      .thenComparingLong(Point::id))
               .toList();
       int k = random.nextInt(1, 2 << random.nextInt(8));
-      Query query = Query.create(new float[] {center}, k).withMaxDistance(maxDistance).withFilter(filter.toFilter()).withPayload();
-      for (int start = 0; start < 3 * k && (start == 0 || query.options().cursor() != null); start += k) {
+      Query query =
+          Query.create(new float[] {center}, k)
+              .withMaxDistance(maxDistance)
+              .withFilter(filter.toFilter())
+              .withPayload();
+      for (int start = 0;
+          start < 3 * k && (start == 0 || query.options().cursor() != null);
+          start += k) {
         SearchResult result = search(query);
         List<Point> page = expected.stream().skip(start).limit(k).toList();
-        assertThat(result.neighbors()).extracting(Neighbor::id).as("%s, filter=%s", state, filter.json()).isEqualTo(page.stream().map(Point::id).toList());
-        assertThat(result.payloads()).isEqualTo(page.stream().map(point -> Payloads.toJson(point.payload().toBytes())).toList());
-        assertThat(result.nextCursor() != null).isEqualTo(result.hasMore()).isEqualTo(expected.size() > start + k);
+        assertThat(result.neighbors())
+            .extracting(Neighbor::id)
+            .as("%s, filter=%s", state, filter.json())
+            .isEqualTo(page.stream().map(Point::id).toList());
+        assertThat(result.payloads())
+            .isEqualTo(
+                page.stream().map(point -> Payloads.toJson(point.payload().toBytes())).toList());
+        assertThat(result.nextCursor() != null)
+            .isEqualTo(result.hasMore())
+            .isEqualTo(expected.size() > start + k);
         query = query.withCursor(result.nextCursor());
         betweenPages.run();
       }

@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryEvent.Export;
@@ -16,6 +15,7 @@ import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.payload.Filter;
+import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.runtime.Role;
@@ -220,17 +220,25 @@ final class SimulatedClient {
 
   /** Gives some queries a filter, if the points have payloads. */
   void searchWithAnyFilter(Query query) {
-    search(query, history.hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null, _ -> {});
+    search(
+        query,
+        history.hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null,
+        _ -> {});
   }
 
   void declareBucketField() {
-    send(client -> client.changeCatalog(new DeclareField("default", CheckedPayloads.BUCKET_FIELD)), (_, _) -> {});
+    send(
+        client -> client.changeCatalog(new DeclareField("default", CheckedPayloads.BUCKET_FIELD)),
+        (_, _) -> {});
   }
 
-  private void search(Query query, @Nullable Integer bucketLimit, Consumer<@Nullable SearchResult> onDone) {
+  private void search(
+      Query query, @Nullable Integer bucketLimit, Consumer<@Nullable SearchResult> onDone) {
     long startNanos = events.getNowNanos();
     send(
-        client -> client.search(history.hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query),
+        client ->
+            client.search(
+                history.hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query),
         (result, failure) -> {
           if (failure != null) {
             onDone.accept(null);

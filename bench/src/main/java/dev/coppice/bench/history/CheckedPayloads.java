@@ -1,20 +1,20 @@
 package dev.coppice.bench.history;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import org.jspecify.annotations.Nullable;
-import dev.coppice.payload.Filter;
-import dev.coppice.payload.FieldType;
-import dev.coppice.payload.Field;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.formats.Json;
 import dev.coppice.geometry.Distance;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Filter;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -79,9 +79,15 @@ public final class CheckedPayloads {
     return bucket < BUCKET_COUNT / 2 ? null : 1 << (bucket % 6);
   }
 
-  /** Returns {@code query} for the payloads of the points in the first {@code bucketLimit} buckets, or of all. */
+  /**
+   * Returns {@code query} for the payloads of the points in the first {@code bucketLimit} buckets,
+   * or of all.
+   */
   public static Query createQuery(Query query, @Nullable Integer bucketLimit) {
-    return (bucketLimit == null ? query : query.withFilter(Filter.lessThan(BUCKET_FIELD.key(), bucketLimit))).withPayload();
+    return (bucketLimit == null
+            ? query
+            : query.withFilter(Filter.lessThan(BUCKET_FIELD.key(), bucketLimit)))
+        .withPayload();
   }
 
   static int getBucket(float[] vector) {

@@ -142,9 +142,15 @@ public sealed interface HistoryEvent {
       long[] ids,
       double[] squaredDistances,
       boolean partial,
-      double exactWithinDistance, @Nullable Integer bucketLimit)
+      double exactWithinDistance,
+      @Nullable Integer bucketLimit)
       implements HistoryEvent {
-    public static Search create(long startNanos, long endNanos, Query query, @Nullable Integer bucketLimit, SearchResult result) {
+    public static Search create(
+        long startNanos,
+        long endNanos,
+        Query query,
+        @Nullable Integer bucketLimit,
+        SearchResult result) {
       return new Search(
           startNanos,
           endNanos,
@@ -154,7 +160,8 @@ public sealed interface HistoryEvent {
           result.neighbors().stream().mapToLong(Neighbor::id).toArray(),
           result.neighbors().stream().mapToDouble(Neighbor::squaredDistance).toArray(),
           result instanceof SearchResult.Partial,
-          result instanceof SearchResult.Partial partial ? partial.exactWithinDistance() : 0, bucketLimit);
+          result instanceof SearchResult.Partial partial ? partial.exactWithinDistance() : 0,
+          bucketLimit);
     }
   }
 

@@ -94,10 +94,16 @@ final class ReadChecker {
       if (defect.isPresent()) {
         reportSearch(search, defect.get());
       } else if (!search.partial() || search.exactWithinDistance() > 0) {
-        claimantsByLimit.computeIfAbsent(getBucketLimit(search), _ -> new ArrayList<>()).add(search);
+        claimantsByLimit
+            .computeIfAbsent(getBucketLimit(search), _ -> new ArrayList<>())
+            .add(search);
       }
     }
-    claimantsByLimit.forEach((limit, claimants) -> checkClaims(claimants, observableWrites.stream().map(write -> applyFilter(write, limit)).toList()));
+    claimantsByLimit.forEach(
+        (limit, claimants) ->
+            checkClaims(
+                claimants,
+                observableWrites.stream().map(write -> applyFilter(write, limit)).toList()));
     pendingSearches.clear();
   }
 

@@ -1,13 +1,13 @@
 package dev.coppice.bench.load;
 
-import dev.coppice.client.PointBatch;
-import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.data.Points;
 import dev.coppice.bench.data.RandomStream;
 import dev.coppice.bench.load.BenchOptions.Generator;
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.report.RunRecord.LoadResult;
 import dev.coppice.client.BulkImporter;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.PointBatch;
 import dev.coppice.protocol.cluster.Ids;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -76,8 +76,10 @@ public final class BaseLoader {
                       Ids.findShardIndex(base.getId(row), generator.count()) == generator.index())
               .toArray();
       long[] ids = LongStream.of(rows).map(base::getId).toArray();
-      float[] vectors = base.vectors().select(rows.length, index -> rows[(int) index]).readRows(0, rows.length);
-      importer.add(hasPayloads ? IdFilter.createUpsert(ids, vectors) : new PointBatch(ids, vectors));
+      float[] vectors =
+          base.vectors().select(rows.length, index -> rows[(int) index]).readRows(0, rows.length);
+      importer.add(
+          hasPayloads ? IdFilter.createUpsert(ids, vectors) : new PointBatch(ids, vectors));
       pointCount += rows.length;
     }
     importer.finish();

@@ -1,8 +1,8 @@
 package dev.coppice.bench.load;
 
-import dev.coppice.bench.oracle.IdFilter;
 import static dev.coppice.bench.workload.Ranges.checkRange;
 
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.workload.Ranges;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,8 @@ public record BenchOptions(
     double settleSeconds,
     double warmUpSeconds,
     @Nullable Long startAtMillis,
-    boolean isUndoEnabled, @Nullable IdFilter filter) {
+    boolean isUndoEnabled,
+    @Nullable IdFilter filter) {
 
   /** One of {@code count} processes that share a run. */
   public record Generator(int index, int count) {

@@ -48,7 +48,12 @@ public record Benchmark(
       checkDimension(adminClient, workload.getDimension());
       List<List<PointService>> services =
           pool.connectClients(clientCount).stream()
-              .map(clients -> clients.stream().<PointService>map(client -> new PointService.Remote(client, options.filter())).toList())
+              .map(
+                  clients ->
+                      clients.stream()
+                          .<PointService>map(
+                              client -> new PointService.Remote(client, options.filter()))
+                          .toList())
               .toList();
       // Only generator 0 polls the cluster, so that more generators do not cost it more.
       ClusterMonitor monitor = generator.index() == 0 ? new ClusterMonitor(adminClient) : null;

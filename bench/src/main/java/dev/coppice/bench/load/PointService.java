@@ -49,7 +49,9 @@ interface PointService {
       if (vector == null) {
         return client.deleteAsync(ids);
       }
-      return filter == null ? client.upsertAsync(ids, vector) : client.upsertAsync(IdFilter.createUpsert(ids, vector), null);
+      return filter == null
+          ? client.upsertAsync(ids, vector)
+          : client.upsertAsync(IdFilter.createUpsert(ids, vector), null);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.coppice.bench.load;
 
-import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.oracle.Answer;
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.report.Measurement;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
@@ -78,7 +78,8 @@ final class QuerySender {
       sampledCount += isSampled ? 1 : 0;
       long sentNanos = isSampled ? RunClock.getNanos() : scheduledNanos;
       PointService service = services.get(random.nextInt(services.size()));
-      var _ = service
+      var _ =
+          service
               .search(query)
               .handle(
                   (result, failure) -> {
@@ -92,7 +93,8 @@ final class QuerySender {
                             nowNanos <= startNanos + durationNanos + COMPLETION_MARGIN_NANOS,
                             exact.stats());
                         if (isSampled) {
-                          answers.add(createAnswer(query, service.getFilter(), exact, sentNanos, nowNanos));
+                          answers.add(
+                              createAnswer(query, service.getFilter(), exact, sentNanos, nowNanos));
                         }
                       } else {
                         measurement.recordQueryError(
@@ -114,13 +116,15 @@ final class QuerySender {
     permits.release(MAX_IN_FLIGHT_COUNT);
   }
 
-  static Answer createAnswer(Query query, IdFilter filter, SearchResult result, long startNanos, long endNanos) {
+  static Answer createAnswer(
+      Query query, IdFilter filter, SearchResult result, long startNanos, long endNanos) {
     return new Answer(
         query.vector(),
         query.k(),
         startNanos,
         endNanos,
         result.neighbors().stream().mapToLong(SearchResult.Neighbor::id).toArray(),
-        result.neighbors().stream().mapToDouble(SearchResult.Neighbor::squaredDistance).toArray(), filter);
+        result.neighbors().stream().mapToDouble(SearchResult.Neighbor::squaredDistance).toArray(),
+        filter);
   }
 }

@@ -1,8 +1,8 @@
 package dev.coppice.bench.load;
 
-import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.data.Rows;
 import dev.coppice.bench.oracle.Answer;
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.report.RunRecord.StaleClientResult;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
@@ -57,7 +57,8 @@ final class StaleClients {
     try {
       long startNanos = RunClock.getNanos();
       SearchResult result = staleClient.search(query);
-      answers.add(QuerySender.createAnswer(query, IdFilter.ALL, result, startNanos, RunClock.getNanos()));
+      answers.add(
+          QuerySender.createAnswer(query, IdFilter.ALL, result, startNanos, RunClock.getNanos()));
       int staleCount = result.stats().cellsVisited();
       int freshCount = freshClient.search(query).stats().cellsVisited();
       return new StaleClientResult(

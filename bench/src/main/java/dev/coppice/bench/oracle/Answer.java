@@ -12,8 +12,15 @@ import java.util.Optional;
  * @param filter the ball has only the points that match it
  */
 public record Answer(
-    float[] query, int k, long startNanos, long endNanos, long[] ids, double[] squaredDistances, IdFilter filter) {
-  public Answer(float[] query, int k, long startNanos, long endNanos, long[] ids, double[] squaredDistances) {
+    float[] query,
+    int k,
+    long startNanos,
+    long endNanos,
+    long[] ids,
+    double[] squaredDistances,
+    IdFilter filter) {
+  public Answer(
+      float[] query, int k, long startNanos, long endNanos, long[] ids, double[] squaredDistances) {
     this(query, k, startNanos, endNanos, ids, squaredDistances, IdFilter.ALL);
   }
 

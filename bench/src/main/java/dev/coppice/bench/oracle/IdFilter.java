@@ -23,7 +23,8 @@ public record IdFilter(double percent) {
 
   /** Returns an upsert of points with their payloads. */
   public static PointBatch createUpsert(long[] ids, float[] vectors) {
-    return new PointBatch(ids, vectors, Arrays.stream(ids).mapToObj(IdFilter::createPayload).toList());
+    return new PointBatch(
+        ids, vectors, Arrays.stream(ids).mapToObj(IdFilter::createPayload).toList());
   }
 
   /** Adds no filter if every point matches. */

@@ -102,12 +102,24 @@ class HistoryCheckerTest {
   void filteredSearchMustHaveExactlyTheMatchingPoints() {
     float[] vector = {0.5f};
     while (CheckedPayloads.getBucket(vector) != 0) {
- vector[0]++;
-}
+      vector[0]++;
+    }
     for (int limit : new int[] {0, 1}) {
       for (int count : new int[] {0, 1}) {
-        var search = new Search(4 * SECOND, 5 * SECOND, vector, 1, false, Arrays.copyOf(new long[] {1}, count), new double[count], false, 0, limit);
-        assertThat(assertViolated(createUpsert(2, 3, 1, vector[0]), search).actual().isEmpty()).isEqualTo(count == limit);
+        var search =
+            new Search(
+                4 * SECOND,
+                5 * SECOND,
+                vector,
+                1,
+                false,
+                Arrays.copyOf(new long[] {1}, count),
+                new double[count],
+                false,
+                0,
+                limit);
+        assertThat(assertViolated(createUpsert(2, 3, 1, vector[0]), search).actual().isEmpty())
+            .isEqualTo(count == limit);
       }
     }
   }
@@ -341,7 +353,8 @@ class HistoryCheckerTest {
         ids,
         squaredDistances,
         false,
-        0, null);
+        0,
+        null);
   }
 
   private static Search flagPartial(Search search, boolean isAllowed, double exactWithinDistance) {
@@ -354,6 +367,7 @@ class HistoryCheckerTest {
         search.ids(),
         search.squaredDistances(),
         true,
-        exactWithinDistance, null);
+        exactWithinDistance,
+        null);
   }
 }

@@ -1,11 +1,11 @@
 package dev.coppice.cli.bench;
 
-import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.load.BaseLoader;
 import dev.coppice.bench.load.BenchOptions;
 import dev.coppice.bench.load.BenchOptions.Generator;
 import dev.coppice.bench.load.Benchmark;
 import dev.coppice.bench.load.ForeignPointCheck;
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.report.RecordFile;
 import dev.coppice.bench.report.ReportBuilder;
 import dev.coppice.bench.report.RunRecord;
@@ -141,7 +141,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Restore the base afterwards, so that another workload can use --skip-load.")
   private boolean isUndoEnabled;
 
-  @Option(names = "--filter-percent", paramLabel = "PERCENT", description = "Give the points payloads of 200 bytes, and each query a filter that this share of them matches; with 100, no filter.")
+  @Option(
+      names = "--filter-percent",
+      paramLabel = "PERCENT",
+      description =
+          "Give the points payloads of 200 bytes, and each query a filter that this share of them"
+              + " matches; with 100, no filter.")
   private @Nullable Double filterPercent;
 
   @Option(
@@ -215,7 +220,8 @@ public final class BenchCommand implements Callable<Integer> {
         settleSeconds,
         warmUpSeconds,
         startAtMillis,
-        isUndoEnabled, filterPercent == null ? null : new IdFilter(filterPercent));
+        isUndoEnabled,
+        filterPercent == null ? null : new IdFilter(filterPercent));
   }
 
   private WorkloadSource getWorkloadSource() {

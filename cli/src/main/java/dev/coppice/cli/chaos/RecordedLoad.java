@@ -1,13 +1,13 @@
 package dev.coppice.cli.chaos;
 
-import dev.coppice.bench.history.CheckedPayloads;
-import dev.coppice.payload.Field;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryWriter;
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.payload.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,9 +55,9 @@ public final class RecordedLoad implements AutoCloseable {
       mix = new RequestMix(clients, dimension, options.pointCount());
       clients.getFirst().client().export(batch -> checkIdsAreOwn(batch.ids()));
       if (options.hasPayloads()) {
- Field field = CheckedPayloads.BUCKET_FIELD;
- clients.getFirst().client().declareField(field.key(), field.type());
-}
+        Field field = CheckedPayloads.BUCKET_FIELD;
+        clients.getFirst().client().declareField(field.key(), field.type());
+      }
     } catch (RuntimeException e) {
       close();
       throw e;

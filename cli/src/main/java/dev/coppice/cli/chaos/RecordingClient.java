@@ -93,8 +93,10 @@ record RecordingClient(
   HistoryEvent search(Query query) {
     return recordRead(
         startNanos -> {
-          Integer bucketLimit = hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null;
- var result = client.search(hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query);
+          Integer bucketLimit =
+              hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null;
+          var result =
+              client.search(hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query);
           long endNanos = history.getNowNanos();
           if (hasPayloads) {
             history.add(CheckedPayloads.createRead(startNanos, endNanos, query, result));

@@ -165,7 +165,8 @@ public final class Demo {
               0,
               warmUpSeconds,
               startMillis,
-              false, /* filter= */ null);
+              false,
+              /* filter= */ null);
       var benchmark =
           new Benchmark(spec, workload, options, cluster.createClientOptions(), _ -> {});
       CompletableFuture<RunRecord> record =
