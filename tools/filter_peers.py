@@ -21,7 +21,7 @@ REPEAT_COUNT = 3
 MAX_PASS_SECONDS = 10
 FAISS_FACTORIES = ("IVF1024,Flat", "IVF4096,Flat", "HNSW32")
 PARAMETER_STEP = 1.4
-PGVECTOR_EF_SEARCH = (20, 40, 80, 160, 320, 640, 1000)
+PGVECTOR_EF_SEARCH = (20, 40, 100, 300, 1000)
 POSTGRES_SETTINGS = (
     *("listen_addresses=", "shared_buffers=3GB", "maintenance_work_mem=3GB", "work_mem=256MB", "jit=off"),
     *("fsync=off", "wal_level=minimal", "max_wal_senders=0", "random_page_cost=1.1"),
@@ -40,6 +40,7 @@ class SettingSearch:
         self.dataset = dataset
         self.case = case
         self.read_clock = read_clock
+        self.max_recall = 0.0
         self.best_seconds = float(MAX_PASS_SECONDS)
         self.best: tuple[str, float, Callable[[], Search]] | None = None
 
@@ -54,14 +55,16 @@ class SettingSearch:
                 if index % 16 == 15 and self.read_clock() - start_seconds > 1.5 * self.best_seconds:
                     return
             seconds = self.read_clock() - start_seconds
-            if (recall := self.dataset.measure_recall(self.case, results)) >= RECALL_TARGET:
+            recall = self.dataset.measure_recall(self.case, results)
+            self.max_recall = max(self.max_recall, recall)
+            if recall >= RECALL_TARGET:
                 if seconds < self.best_seconds:
                     self.best_seconds, self.best = seconds, (name, recall, create_search)
                 return
 
     def measure_best(self, duration_seconds: float) -> Result:
         if self.best is None:
-            return {"qps_runs": []}
+            return {"max_recall": round(self.max_recall, 4), "qps_runs": []}
         name, recall, create_search = self.best
         search = create_search()
         rates = []

@@ -41,21 +41,22 @@ final class PartPass {
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
-      int matchCount =
-          scan.getMask().selectRows(viewIndex, part.firstRow(), part.firstRow() + rowCount);
+      RowMask mask = scan.getMask();
+      boolean hasCodes = !part.isSortedTie() && byteCodes == null;
+      // The bounds of a part with codes exclude most of its rows before the filter must test them.
+      int matchCount = mask.estimateMatchCount(viewIndex, rowCount);
+      if (!hasCodes || matchCount <= MAX_UNFILTERED_ROW_COUNT) {
+        matchCount = mask.selectRows(viewIndex, part.firstRow(), part.firstRow() + rowCount);
+      }
       if (part.isSortedTie()) {
         reranker.offerTiedRows(scan, view, viewIndex, part);
         scannedCount += Math.min(rowCount, scan.getRank());
-      } else if (matchCount < rowCount
-          && matchCount <= MAX_UNFILTERED_ROW_COUNT + rowCount / ROWS_PER_DIRECT_ROW) {
-        reranker.rerankRange(scan, segment, viewIndex, part.firstRow(), part.firstRow() + rowCount);
-        scannedCount += matchCount;
-      } else if (byteCodes != null) {
+      } else if (byteCodes != null && matchCount * ROWS_PER_DIRECT_ROW >= rowCount) {
         byteCodeScanner.scanRows(scan, segment, viewIndex, part.firstRow(), byteCodes);
         scannedCount += rowCount;
-      } else if (rowCount <= MAX_UNFILTERED_ROW_COUNT) {
+      } else if (byteCodes != null || matchCount <= MAX_UNFILTERED_ROW_COUNT) {
         reranker.rerankRange(scan, segment, viewIndex, part.firstRow(), part.firstRow() + rowCount);
-        scannedCount += rowCount;
+        scannedCount += matchCount;
       } else {
         scans[index] = scans[remainingCount];
         scans[remainingCount++] = scan;
@@ -77,7 +78,9 @@ final class PartPass {
       if (!scanner.startScan(scan, model)) {
         continue;
       }
-      if (!scanner.isPairable(model)) {
+      // A pair scores every block, although a selective filter leaves few.
+      boolean isDense = scan.getMask().estimateMatchCount(viewIndex, model.rowCount()) > model.rowCount() / 2;
+      if (!scanner.isPairable(model) || !isDense) {
         blockVerifier.setRemainingQueryCount(count - index);
         scannedCount += scanner.finishScan(scan, view, viewIndex, part);
       } else if (unpaired == null) {

@@ -29,6 +29,9 @@ final class PartScanner {
    */
   private static final int BLOCKS_PER_FIRST_BLOCK = 16;
 
+  /** Re-ranking this many rows costs about as much as scoring the codes of their block. */
+  private static final double MAX_DIRECT_ROWS_PER_BLOCK = 2;
+
   private final PartQuery partQuery;
   private final RowScorer scorer;
   private final Reranker reranker;
@@ -88,6 +91,7 @@ final class PartScanner {
 
   private void selectScoredRows(QueryScan scan, RowView view, int viewIndex, Part part) {
     int count = scorer.retainBlocks(part.model(), scan.getSquaredRadius(), blocks, scores);
+    scan.getMask().selectRows(viewIndex, part.firstRow(), part.firstRow() + part.rowCount());
     selectRows(scan, view, viewIndex, part, count);
   }
 
@@ -112,18 +116,35 @@ final class PartScanner {
       for (int index = 0; limited != threshold && index < count; index++) {
         boxScores[blocks[index]] = ScoreKernels.EXCLUDED;
       }
-      scannedCount += count * BLOCK_SIZE;
-      count =
-          scorer.scoreBlocks(model, part.codes(), scan.getSquaredRadius(), blocks, count, scores);
-      if (count == RowScorer.DAMAGED) {
-        throw createDamageException(view, part);
-      }
-      selectRows(scan, view, viewIndex, part, count);
+      scannedCount += scanBlocks(scan, view, viewIndex, part, count);
       if (limited == threshold) {
         return Math.min(model.rowCount(), scannedCount);
       }
       scan.raiseBlockLimit();
     }
+  }
+
+  /** Scans {@code blocks[0..blockCount)}, and returns the number of rows that it scored. */
+  private int scanBlocks(QueryScan scan, RowView view, int viewIndex, Part part, int blockCount) {
+    RowMask mask = scan.getMask();
+    int count = mask.selectBlocks(viewIndex, part, blocks, blockCount);
+    if (mask.isFiltered(viewIndex) && mask.getMatchCount() <= MAX_DIRECT_ROWS_PER_BLOCK * count) {
+      int rowCount = 0;
+      for (int index = 0; index < count; index++) {
+        int firstRow = part.firstRow() + blocks[index] * BLOCK_SIZE;
+        for (long bits = mask.getBlockBits(firstRow); bits != 0; bits &= bits - 1) {
+          rows[rowCount++] = firstRow + Long.numberOfTrailingZeros(bits);
+        }
+      }
+      reranker.rerankRows(scan, (Segment) view.source(), viewIndex, rows, rowCount);
+      return rowCount;
+    }
+    int retainedCount = scorer.scoreBlocks(part.model(), part.codes(), scan.getSquaredRadius(), blocks, count, scores);
+    if (retainedCount == RowScorer.DAMAGED) {
+      throw createDamageException(view, part);
+    }
+    selectRows(scan, view, viewIndex, part, retainedCount);
+    return count * BLOCK_SIZE;
   }
 
   private static CorruptSegmentException createDamageException(RowView view, Part part) {

@@ -1,5 +1,7 @@
 package dev.coppice.index;
 
+import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
+import dev.coppice.index.segment.Part;
 import dev.coppice.index.column.DamagedDataException;
 import dev.coppice.index.filter.FilterBuffers;
 import dev.coppice.index.filter.FilterPlan;
@@ -23,6 +25,8 @@ final class RowMask {
   /** Re-ranking up to this many rows costs less than the bounds of a segment's parts. */
   private static final int MAX_DIRECT_ROW_COUNT = 192;
 
+  private static final long BLOCK_BITS = -1L >>> -BLOCK_SIZE;
+
   /** Holds {@link #needsParts}, so that a search need not allocate it. */
   final IntPredicate partsPredicate = this::needsParts;
 
@@ -38,6 +42,7 @@ final class RowMask {
   private boolean isFiltered;
   private long[] words = LongArrays.EMPTY_ARRAY;
   private int rowsPerSelectedRow;
+  private int matchCount;
 
   void start(List<RowView> newViews, @Nullable Condition filter) {
     views = newViews;
@@ -62,6 +67,18 @@ final class RowMask {
         && getMatcher(viewIndex).getMaxCount() > MAX_DIRECT_ROW_COUNT;
   }
 
+  /** Returns false if the deletions of a view are its whole mask. */
+  boolean isFiltered(int viewIndex) {
+    return getMatcher(viewIndex) != Matcher.Constant.ALL;
+  }
+
+  /** Returns about the most matches among {@code rowCount} rows of a view, if they are spread evenly. */
+  int estimateMatchCount(int viewIndex, int rowCount) {
+    long maxCount = getMatcher(viewIndex).getMaxCount();
+    int viewRowCount = views.get(viewIndex).rowCount();
+    return maxCount >= viewRowCount ? rowCount : (int) (maxCount * rowCount / viewRowCount);
+  }
+
   /** Returns false only if no row of a view matches. */
   boolean mayMatch(int viewIndex) {
     return views.get(viewIndex).rowCount() > 0 && getMatcher(viewIndex) != Matcher.Constant.NONE;
@@ -73,23 +90,72 @@ final class RowMask {
    */
   int selectRows(int viewIndex, int from, int to) {
     RowView view = views.get(viewIndex);
-    Matcher matcher = getMatcher(viewIndex);
     deletions = view.deletions();
-    isFiltered = matcher != Matcher.Constant.ALL;
+    isFiltered = isFiltered(viewIndex);
     if (!isFiltered) {
       rowsPerSelectedRow = view.rowCount() / Math.max(1, view.getLiveRowCount());
       return to - from;
     }
+    words = LongArrays.grow(words, view.getWordCount(), 0);
+    Arrays.fill(words, from / Long.SIZE, Math.ceilDiv(to, Long.SIZE), -1);
+    return retainMatches(viewIndex, from, to);
+  }
+
+  /**
+   * Does the same for the rows of {@code blocks[0..count)} of a part, and removes the blocks that
+   * have no row in the mask. Returns the number that remain.
+   */
+  int selectBlocks(int viewIndex, Part part, int[] blocks, int count) {
+    int end = part.firstRow() + part.rowCount();
+    if (!isFiltered(viewIndex) || count == 0) {
+      matchCount = isFiltered(viewIndex) ? 0 : selectRows(viewIndex, part.firstRow(), end);
+      return count;
+    }
+    RowView view = views.get(viewIndex);
+    deletions = view.deletions();
+    isFiltered = true;
+    // The blocks ascend. One need not start a word, so it can reach into the next.
+    int from = part.firstRow() + blocks[0] * BLOCK_SIZE;
+    int to = Math.min(end, part.firstRow() + (blocks[count - 1] + 1) * BLOCK_SIZE);
+    words = LongArrays.grow(words, view.getWordCount() + 1, 0);
+    Arrays.fill(words, from / Long.SIZE, Math.ceilDiv(to, Long.SIZE) + 1, 0);
+    for (int index = 0; index < count; index++) {
+      int row = part.firstRow() + blocks[index] * BLOCK_SIZE;
+      words[row >>> 6] |= BLOCK_BITS << row;
+      words[(row >>> 6) + 1] |= BLOCK_BITS >>> 1 >>> ~row;
+    }
+    words[Math.ceilDiv(to, Long.SIZE)] = 0;
+    matchCount = retainMatches(viewIndex, from, to);
+    int retainedCount = 0;
+    for (int index = 0; index < count; index++) {
+      blocks[retainedCount] = blocks[index];
+      retainedCount += getBlockBits(part.firstRow() + blocks[index] * BLOCK_SIZE) == 0 ? 0 : 1;
+    }
+    rowsPerSelectedRow = retainedCount * BLOCK_SIZE / Math.max(1, matchCount);
+    return retainedCount;
+  }
+
+  /** Returns an upper bound on the number of rows in the mask, after {@link #selectBlocks}. */
+  int getMatchCount() {
+    return matchCount;
+  }
+
+  /** Returns the bits of a selected block of a filtered view. */
+  long getBlockBits(int firstRow) {
+    int word = firstRow >>> 6;
+    return (words[word] >>> firstRow | words[word + 1] << 1 << ~firstRow) & BLOCK_BITS;
+  }
+
+  /** Clears the bits outside {@code [from, to)} and of the rows that fail, and counts the rest. */
+  private int retainMatches(int viewIndex, int from, int to) {
     int fromWord = from / Long.SIZE;
     int toWord = Math.ceilDiv(to, Long.SIZE);
-    words = LongArrays.grow(words, view.getWordCount(), 0);
-    Arrays.fill(words, fromWord, toWord, -1);
     words[fromWord] &= -1L << from;
     words[toWord - 1] &= -1L >>> -to;
     try {
-      matcher.retainMatches(words, fromWord, toWord);
+      getMatcher(viewIndex).retainMatches(words, fromWord, toWord);
     } catch (DamagedDataException e) {
-      throw createCorruption(view, e);
+      throw createCorruption(views.get(viewIndex), e);
     }
     int count = 0;
     for (int word = fromWord; word < toWord; word++) {

@@ -46,6 +46,14 @@ public abstract sealed class Chunks {
   abstract int getCount();
 
   /**
+   * Touches each cache line of a chunk, and returns a meaningless sum. Java has no prefetch
+   * instruction, but a loop of these calls keeps many cache misses in flight.
+   */
+  int prefetch(int chunk) {
+    return 0;
+  }
+
+  /**
    * Copies one chunk to {@code target}, and returns that.
    *
    * @throws DamagedDataException if the chunk fails its checksum
@@ -64,6 +72,12 @@ public abstract sealed class Chunks {
     @Override
     int getCount() {
       return (int) (data.byteSize() / BYTES);
+    }
+
+    @Override
+    int prefetch(int chunk) {
+      long offset = (long) chunk * BYTES;
+      return data.get(INT, offset) + data.get(INT, offset + 64) + data.get(INT, offset + 128) + data.get(INT, offset + 192);
     }
 
     @Override

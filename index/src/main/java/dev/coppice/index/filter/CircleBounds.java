@@ -10,12 +10,6 @@ import dev.coppice.payload.Location;
  * about 6 cm of the boundary. That margin exceeds the quantization and all rounding errors.
  */
 final class CircleBounds {
-  enum Side {
-    INSIDE,
-    OUTSIDE,
-    UNKNOWN
-  }
-
   private static final double MARGIN_RADIANS = 1e-8;
   private static final double RELATIVE_MARGIN = 1e-12;
   private static final double UNIT_RADIANS = Math.toRadians(QuantizedBox.UNIT_DEGREES);

@@ -11,13 +11,19 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class ColumnMatcher implements Matcher {
   /** Reading a chunk of codes takes about as long as listing this many entries. */
-  private static final int ENTRIES_PER_CHUNK = 48;
+  private static final int ENTRIES_PER_CHUNK = 32;
 
   /** Clearing this many words of the bitmap takes about as long as listing one entry. */
   private static final int WORDS_PER_ENTRY = 8;
 
+  /** A scan that reaches a segment usually reads codes that cost more than listing this many entries. */
+  private static final int MIN_CODED_ENTRY_COUNT = 2048;
+
+  static final int PREFETCHED_LEAF_COUNT = 8;
+
   final FilterBuffers buffers;
   private final MatchContext context;
+  private final Column column;
   private final long maxCount;
 
   /** The work that codes may still take, in units of one listed entry. */
@@ -27,22 +33,21 @@ abstract class ColumnMatcher implements Matcher {
 
   ColumnMatcher(MatchContext context, Column column, long maxCount) {
     this.context = context;
+    this.column = column;
     this.maxCount = maxCount;
     buffers = context.buffers();
     remainingBudget =
-        column.hasCodes() ? maxCount + context.view().getWordCount() / WORDS_PER_ENTRY : -1;
+        column.hasCodes() ? maxCount + context.view().getWordCount() / WORDS_PER_ENTRY - MIN_CODED_ENTRY_COUNT : -1;
   }
+
+  /** Compares the condition with the bounds of the codes of the rows from {@code 64 * word}. */
+  abstract Side testBounds(int word);
 
   /** Returns those of the {@code candidates} from row {@code 64 * word} whose codes match. */
   abstract long testCodes(int word, long candidates);
 
   /** Sets the bit of each matching row. */
   abstract void listMatches(long[] words);
-
-  /** Records that {@link #testCodes} could not decide by the bounds of the codes. */
-  final void chargeChunks(int count) {
-    remainingBudget -= (long) count * ENTRIES_PER_CHUNK;
-  }
 
   @Override
   public final long getMaxCount() {
@@ -52,11 +57,7 @@ abstract class ColumnMatcher implements Matcher {
   @Override
   public final void retainMatches(long[] words, int from, int to) {
     if (matches == null && !isListCheaper(words, from, to)) {
-      for (int word = from; word < to; word++) {
-        if (words[word] != 0) {
-          words[word] = testCodes(word, words[word]);
-        }
-      }
+      retainByCodes(words, from, to);
     } else if (context.isSinglePass()) {
       Matchers.intersectWords(words, fillBitmap(buffers.pushBitmap(getWordCount())), from, to);
       buffers.popBitmap();
@@ -65,6 +66,28 @@ abstract class ColumnMatcher implements Matcher {
         matches = fillBitmap(buffers.acquireBitmap(getWordCount()));
       }
       Matchers.intersectWords(words, matches, from, to);
+    }
+  }
+
+  private void retainByCodes(long[] words, int from, int to) {
+    int[] batch = buffers.batchWords;
+    for (int word = from; word < to; ) {
+      int count = 0;
+      for (; word < to && count < batch.length; word++) {
+        Side side = words[word] == 0 ? Side.INSIDE : testBounds(word);
+        if (side == Side.OUTSIDE) {
+          words[word] = 0;
+        } else if (side == Side.UNKNOWN) {
+          batch[count++] = word;
+        }
+      }
+      for (int index = 0; index < count; index++) {
+        buffers.prefetchSum += column.prefetchCodes(batch[index]);
+      }
+      for (int index = 0; index < count; index++) {
+        words[batch[index]] = testCodes(batch[index], words[batch[index]]);
+      }
+      remainingBudget -= (long) count * ENTRIES_PER_CHUNK;
     }
   }
 

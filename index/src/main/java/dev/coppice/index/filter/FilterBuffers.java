@@ -13,6 +13,12 @@ public final class FilterBuffers {
   final int[] lowWords = new int[Chunks.SIZE];
   final int[] rows = new int[Chunks.SIZE];
 
+  /** The words whose codes are loaded together. */
+  final int[] batchWords = new int[16];
+
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  int prefetchSum;
+
   /** A stack, whose first {@link #usedCount} bitmaps are in use. */
   private final List<long[]> temporaryBitmaps = new ArrayList<>();
 

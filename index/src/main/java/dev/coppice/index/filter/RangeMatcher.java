@@ -65,16 +65,17 @@ final class RangeMatcher extends ColumnMatcher {
   }
 
   @Override
-  long testCodes(int word, long candidates) {
+  Side testBounds(int word) {
     int minCode = column.getMinCode(word);
     int maxCode = column.getMaxCode(word);
     if (maxCode < ranges[0] || minCode >= ranges[ranges.length - 1]) {
-      return 0;
+      return Side.OUTSIDE;
     }
-    if (minCode >= ranges[0] && maxCode < ranges[1]) {
-      return candidates;
-    }
-    chargeChunks(1);
+    return minCode >= ranges[0] && maxCode < ranges[1] ? Side.INSIDE : Side.UNKNOWN;
+  }
+
+  @Override
+  long testCodes(int word, long candidates) {
     int[] codes = column.readCodes(word, buffers.lowWords);
     if (ranges.length > 2 * MAX_COMPARED_RANGE_COUNT) {
       return lookUpCodes(codes, candidates);
@@ -107,6 +108,12 @@ final class RangeMatcher extends ColumnMatcher {
       int end = ranges[index + 1];
       for (int start = ranges[index]; start < end; start = (start | (Chunks.SIZE - 1)) + 1) {
         int leaf = start / Chunks.SIZE;
+        if (start == ranges[index] || leaf % PREFETCHED_LEAF_COUNT == 0) {
+          int endLeaf = Math.min(Math.ceilDiv(end, Chunks.SIZE), (leaf | (PREFETCHED_LEAF_COUNT - 1)) + 1);
+          for (int next = leaf; next < endLeaf; next++) {
+            buffers.prefetchSum += column.prefetchLeaf(next, /* includesKeys= */ false);
+          }
+        }
         int[] rows = column.readRows(leaf, buffers.rows);
         int endSlot = Math.min(Chunks.SIZE, end - leaf * Chunks.SIZE);
         for (int slot = start % Chunks.SIZE; slot < endSlot; slot++) {

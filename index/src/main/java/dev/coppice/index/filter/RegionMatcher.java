@@ -2,7 +2,6 @@ package dev.coppice.index.filter;
 
 import dev.coppice.index.column.Chunks;
 import dev.coppice.index.column.GeoColumn;
-import dev.coppice.index.filter.CircleBounds.Side;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -48,14 +47,15 @@ final class RegionMatcher extends ColumnMatcher {
   }
 
   @Override
-  long testCodes(int word, long candidates) {
+  Side testBounds(int word) {
     if (!column.getWordBoxes().intersects(word, region.outer())) {
-      return 0;
+      return Side.OUTSIDE;
     }
-    if (column.getWordBoxes().isWithin(word, region.inner())) {
-      return candidates;
-    }
-    chargeChunks(1); // Listing reads both coordinates too, so this counts as one chunk.
+    return column.getWordBoxes().isWithin(word, region.inner()) ? Side.INSIDE : Side.UNKNOWN;
+  }
+
+  @Override
+  long testCodes(int word, long candidates) {
     column.readCodes(word, buffers.highWords, buffers.lowWords);
     return testLocations(candidates, index -> word * Long.SIZE + index);
   }
@@ -63,6 +63,9 @@ final class RegionMatcher extends ColumnMatcher {
   @Override
   void listMatches(long[] words) {
     for (int index = 0; index < leaves.size(); index++) {
+      if (index % PREFETCHED_LEAF_COUNT == 0) {
+        prefetchLeaves(index, Math.min(leaves.size(), index + PREFETCHED_LEAF_COUNT));
+      }
       int leaf = leaves.getInt(index);
       int[] rows = column.readRows(leaf, buffers.rows);
       long slots = -1;
@@ -74,6 +77,13 @@ final class RegionMatcher extends ColumnMatcher {
         int row = rows[Long.numberOfTrailingZeros(slots)];
         words[row >>> 6] |= 1L << row;
       }
+    }
+  }
+
+  private void prefetchLeaves(int from, int to) {
+    for (int index = from; index < to; index++) {
+      int leaf = leaves.getInt(index);
+      buffers.prefetchSum += column.prefetchLeaf(leaf, !column.getLeafBoxes().isWithin(leaf, region.inner()));
     }
   }
 
