@@ -79,17 +79,33 @@ final class CacheScripts {
   static void movePointsThroughCaches(Simulation simulation) {
     EventQueue events = simulation.events;
     startCaches(simulation);
-    for (int count = events.getRandom().nextInt(20); count > 0; count--) {
-      events.schedule(
-          events.getRandom().nextLong(SECONDS.toNanos(5)),
-          () -> dropCaches(simulation.cluster.chooseMachine()));
-    }
+    scheduleDrops(simulation, events.getRandom().nextInt(20), SECONDS.toNanos(5));
     RebalancingScripts.movePoints(
         simulation,
         events.chooseElement(
             List.of(List.of(Order.SPLIT, Order.MERGE), List.of(Order.TRANSFER_LEADER))),
         MILLISECONDS.toNanos(80),
         MILLISECONDS.toNanos(events.getRandom().nextInt(10, 120)));
+  }
+
+  /** The same with scans so slow that they reach copies which are newer than their queries. */
+  static void replaceCachesDuringSlowQueries(Simulation simulation) {
+    EventQueue events = simulation.events;
+    startCaches(simulation);
+    scheduleDrops(simulation, events.getRandom().nextInt(20, 80), SECONDS.toNanos(9));
+    RebalancingScripts.movePoints(
+        simulation,
+        List.of(Order.SPLIT),
+        MILLISECONDS.toNanos(150),
+        MILLISECONDS.toNanos(events.getRandom().nextInt(200, 700)));
+  }
+
+  private static void scheduleDrops(Simulation simulation, int dropCount, long durationNanos) {
+    for (int count = 0; count < dropCount; count++) {
+      simulation.events.schedule(
+          simulation.events.getRandom().nextLong(durationNanos),
+          () -> dropCaches(simulation.cluster.chooseMachine()));
+    }
   }
 
   private static void dropCaches(SimulatedMachine machine) {

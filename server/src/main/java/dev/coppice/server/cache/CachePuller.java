@@ -1,7 +1,9 @@
 package dev.coppice.server.cache;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.HedgePolicy;
 import dev.coppice.protocol.rpc.PeerState;
@@ -19,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one cache current, and confirms its reads. A read is confirmed by a pull that was sent
@@ -39,11 +42,13 @@ final class CachePuller {
   /** A source that has refused a pull gets no other for this long. */
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Each further hedge waits this much longer, since a slow cell delays all of its sources. */
-  private static final int HEDGE_DELAY_FACTOR = 3;
+  /** Parents that refuse pulls for less than this are probably finishing their own copies. */
+  private static final long FALLBACK_DELAY_NANOS = MILLISECONDS.toNanos(1000);
 
   /** A read, and the number of the first pull that can confirm it. */
   private record Waiter(long minPullNumber, Consumer<Boolean> onDone) {}
+
+  private record SentPull(CachePull message, long nodeId, long number, long sendNanos) {}
 
   private final CacheManager manager;
   private final NodeContext context;
@@ -60,7 +65,8 @@ final class CachePuller {
   private final LongSet truncatedNodeIds = new LongOpenHashSet();
 
   private CacheTopology topology;
-  private LongList sourceNodeIds;
+  private LongList parentNodeIds;
+  private LongList fallbackNodeIds;
   private long leaderNodeId;
   private long lastPullNumber;
   private int openPullCount;
@@ -68,11 +74,14 @@ final class CachePuller {
   /** When the latest pull is overdue; 0 once it has ended. */
   private long hedgeNanos;
 
-  /** The pulls that have been overdue since the last useful reply. */
-  private int hedgeCount;
+  /** The source of the latest pull. */
+  private @Nullable PeerState latestPeer;
 
   /** When the next pull is due, if no read needs it earlier. */
   private long idlePullNanos;
+
+  /** When the cache was copied, or last got entries or a confirmation. */
+  private long lastProgressNanos;
 
   private long lastConfirmedNanos;
   private boolean isCaughtUp;
@@ -83,11 +92,13 @@ final class CachePuller {
     this.cache = cache;
     this.topology = topology;
     context = manager.context;
-    sourceNodeIds = topology.listPullSources(0);
+    parentNodeIds = topology.listParents(0);
+    fallbackNodeIds = topology.listFallbacks(0);
     hedgePolicy = new HedgePolicy(context.rpc());
     timer = new DeadlineTimer(context.scheduler(), this::scheduleAdvance);
     historyId = context.map().getHistory().getId();
     lastConfirmedNanos = context.nanoTime();
+    lastProgressNanos = lastConfirmedNanos;
   }
 
   CacheTopology getTopology() {
@@ -96,7 +107,8 @@ final class CachePuller {
 
   void setTopology(CacheTopology newTopology) {
     topology = newTopology;
-    sourceNodeIds = topology.listPullSources(leaderNodeId);
+    parentNodeIds = topology.listParents(leaderNodeId);
+    fallbackNodeIds = topology.listFallbacks(leaderNodeId);
   }
 
   long getLeaderNodeId() {
@@ -110,7 +122,7 @@ final class CachePuller {
 
   /** See {@link CellCache#read}. */
   void addRead(Consumer<Boolean> onDone) {
-    if (cache.isServing()) {
+    if (!cache.isClosed()) {
       waiters.add(new Waiter(lastPullNumber + 1, onDone));
       scheduleAdvance();
     } else {
@@ -140,97 +152,130 @@ final class CachePuller {
     long nowNanos = context.nanoTime();
     if (nowNanos - lastConfirmedNanos > READ_TIMEOUT_NANOS) {
       setCaughtUp(false);
+    }
+    if (nowNanos - lastProgressNanos > READ_TIMEOUT_NANOS) {
       failReads();
     }
-    long dueNanos = hedgeNanos != 0 ? hedgeNanos : waiters.isEmpty() ? idlePullNanos : 0;
+    long dueNanos = getDueNanos();
     if (nowNanos < dueNanos) {
       timer.setDeadline(Math.min(dueNanos, nowNanos + IDLE_INTERVAL_NANOS));
     } else if (trySendPull(nowNanos)) {
       timer.setDeadline(Math.min(hedgeNanos, nowNanos + IDLE_INTERVAL_NANOS));
-    } else if (openPullCount == 0 && !truncatedNodeIds.isEmpty()) {
+    } else if (needsFallback(nowNanos) && !truncatedNodeIds.isEmpty()) {
       cache.close();
     } else {
+      if (openPullCount == 0) {
+        // Every source is silent or has refused, so another copy of the cell may be better
+        // connected.
+        failReads();
+      }
       timer.setDeadline(nowNanos + hedgePolicy.getDelayNanos());
     }
   }
 
+  private long getDueNanos() {
+    if (hedgeNanos != 0) {
+      return hedgeNanos;
+    }
+    return waiters.isEmpty() ? idlePullNanos : 0;
+  }
+
+  /** A source that is merely slow gets few hedges, because they send the entries twice. */
+  private boolean mayPull(long nowNanos) {
+    return hedgeNanos == 0
+        || (isCaughtUp && hedgePolicy.tryAcquireToken())
+        || hedgePolicy.isStopped(requireNonNull(latestPeer), nowNanos);
+  }
+
   private boolean trySendPull(long nowNanos) {
+    return trySendPull(parentNodeIds, nowNanos)
+        || (needsFallback(nowNanos) && trySendPull(fallbackNodeIds, nowNanos));
+  }
+
+  /** No hedge goes to a fallback, because a slow cell delays all parents of all its caches. */
+  private boolean needsFallback(long nowNanos) {
+    return openPullCount == 0
+        && (nowNanos - lastProgressNanos > FALLBACK_DELAY_NANOS
+            || truncatedNodeIds.containsAll(parentNodeIds));
+  }
+
+  private boolean trySendPull(LongList sourceNodeIds, long nowNanos) {
     for (int index = 0; index < sourceNodeIds.size(); index++) {
       long nodeId = sourceNodeIds.getLong(index);
       PeerState peer =
           availableNanosByNodeId.get(nodeId) > nowNanos || truncatedNodeIds.contains(nodeId)
               ? null
               : context.caller().getSelector().findResponsivePeer(nodeId, nowNanos);
-      if (peer != null) {
-        sendPull(nodeId, peer.getAddress(), nowNanos);
+      if (peer != null && mayPull(nowNanos)) {
+        sendPull(nodeId, peer, nowNanos);
         return true;
       }
     }
     return false;
   }
 
-  private void sendPull(long nodeId, String address, long nowNanos) {
+  private void sendPull(long nodeId, PeerState peer, long nowNanos) {
+    latestPeer = peer;
     if (hedgeNanos != 0) {
-      hedgeCount++;
+
       context.counters().increment(Counter.CACHE_PULLS_HEDGED);
     }
     context.counters().increment(Counter.CACHE_PULLS);
     long pullNumber = ++lastPullNumber;
+
     openPullCount++;
     availableNanosByNodeId.put(nodeId, Long.MAX_VALUE);
-    hedgeNanos =
-        nowNanos
-            + (long)
-                Math.min(
-                    hedgePolicy.getDelayNanos() * Math.pow(HEDGE_DELAY_FACTOR, hedgeCount),
-                    READ_TIMEOUT_NANOS / 2.0);
+    hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
     var pull =
         new CachePull(
             cache.getGroupId(),
             cache.getAppliedIndex(),
             cache.getAppliedTerm(),
-            topology.getDepth());
+            topology.getDepth(),
+            /* allowsLeader= */ nodeId == leaderNodeId);
     context
         .rpc()
         .call(
-            address,
+            peer.getAddress(),
             pull,
             PULL_TIMEOUT_NANOS,
-            reply -> handleReply(nodeId, pullNumber, pull, nowNanos, reply));
+            reply -> handleReply(new SentPull(pull, nodeId, pullNumber, nowNanos), reply));
   }
 
-  private void handleReply(
-      long nodeId, long pullNumber, CachePull pull, long sendNanos, Message reply) {
+  private void handleReply(SentPull pull, Message reply) {
+    long nodeId = pull.nodeId();
     long nowNanos = context.nanoTime();
     openPullCount--;
     availableNanosByNodeId.remove(nodeId);
-    if (pullNumber == lastPullNumber) {
+    if (pull.number() == lastPullNumber) {
       hedgeNanos = 0;
     }
     scheduleAdvance();
     if (cache.isClosed()) {
       return;
     }
-    if (!(reply instanceof CachePullReply pulled)) {
+    if (reply instanceof RedirectReply redirect
+        && redirect.leaderNodeId() == nodeId
+        && !pull.message().allowsLeader()) {
+      setLeader(nodeId);
+    } else if (!(reply instanceof CachePullReply pulled)) {
       availableNanosByNodeId.put(nodeId, nowNanos + BACKOFF_NANOS);
     } else if (pulled.status() == PullStatus.DIVERGED
         || context.map().getHistory().getId() != historyId) {
       cache.close();
     } else if (pulled.status() != PullStatus.TRUNCATED) {
-      hedgePolicy.recordAnswer(nowNanos - sendNanos);
-      applyReply(pulled, pullNumber, nowNanos);
-    } else if (pull.appliedIndex() == cache.getAppliedIndex()) {
+      applyReply(pull, pulled, nowNanos);
+    } else if (pull.message().appliedIndex() == cache.getAppliedIndex()) {
       truncatedNodeIds.add(nodeId);
     }
   }
 
-  private void applyReply(CachePullReply reply, long pullNumber, long nowNanos) {
+  private void applyReply(SentPull pull, CachePullReply reply, long nowNanos) {
+    hedgePolicy.recordAnswer(nowNanos - pull.sendNanos());
+    lastProgressNanos = nowNanos;
     hedgeNanos = 0;
-    hedgeCount = 0;
-    if (reply.leaderNodeId() != leaderNodeId) {
-      leaderNodeId = reply.leaderNodeId();
-      setTopology(topology);
-    }
+
+    setLeader(reply.leaderNodeId());
     if (!reply.entries().isEmpty()) {
       truncatedNodeIds.clear();
       cache.applyEntries(reply.entries());
@@ -240,11 +285,19 @@ final class CachePuller {
     } else if (!cache.isClosed()) {
       idlePullNanos = nowNanos + IDLE_INTERVAL_NANOS;
       lastConfirmedNanos = nowNanos;
+
       setCaughtUp(true);
-      while (!waiters.isEmpty() && waiters.element().minPullNumber() <= pullNumber) {
+      while (!waiters.isEmpty() && waiters.element().minPullNumber() <= pull.number()) {
         context.counters().increment(Counter.CACHE_READS);
         waiters.remove().onDone().accept(true);
       }
+    }
+  }
+
+  private void setLeader(long nodeId) {
+    if (nodeId != leaderNodeId) {
+      leaderNodeId = nodeId;
+      setTopology(topology);
     }
   }
 
