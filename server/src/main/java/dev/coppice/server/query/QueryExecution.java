@@ -58,6 +58,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private static final int MAX_UNPROBED_CELL_COUNT = 32;
 
   private static final int PROBE_CELL_COUNT = 4;
+  private static final int MAX_ROUND_GROWTH = 16;
 
   /** Bounds the time that one round takes on the event loop. */
   private static final int MAX_ROUND_CELL_COUNT = 2048;
@@ -388,15 +389,20 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
   }
 
+  /** Matches that are this rare so far take about this many times as many cells to reach k. */
+  private int getRoundGrowth() {
+    return message.getOptions().filter() == null ? 1 : Math.clamp(message.k() / (neighbors.getIds().length + 1), 1, MAX_ROUND_GROWTH);
+  }
+
   /** Reads the nearest of {@code labels}, which are sorted by their lower bounds. */
   private void startRound(LongList labels, Long2DoubleMap lowerBounds, long nowNanos) {
     int count = labels.size();
     // Each round may wait for another unavailable cell, so a failure ends the probing.
     boolean isProbe = neighbors.isUnbounded() || (!hasProbed && count > MAX_UNPROBED_CELL_COUNT);
     if (isProbe && (count > MAX_UNPROBED_CELL_COUNT || !coverage.hasFailedRead())) {
-      // Without a radius each scan reads its whole cell, so the rounds only double.
+      // Without a radius each scan reads its whole cell, so the rounds grow gradually.
       hasProbed = true;
-      count = Math.min(count, Math.max(PROBE_CELL_COUNT, coverage.getScanCount()));
+      count = Math.min(count, Math.max(PROBE_CELL_COUNT, getRoundGrowth() * coverage.getScanCount()));
     }
     var reads = new ArrayList<CellRead>(count);
     for (int index = 0; index < count; index++) {
