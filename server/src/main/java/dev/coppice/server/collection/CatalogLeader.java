@@ -86,7 +86,7 @@ public final class CatalogLeader {
       request.reply(new RedirectReply(0, null));
       return;
     }
-    if (message.operation().isChange() && map.getFeatureLevel() < FeatureLevel.CLOCK_FREE) {
+    if (lacksFeatureLevel(message) && !map.findUpgradeBlockers().isEmpty()) {
       request.replyError(
           ErrorCode.INVALID_ARGUMENT,
           "collections, aliases and fields need release 0.7.0 on every node; the upgrade waits for %s"
@@ -132,6 +132,10 @@ public final class CatalogLeader {
     return !isChanging && !isClosed && !context.map().getRecovery().isRunning();
   }
 
+  private boolean lacksFeatureLevel(CatalogRequest message) {
+    return message.operation().isChange() && map.getFeatureLevel() < FeatureLevel.CLOCK_FREE;
+  }
+
   private long getNextVersion() {
     return Math.max(map.getVersion(), CollectionRecord.IMPLICIT_VERSION) + 1;
   }
@@ -140,7 +144,8 @@ public final class CatalogLeader {
   private boolean advanceRequest(HeldRequest held) {
     CatalogRequest message = held.message();
     Message reply = null;
-    switch (CatalogRules.chooseStep(collections, message, getNextVersion())) {
+    // A new cluster serves a moment before it has enabled its level.
+    switch (lacksFeatureLevel(message) ? new CatalogRules.Wait() : CatalogRules.chooseStep(collections, message, getNextVersion())) {
       case CatalogRules.Finish _ ->
           reply = new CatalogReply(true, message.startVersion(), findFacts(message.operation()));
       case CatalogRules.Refuse refuse -> reply = new ErrorReply(refuse.code(), refuse.message());
