@@ -79,7 +79,8 @@ final class PartPass {
         continue;
       }
       // A pair scores every block, although a selective filter leaves few.
-      boolean isDense = scan.getMask().estimateMatchCount(viewIndex, model.rowCount()) > model.rowCount() / 2;
+      boolean isDense =
+          scan.getMask().estimateMatchCount(viewIndex, model.rowCount()) > model.rowCount() / 2;
       if (!scanner.isPairable(model) || !isDense) {
         blockVerifier.setRemainingQueryCount(count - index);
         scannedCount += scanner.finishScan(scan, view, viewIndex, part);

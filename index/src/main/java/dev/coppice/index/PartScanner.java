@@ -139,7 +139,9 @@ final class PartScanner {
       reranker.rerankRows(scan, (Segment) view.source(), viewIndex, rows, rowCount);
       return rowCount;
     }
-    int retainedCount = scorer.scoreBlocks(part.model(), part.codes(), scan.getSquaredRadius(), blocks, count, scores);
+    int retainedCount =
+        scorer.scoreBlocks(
+            part.model(), part.codes(), scan.getSquaredRadius(), blocks, count, scores);
     if (retainedCount == RowScorer.DAMAGED) {
       throw createDamageException(view, part);
     }

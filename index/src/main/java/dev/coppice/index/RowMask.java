@@ -1,12 +1,13 @@
 package dev.coppice.index;
 
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
-import dev.coppice.index.segment.Part;
+
 import dev.coppice.index.column.DamagedDataException;
 import dev.coppice.index.filter.FilterBuffers;
 import dev.coppice.index.filter.FilterPlan;
 import dev.coppice.index.filter.Matcher;
 import dev.coppice.index.segment.DeletionBitmap;
+import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.payload.Condition;
@@ -72,7 +73,10 @@ final class RowMask {
     return getMatcher(viewIndex) != Matcher.Constant.ALL;
   }
 
-  /** Returns about the most matches among {@code rowCount} rows of a view, if they are spread evenly. */
+  /**
+   * Returns about the most matches among {@code rowCount} rows of a view, if they are spread
+   * evenly.
+   */
   int estimateMatchCount(int viewIndex, int rowCount) {
     long maxCount = getMatcher(viewIndex).getMaxCount();
     int viewRowCount = views.get(viewIndex).rowCount();

@@ -77,7 +77,10 @@ public abstract sealed class Chunks {
     @Override
     int prefetch(int chunk) {
       long offset = (long) chunk * BYTES;
-      return data.get(INT, offset) + data.get(INT, offset + 64) + data.get(INT, offset + 128) + data.get(INT, offset + 192);
+      return data.get(INT, offset)
+          + data.get(INT, offset + 64)
+          + data.get(INT, offset + 128)
+          + data.get(INT, offset + 192);
     }
 
     @Override

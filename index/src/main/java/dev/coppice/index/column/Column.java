@@ -47,7 +47,9 @@ public abstract sealed class Column permits SortedColumn, GeoColumn {
     return layout.hasCodes();
   }
 
-  /** Starts to load the codes of the rows from {@code 64 * word}. The result must not be dropped. */
+  /**
+   * Starts to load the codes of the rows from {@code 64 * word}. The result must not be dropped.
+   */
   public int prefetchCodes(int word) {
     int chunk = layout.getCodeChunk(word);
     return chunks.prefetch(chunk) + (layout.isGeo() ? chunks.prefetch(chunk + 1) : 0);
@@ -56,7 +58,8 @@ public abstract sealed class Column permits SortedColumn, GeoColumn {
   /** Does the same for the rows of a leaf, and for its keys if {@code includesKeys}. */
   public int prefetchLeaf(int leaf, boolean includesKeys) {
     int chunk = layout.getLeafChunk(leaf);
-    return chunks.prefetch(chunk + 2) + (includesKeys ? chunks.prefetch(chunk) + chunks.prefetch(chunk + 1) : 0);
+    return chunks.prefetch(chunk + 2)
+        + (includesKeys ? chunks.prefetch(chunk) + chunks.prefetch(chunk + 1) : 0);
   }
 
   /** Returns the rows of the entries from position {@code 64 * leaf}. */

@@ -16,7 +16,10 @@ abstract class ColumnMatcher implements Matcher {
   /** Clearing this many words of the bitmap takes about as long as listing one entry. */
   private static final int WORDS_PER_ENTRY = 8;
 
-  /** A scan that reaches a segment usually reads codes that cost more than listing this many entries. */
+  /**
+   * A scan that reaches a segment usually reads codes that cost more than listing this many
+   * entries.
+   */
   private static final int MIN_CODED_ENTRY_COUNT = 2048;
 
   static final int PREFETCHED_LEAF_COUNT = 8;
@@ -37,7 +40,9 @@ abstract class ColumnMatcher implements Matcher {
     this.maxCount = maxCount;
     buffers = context.buffers();
     remainingBudget =
-        column.hasCodes() ? maxCount + context.view().getWordCount() / WORDS_PER_ENTRY - MIN_CODED_ENTRY_COUNT : -1;
+        column.hasCodes()
+            ? maxCount + context.view().getWordCount() / WORDS_PER_ENTRY - MIN_CODED_ENTRY_COUNT
+            : -1;
   }
 
   /** Compares the condition with the bounds of the codes of the rows from {@code 64 * word}. */

@@ -109,7 +109,8 @@ final class RangeMatcher extends ColumnMatcher {
       for (int start = ranges[index]; start < end; start = (start | (Chunks.SIZE - 1)) + 1) {
         int leaf = start / Chunks.SIZE;
         if (start == ranges[index] || leaf % PREFETCHED_LEAF_COUNT == 0) {
-          int endLeaf = Math.min(Math.ceilDiv(end, Chunks.SIZE), (leaf | (PREFETCHED_LEAF_COUNT - 1)) + 1);
+          int endLeaf =
+              Math.min(Math.ceilDiv(end, Chunks.SIZE), (leaf | (PREFETCHED_LEAF_COUNT - 1)) + 1);
           for (int next = leaf; next < endLeaf; next++) {
             buffers.prefetchSum += column.prefetchLeaf(next, /* includesKeys= */ false);
           }

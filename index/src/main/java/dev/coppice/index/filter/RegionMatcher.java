@@ -83,7 +83,8 @@ final class RegionMatcher extends ColumnMatcher {
   private void prefetchLeaves(int from, int to) {
     for (int index = from; index < to; index++) {
       int leaf = leaves.getInt(index);
-      buffers.prefetchSum += column.prefetchLeaf(leaf, !column.getLeafBoxes().isWithin(leaf, region.inner()));
+      buffers.prefetchSum +=
+          column.prefetchLeaf(leaf, !column.getLeafBoxes().isWithin(leaf, region.inner()));
     }
   }
 

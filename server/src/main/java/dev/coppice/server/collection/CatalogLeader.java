@@ -145,7 +145,9 @@ public final class CatalogLeader {
     CatalogRequest message = held.message();
     Message reply = null;
     // A new cluster serves a moment before it has enabled its level.
-    switch (lacksFeatureLevel(message) ? new CatalogRules.Wait() : CatalogRules.chooseStep(collections, message, getNextVersion())) {
+    switch (lacksFeatureLevel(message)
+        ? new CatalogRules.Wait()
+        : CatalogRules.chooseStep(collections, message, getNextVersion())) {
       case CatalogRules.Finish _ ->
           reply = new CatalogReply(true, message.startVersion(), findFacts(message.operation()));
       case CatalogRules.Refuse refuse -> reply = new ErrorReply(refuse.code(), refuse.message());

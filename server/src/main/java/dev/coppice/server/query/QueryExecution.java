@@ -391,7 +391,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   /** Matches that are this rare so far take about this many times as many cells to reach k. */
   private int getRoundGrowth() {
-    return message.getOptions().filter() == null ? 1 : Math.clamp(message.k() / (neighbors.getIds().length + 1), 1, MAX_ROUND_GROWTH);
+    return message.getOptions().filter() == null
+        ? 1
+        : Math.clamp(message.k() / (neighbors.getIds().length + 1), 1, MAX_ROUND_GROWTH);
   }
 
   /** Reads the nearest of {@code labels}, which are sorted by their lower bounds. */
@@ -402,7 +404,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (isProbe && (count > MAX_UNPROBED_CELL_COUNT || !coverage.hasFailedRead())) {
       // Without a radius each scan reads its whole cell, so the rounds grow gradually.
       hasProbed = true;
-      count = Math.min(count, Math.max(PROBE_CELL_COUNT, getRoundGrowth() * coverage.getScanCount()));
+      count =
+          Math.min(count, Math.max(PROBE_CELL_COUNT, getRoundGrowth() * coverage.getScanCount()));
     }
     var reads = new ArrayList<CellRead>(count);
     for (int index = 0; index < count; index++) {
