@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts replies to the results of futures. */
 public final class Replies {
+  /** The end of a node's refusal of a message with an unknown tag. */
+  private static final String UNSUPPORTED_SUFFIX = "that this release knows";
+
   private Replies() {}
 
   public static <R, T extends @Nullable Object> void complete(
@@ -33,6 +36,9 @@ public final class Replies {
               "an alias has left collection %s during the request".formatted(record.name()))
           : new ErrorReply(
               ErrorCode.NOT_FOUND, "collection %s was deleted".formatted(record.name()));
+    }
+    if (reply instanceof ErrorReply error && error.message().endsWith(UNSUPPORTED_SUFFIX)) {
+      return new ErrorReply(error.code(), "a node runs an earlier release, which lacks this request; finish the upgrade (%s)".formatted(error.message()));
     }
     return reply instanceof ErrorReply error
         ? error
