@@ -1,5 +1,9 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.DeletionBitmap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.payload.Condition;
 import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -73,9 +77,35 @@ public final class Snapshot {
     return new RowCursor(views);
   }
 
-  /** Returns a cursor positioned before the lowest unsigned id that is at least {@code firstId}. */
-  public IdOrderCursor openIdOrderCursor(long firstId) {
-    return new IdOrderCursor(views, firstId);
+  /**
+   * Returns a cursor over the rows that match {@code filter}, or over all if it is null, from the unsigned {@code firstId} on.
+   */
+  public IdOrderCursor openIdOrderCursor(long firstId, @Nullable Condition filter) {
+    return new IdOrderCursor(filterViews(filter), firstId);
+  }
+
+  /** Returns the number of rows that match {@code filter}, or of all if it is null. */
+  public long countMatches(@Nullable Condition filter) {
+    return countRows(filterViews(filter));
+  }
+
+  /** Returns views in which the rows that fail {@code filter} count as deleted. */
+  private List<RowView> filterViews(@Nullable Condition filter) {
+    if (filter == null) {
+      return views;
+    }
+    var mask = new RowMask();
+    mask.start(views, filter);
+    var filteredViews = new ArrayList<RowView>();
+    for (int index = 0; index < views.size(); index++) {
+      RowView view = views.get(index);
+      if (mask.mayMatch(index) && mask.selectRows(index, 0, view.rowCount()) > 0) {
+        long[] excludedRows = new long[view.getWordCount()];
+        Arrays.setAll(excludedRows, word -> ~mask.getWord(word) & view.getRowBits(word));
+        filteredViews.add(new RowView(view.source(), view.rowCount(), DeletionBitmap.fromWords(excludedRows)));
+      }
+    }
+    return filteredViews;
   }
 
   /** Describes this view. The files it names exist at least until {@link #release}. */

@@ -61,7 +61,7 @@ final class PageMerge {
       return CompletableFuture.completedFuture(
           new ScrollReply(
               PointReference.copyPoints(pointsById.values()),
-              pointsById.size(),
+              
               endId != null,
               endId == null ? 0 : endId));
     }

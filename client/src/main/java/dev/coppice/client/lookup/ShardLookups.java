@@ -1,5 +1,8 @@
 package dev.coppice.client.lookup;
 
+import dev.coppice.protocol.message.LookupMessage.ShardLookup;
+import dev.coppice.protocol.message.LookupMessage.CountReply;
+import dev.coppice.protocol.message.LookupMessage.CountRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.collection.CollectionRoute;
@@ -33,8 +36,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests of one lookup to the ID shards of one collection. A node does bounded work for each,
- * and each has its own timeout, so a lookup of any size continues while it makes progress.
+ * The requests of one lookup to the ID shards of one collection. Each has its own timeout, so a lookup of any size continues while it makes progress.
  */
 public final class ShardLookups {
   private final Scheduler scheduler;
@@ -115,20 +117,8 @@ public final class ShardLookups {
   /** Yields the number of points that match {@code condition}, or of all if it is null. */
   public CompletableFuture<Long> countPoints(@Nullable Condition condition) {
     return TaskWindow.runTasks(
-            listShardIndexes(), shardIndex -> countShardPoints(shardIndex, condition, 0))
+            listShardIndexes(), shardIndex -> callLeader(new CountRequest(shardIndex, condition), CountReply.class).thenAccept(reply -> matchCount += reply.count()))
         .thenApply(_ -> matchCount);
-  }
-
-  private CompletableFuture<@Nullable Void> countShardPoints(
-      int shardIndex, @Nullable Condition condition, long firstId) {
-    return readPage(new ScrollRequest(shardIndex, condition, firstId, Integer.MAX_VALUE, null))
-        .<@Nullable Void>thenCompose(
-            reply -> {
-              matchCount += reply.matchCount();
-              return reply.hasMore()
-                  ? countShardPoints(shardIndex, condition, reply.nextId())
-                  : completedFuture(null);
-            });
   }
 
   /** Yields up to {@code limit} matches of all shards, in the order of their ids. */
@@ -141,11 +131,15 @@ public final class ShardLookups {
     return route.getSpec().streamShardIndexes().boxed().toList();
   }
 
-  /** Asks the shard's leader, which alone knows at once when the cells have its latest writes. */
   public CompletableFuture<ScrollReply> readPage(ScrollRequest request) {
-    checkCallerWaits();
+    return callLeader(request, ScrollReply.class);
+  }
+
+  /** Asks the shard's leader, which alone knows at once when the cells have its latest writes. */
+  private <T> CompletableFuture<T> callLeader(ShardLookup request, Class<T> replyType) {
+checkCallerWaits();
     Message message = route.wrap(request);
-    var future = new CompletableFuture<ScrollReply>();
+    var future = new CompletableFuture<T>();
     groupCaller.callLeader(
         Ids.getShardGroupId(request.shardIndex()),
         () -> message,
@@ -153,7 +147,7 @@ public final class ShardLookups {
         createDeadline(),
         caller::isAbandoned,
         outcome ->
-            Replies.complete(future, outcome.reply(), ScrollReply.class, Function.identity()));
+            Replies.complete(future, outcome.reply(), replyType, Function.identity()));
     return future;
   }
 

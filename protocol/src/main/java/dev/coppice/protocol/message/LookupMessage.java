@@ -40,7 +40,6 @@ public sealed interface LookupMessage extends ClientMessage {
    * firstId} on.
    *
    * @param condition null matches every point
-   * @param projection null if the points are only counted
    */
   @Added
   record ScrollRequest(
@@ -48,15 +47,22 @@ public sealed interface LookupMessage extends ClientMessage {
       @Nullable Condition condition,
       long firstId,
       int limit,
-      @Nullable Projection projection)
+      Projection projection)
       implements ShardLookup {}
 
   /**
    * All matches below {@code nextId}, or all that remain unless {@code hasMore}. There may be none.
    */
   @Added
-  record ScrollReply(PointRows points, long matchCount, boolean hasMore, long nextId)
-      implements LookupMessage {}
+  record ScrollReply(PointRows points, boolean hasMore, long nextId) implements LookupMessage {}
+
+  /** Counts the points of one ID shard that match {@code condition}, or all if it is null. */
+  @Added
+  record CountRequest(int shardIndex, @Nullable Condition condition) implements ShardLookup {}
+
+  /** The number of matches. */
+  @Added
+  record CountReply(long count) implements LookupMessage {}
 
   /** Restarts the timeout of an export cursor, or closes the cursor. */
   enum CursorAction {

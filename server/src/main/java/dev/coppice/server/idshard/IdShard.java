@@ -114,6 +114,12 @@ public final class IdShard implements StateMachine {
     return collection;
   }
 
+  /** Counts, scrolls and deletes by filter read these columns. */
+  @Override
+  public Fields getColumnFields() {
+    return enforcedFields;
+  }
+
   /** Returns the fields whose types each payload of the next batch must have. */
   public Fields getEnforcedFields() {
     return enforcedFields;

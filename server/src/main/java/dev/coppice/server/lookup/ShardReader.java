@@ -1,5 +1,6 @@
 package dev.coppice.server.lookup;
 
+import dev.coppice.protocol.message.LookupMessage.CountRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
@@ -28,6 +29,7 @@ public final class ShardReader {
       case GetRequest get -> getter.getPoint(get, request);
       case GetPointsRequest get -> getter.getPoints(get, request);
       case ScrollRequest scroll -> scroller.readPage(scroll, request);
+      case CountRequest count -> scroller.countPoints(count, request);
       case ExportRequest export -> exporter.exportPage(export, request);
       default ->
           request.replyError(

@@ -1,5 +1,9 @@
 package dev.coppice.server.lookup;
 
+import dev.coppice.protocol.message.LookupMessage.CountReply;
+import dev.coppice.protocol.message.LookupMessage.CountRequest;
+import dev.coppice.protocol.message.Message;
+import java.util.function.Function;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.IdOrderCursor;
 import dev.coppice.index.Row;
@@ -18,18 +22,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Lists or counts the matching points of an ID shard in the order of their ids. Each request reads
- * its own snapshot and does bounded work, so a node keeps nothing between two requests, and any
+ * Counts the matching points of an ID shard, or lists them in the order of their ids. Each request reads its own snapshot, so a node keeps nothing between two requests, and any
  * replica can continue.
  */
 final class ShardScroller {
   private static final int MAX_OPEN_PAGE_COUNT = 256;
-
-  /** What a row costs besides the evaluation of its payload, in bytes of payload. */
-  private static final int ROW_COST_BYTES = 64;
-
-  /** A request reads about this many chunks of payloads, which takes some tens of milliseconds. */
-  private static final int MAX_SCANNED_CHUNK_COUNT = 16;
 
   private final NodeContext context;
   private final ShardAccess access;
@@ -46,10 +43,14 @@ final class ShardScroller {
   }
 
   void readPage(ScrollRequest message, Request request) {
-    access.readShard(message.shardIndex(), request, replica -> openPage(replica, message, request));
+    access.readShard(message.shardIndex(), request, replica -> openPage(replica, snapshot -> listRows(snapshot, message), request));
   }
 
-  private void openPage(Replica replica, ScrollRequest message, Request request) {
+  void countPoints(CountRequest message, Request request) {
+    access.readShard(message.shardIndex(), request, replica -> openPage(replica, snapshot -> new CountReply(snapshot.countMatches(message.condition())), request));
+  }
+
+  private void openPage(Replica replica, Function<Snapshot, Message> read, Request request) {
     if (openPageCount >= MAX_OPEN_PAGE_COUNT) {
       request.replyError(
           ErrorCode.OVERLOADED,
@@ -59,7 +60,7 @@ final class ShardScroller {
       access.acquireSnapshot(
           replica,
           snapshot -> {
-            queuedPages.add(() -> runPage(snapshot, message, request));
+            queuedPages.add(() -> runPage(snapshot, read, request));
             startQueuedPages();
           },
           refusal -> {
@@ -77,14 +78,14 @@ final class ShardScroller {
     }
   }
 
-  private void runPage(Snapshot snapshot, ScrollRequest message, Request request) {
+  private void runPage(Snapshot snapshot, Function<Snapshot, Message> read, Request request) {
     context
         .workers()
         .<Runnable>submit(
             Workers.Lane.COPY,
             () -> {
               try {
-                ScrollReply reply = scanRows(snapshot, message, context.tuning().chunkBytes());
+                Message reply = read.apply(snapshot);
                 return () -> request.reply(reply);
               } catch (CorruptSegmentException corruption) {
                 return () -> access.reportCorruption(corruption, request);
@@ -99,35 +100,20 @@ final class ShardScroller {
             });
   }
 
-  private static ScrollReply scanRows(Snapshot snapshot, ScrollRequest message, int chunkBytes) {
-    Condition condition = message.condition();
+  private ScrollReply listRows(Snapshot snapshot, ScrollRequest message) {
     Projection projection = message.projection();
-    var rows = new PointRowsBuilder(projection == null ? Projection.IDS : projection, chunkBytes);
-    if (projection == null && condition == null && message.firstId() == 0) {
-      return new ScrollReply(rows.build(), snapshot.getRowCount(), /* hasMore= */ false, 0);
-    }
-    ConditionEvaluator evaluator = condition == null ? null : new ConditionEvaluator(condition);
-    boolean needsPayload =
-        condition != null || (projection != null && projection.payloadSelection() != null);
+    var rows = new PointRowsBuilder(projection, context.tuning().chunkBytes());
     float[] vector = new float[snapshot.getDimension()];
-    long remainingBytes = (long) MAX_SCANNED_CHUNK_COUNT * chunkBytes;
-    int matchCount = 0;
-    for (IdOrderCursor cursor = snapshot.openIdOrderCursor(message.firstId()); cursor.next(); ) {
-      if (matchCount == message.limit() || rows.isFull() || remainingBytes <= 0) {
-        return new ScrollReply(rows.build(), matchCount, /* hasMore= */ true, cursor.getId());
+    IdOrderCursor cursor = snapshot.openIdOrderCursor(message.firstId(), message.condition());
+    for (int count = 0; cursor.next(); count++) {
+      if (count == message.limit() || rows.isFull()) {
+        return new ScrollReply(rows.build(), /* hasMore= */ true, cursor.getId());
       }
-      byte[] payload = needsPayload ? cursor.getPayload() : Row.NO_PAYLOAD;
-      remainingBytes -= ROW_COST_BYTES + payload.length;
-      if (evaluator == null || evaluator.matches(cursor.getId(), payload)) {
-        matchCount++;
-        if (projection != null) {
-          if (projection.withVector()) {
-            cursor.copyVector(vector, 0);
-          }
-          rows.addPoint(cursor.getId(), vector, payload);
-        }
+      if (projection.withVector()) {
+        cursor.copyVector(vector, 0);
       }
+      rows.addPoint(cursor.getId(), vector, projection.payloadSelection() == null ? Row.NO_PAYLOAD : cursor.getPayload());
     }
-    return new ScrollReply(rows.build(), matchCount, /* hasMore= */ false, 0);
+    return new ScrollReply(rows.build(), /* hasMore= */ false, 0);
   }
 }

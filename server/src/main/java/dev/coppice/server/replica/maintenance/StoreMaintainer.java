@@ -60,11 +60,10 @@ public final class StoreMaintainer {
     this.context = context;
   }
 
-  /** Examines the idle cells of a collection again, since a new field needs a column. */
+  /** Examines the idle groups of a collection again, since a new field needs a column. */
   public void checkFields(CollectionRecord collection, Iterable<? extends GroupCopy> copies) {
     for (GroupCopy copy : copies) {
-      if (Ids.isCell(copy.getGroupId())
-          && Ids.getCollectionId(copy.getGroupId()) == collection.getId()) {
+      if (collection.spec().hasGroup(copy.getGroupId())) {
         changedCopies.add(copy);
         lastWriteNanos.putIfAbsent(copy, context.nanoTime());
         schedulePoll();
