@@ -50,9 +50,7 @@ public sealed interface LookupMessage extends ClientMessage {
       Projection projection)
       implements ShardLookup {}
 
-  /**
-   * All matches below {@code nextId}, or all that remain unless {@code hasMore}. There may be none.
-   */
+  /** {@code nextId} is the first match that did not fit, if {@code hasMore}. */
   @Added
   record ScrollReply(PointRows points, boolean hasMore, long nextId) implements LookupMessage {}
 
