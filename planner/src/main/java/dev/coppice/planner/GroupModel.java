@@ -2,6 +2,7 @@ package dev.coppice.planner;
 
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.ReplicaReport;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the planner knows about one Raft group, and the policies' memory of it. */
 final class GroupModel {
+  /** A new cache has served the clients' backlog after this time, and all reports reflect it. */
+  private static final long CACHE_SETTLE_NANOS = SECONDS.toNanos(2);
+
   final long id;
 
   /**
@@ -52,6 +56,8 @@ final class GroupModel {
   /** {@link #scanCores} with the increase that {@link #trend} predicts. */
   double forecastCores;
 
+  double forecastRate;
+
   final DemandTrend trend = new DemandTrend();
   double writeRate;
 
@@ -68,6 +74,9 @@ final class GroupModel {
 
   /** {@link #scanCores}, averaged over the settle time. */
   double steadyCores;
+
+  /** The same for {@link #scanRate}. */
+  double steadyRate;
 
   final CoVisits coVisits = new CoVisits();
 
@@ -104,15 +113,16 @@ final class GroupModel {
   /** The demand that the caches were added for, or the highest since. */
   double provisionedCores;
 
+  /** The same as a scan rate. */
+  double provisionedRate;
+
   /** The cost of a scan before the latest copies of caches, and until when they disturb it. */
   private double coresPerScanBeforeCopies;
 
   private long disturbanceEndNanos = ClusterModel.NEVER;
 
-  private int readyCacheCount;
-
-  /** When the number of ready caches last grew. */
-  long lastCacheReadyNanos = ClusterModel.NEVER;
+  /** The part of {@link #scanRate} that caches report which have only just become ready. */
+  double newCacheScanRate;
 
   /** For how long the caches have been too many. */
   final ConditionTimer surplusTimer = new ConditionTimer();
@@ -177,12 +187,12 @@ final class GroupModel {
     return !caches.isEmpty() && !caches.stream().allMatch(ReplicaModel::answersScans);
   }
 
-  /** Notes that a cache is being copied, which disturbs the costs until {@code endNanos}. */
-  void recordCacheCopy(long nowNanos, long endNanos) {
+  /** Notes that a cache is being copied, which disturbs the costs. */
+  void recordCacheCopy(long nowNanos) {
     if (nowNanos >= disturbanceEndNanos) {
       coresPerScanBeforeCopies = scanRate > 0 ? scanCores / scanRate : Double.MAX_VALUE;
     }
-    disturbanceEndNanos = endNanos;
+    disturbanceEndNanos = nowNanos + CACHE_SETTLE_NANOS;
   }
 
   /** Copies and new connections make scans seem expensive, which must not cause more copies. */
@@ -287,18 +297,18 @@ final class GroupModel {
   }
 
   private void aggregateCacheReports(long round, long nowNanos) {
-    int previousCount = readyCacheCount;
-    readyCacheCount = 0;
+    newCacheScanRate = 0;
     for (ReplicaModel cache : caches) {
       cache.markMember(round, nowNanos);
       cache.node.cachedCells.add(this);
-      if (cache.report != null && cache.answersScans() && !members.includes(cache.node)) {
-        readyCacheCount++;
+      if (cache.report == null || !cache.answersScans() || members.includes(cache.node)) {
+        cache.lastUnreadyNanos = nowNanos;
+      } else {
         addLoad(cache.node, cache.report);
+        if (nowNanos - cache.lastUnreadyNanos < CACHE_SETTLE_NANOS) {
+          newCacheScanRate += cache.report.scanRate();
+        }
       }
-    }
-    if (readyCacheCount > previousCount) {
-      lastCacheReadyNanos = nowNanos;
     }
   }
 
