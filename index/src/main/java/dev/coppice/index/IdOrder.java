@@ -1,8 +1,6 @@
 package dev.coppice.index;
 
-import java.util.stream.IntStream;
 import dev.coppice.index.segment.DeletionBitmap;
-import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -11,10 +9,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.stream.IntStream;
 
 /**
- * Rows of a source in the order of their unsigned ids. That of a whole segment takes
- * 12 bytes of heap per row from its first use, and the collector drops it when memory is short.
+ * Rows of a source in the order of their unsigned ids. That of a whole segment takes 12 bytes of
+ * heap per row from its first use, and the collector drops it when memory is short.
  *
  * @param keys the verified ids with their sign bits flipped, so that they ascend as signed values
  */
@@ -31,7 +30,8 @@ record IdOrder(long[] keys, int[] rows) {
    * @throws CorruptSegmentException if a row is damaged, and so could be at a wrong position
    */
   static IdOrder getOrder(RowView view) {
-    if (!(view.source() instanceof Segment segment) || view.getLiveRowCount() < view.rowCount() / SPARSE_VIEW_DIVISOR) {
+    if (!(view.source() instanceof Segment segment)
+        || view.getLiveRowCount() < view.rowCount() / SPARSE_VIEW_DIVISOR) {
       return sortLiveRows(view);
     }
     SoftReference<IdOrder> reference = ORDERS_BY_SEGMENT.get(segment);
@@ -55,7 +55,9 @@ record IdOrder(long[] keys, int[] rows) {
     }
     int[] order = IntStream.range(0, keys.length).toArray();
     LongArrays.radixSortIndirect(order, keys, /* stable= */ false);
-    return new IdOrder(Arrays.stream(order).mapToLong(index -> keys[index]).toArray(), Arrays.stream(order).map(index -> rows[index]).toArray());
+    return new IdOrder(
+        Arrays.stream(order).mapToLong(index -> keys[index]).toArray(),
+        Arrays.stream(order).map(index -> rows[index]).toArray());
   }
 
   /** Returns the first position whose id is at least {@code id}. */

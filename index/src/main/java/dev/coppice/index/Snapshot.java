@@ -1,15 +1,15 @@
 package dev.coppice.index;
 
 import dev.coppice.index.segment.DeletionBitmap;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import dev.coppice.payload.Condition;
 import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
+import dev.coppice.payload.Condition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable view of a store, usable from any thread until it is released. */
 public final class Snapshot {
@@ -78,7 +78,8 @@ public final class Snapshot {
   }
 
   /**
-   * Returns a cursor over the rows that match {@code filter}, or over all if it is null, from the unsigned {@code firstId} on.
+   * Returns a cursor over the rows that match {@code filter}, or over all if it is null, from the
+   * unsigned {@code firstId} on.
    */
   public IdOrderCursor openIdOrderCursor(long firstId, @Nullable Condition filter) {
     return new IdOrderCursor(filterViews(filter), firstId);
@@ -102,7 +103,8 @@ public final class Snapshot {
       if (mask.mayMatch(index) && mask.selectRows(index, 0, view.rowCount()) > 0) {
         long[] excludedRows = new long[view.getWordCount()];
         Arrays.setAll(excludedRows, word -> ~mask.getWord(word) & view.getRowBits(word));
-        filteredViews.add(new RowView(view.source(), view.rowCount(), DeletionBitmap.fromWords(excludedRows)));
+        filteredViews.add(
+            new RowView(view.source(), view.rowCount(), DeletionBitmap.fromWords(excludedRows)));
       }
     }
     return filteredViews;

@@ -61,7 +61,6 @@ final class PageMerge {
       return CompletableFuture.completedFuture(
           new ScrollReply(
               PointReference.copyPoints(pointsById.values()),
-              
               endId != null,
               endId == null ? 0 : endId));
     }

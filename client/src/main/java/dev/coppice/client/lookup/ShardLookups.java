@@ -1,8 +1,5 @@
 package dev.coppice.client.lookup;
 
-import dev.coppice.protocol.message.LookupMessage.ShardLookup;
-import dev.coppice.protocol.message.LookupMessage.CountReply;
-import dev.coppice.protocol.message.LookupMessage.CountRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.collection.CollectionRoute;
@@ -12,11 +9,14 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.LookupMessage.CountReply;
+import dev.coppice.protocol.message.LookupMessage.CountRequest;
 import dev.coppice.protocol.message.LookupMessage.GetPointsReply;
 import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
 import dev.coppice.protocol.message.LookupMessage.PointRows;
 import dev.coppice.protocol.message.LookupMessage.ScrollReply;
 import dev.coppice.protocol.message.LookupMessage.ScrollRequest;
+import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -36,7 +36,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests of one lookup to the ID shards of one collection. Each has its own timeout, so a lookup of any size continues while it makes progress.
+ * The requests of one lookup to the ID shards of one collection. Each has its own timeout, so a
+ * lookup of any size continues while it makes progress.
  */
 public final class ShardLookups {
   private final Scheduler scheduler;
@@ -117,7 +118,10 @@ public final class ShardLookups {
   /** Yields the number of points that match {@code condition}, or of all if it is null. */
   public CompletableFuture<Long> countPoints(@Nullable Condition condition) {
     return TaskWindow.runTasks(
-            listShardIndexes(), shardIndex -> callLeader(new CountRequest(shardIndex, condition), CountReply.class).thenAccept(reply -> matchCount += reply.count()))
+            listShardIndexes(),
+            shardIndex ->
+                callLeader(new CountRequest(shardIndex, condition), CountReply.class)
+                    .thenAccept(reply -> matchCount += reply.count()))
         .thenApply(_ -> matchCount);
   }
 
@@ -137,7 +141,7 @@ public final class ShardLookups {
 
   /** Asks the shard's leader, which alone knows at once when the cells have its latest writes. */
   private <T> CompletableFuture<T> callLeader(ShardLookup request, Class<T> replyType) {
-checkCallerWaits();
+    checkCallerWaits();
     Message message = route.wrap(request);
     var future = new CompletableFuture<T>();
     groupCaller.callLeader(
@@ -146,8 +150,7 @@ checkCallerWaits();
         scheduler.nanoTime(),
         createDeadline(),
         caller::isAbandoned,
-        outcome ->
-            Replies.complete(future, outcome.reply(), replyType, Function.identity()));
+        outcome -> Replies.complete(future, outcome.reply(), replyType, Function.identity()));
     return future;
   }
 

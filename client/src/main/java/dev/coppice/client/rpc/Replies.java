@@ -38,7 +38,10 @@ public final class Replies {
               ErrorCode.NOT_FOUND, "collection %s was deleted".formatted(record.name()));
     }
     if (reply instanceof ErrorReply error && error.message().endsWith(UNSUPPORTED_SUFFIX)) {
-      return new ErrorReply(error.code(), "a node runs an earlier release, which lacks this request; finish the upgrade (%s)".formatted(error.message()));
+      return new ErrorReply(
+          error.code(),
+          "a node runs an earlier release, which lacks this request; finish the upgrade (%s)"
+              .formatted(error.message()));
     }
     return reply instanceof ErrorReply error
         ? error

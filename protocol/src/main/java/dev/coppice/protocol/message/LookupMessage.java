@@ -43,11 +43,7 @@ public sealed interface LookupMessage extends ClientMessage {
    */
   @Added
   record ScrollRequest(
-      int shardIndex,
-      @Nullable Condition condition,
-      long firstId,
-      int limit,
-      Projection projection)
+      int shardIndex, @Nullable Condition condition, long firstId, int limit, Projection projection)
       implements ShardLookup {}
 
   /** {@code nextId} is the first match that did not fit, if {@code hasMore}. */

@@ -1,8 +1,8 @@
 package dev.coppice.server.lookup;
 
-import dev.coppice.protocol.message.LookupMessage.CountRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage;
+import dev.coppice.protocol.message.LookupMessage.CountRequest;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;

@@ -1,18 +1,15 @@
 package dev.coppice.server.lookup;
 
-import dev.coppice.protocol.message.LookupMessage.CountReply;
-import dev.coppice.protocol.message.LookupMessage.CountRequest;
-import dev.coppice.protocol.message.Message;
-import java.util.function.Function;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.IdOrderCursor;
 import dev.coppice.index.Row;
 import dev.coppice.index.Snapshot;
-import dev.coppice.payload.Condition;
-import dev.coppice.payload.ConditionEvaluator;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.LookupMessage.CountReply;
+import dev.coppice.protocol.message.LookupMessage.CountRequest;
 import dev.coppice.protocol.message.LookupMessage.ScrollReply;
 import dev.coppice.protocol.message.LookupMessage.ScrollRequest;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Workers;
@@ -20,10 +17,12 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Function;
 
 /**
- * Counts the matching points of an ID shard, or lists them in the order of their ids. Each request reads its own snapshot, so a node keeps nothing between two requests, and any
- * replica can continue.
+ * Counts the matching points of an ID shard, or lists them in the order of their ids. Each request
+ * reads its own snapshot, so a node keeps nothing between two requests, and any replica can
+ * continue.
  */
 final class ShardScroller {
   private static final int MAX_OPEN_PAGE_COUNT = 256;
@@ -43,11 +42,21 @@ final class ShardScroller {
   }
 
   void readPage(ScrollRequest message, Request request) {
-    access.readShard(message.shardIndex(), request, replica -> openPage(replica, snapshot -> listRows(snapshot, message), request));
+    access.readShard(
+        message.shardIndex(),
+        request,
+        replica -> openPage(replica, snapshot -> listRows(snapshot, message), request));
   }
 
   void countPoints(CountRequest message, Request request) {
-    access.readShard(message.shardIndex(), request, replica -> openPage(replica, snapshot -> new CountReply(snapshot.countMatches(message.condition())), request));
+    access.readShard(
+        message.shardIndex(),
+        request,
+        replica ->
+            openPage(
+                replica,
+                snapshot -> new CountReply(snapshot.countMatches(message.condition())),
+                request));
   }
 
   private void openPage(Replica replica, Function<Snapshot, Message> read, Request request) {
@@ -112,7 +121,10 @@ final class ShardScroller {
       if (projection.withVector()) {
         cursor.copyVector(vector, 0);
       }
-      rows.addPoint(cursor.getId(), vector, projection.payloadSelection() == null ? Row.NO_PAYLOAD : cursor.getPayload());
+      rows.addPoint(
+          cursor.getId(),
+          vector,
+          projection.payloadSelection() == null ? Row.NO_PAYLOAD : cursor.getPayload());
     }
     return new ScrollReply(rows.build(), /* hasMore= */ false, 0);
   }
