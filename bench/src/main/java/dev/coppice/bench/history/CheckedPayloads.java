@@ -5,11 +5,16 @@ import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.formats.Json;
 import dev.coppice.geometry.Distance;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Filter;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -27,7 +32,12 @@ public final class CheckedPayloads {
   /** Stands for a payload that is missing, malformed, or that of another id or vector. */
   static final int MISMATCH = -1;
 
-  private record Content(long id, int[] vectorBits, int revision) {
+  /** A hash of the vector, so that the history tells which versions of a point match a filter. */
+  public static final Field BUCKET_FIELD = new Field("bucket", FieldType.INTEGER);
+
+  private static final int BUCKET_COUNT = 64;
+
+  private record Content(long id, int[] vectorBits, int bucket, int revision) {
     float[] getVector() {
       float[] vector = new float[vectorBits.length];
       IntStream.range(0, vector.length)
@@ -57,7 +67,31 @@ public final class CheckedPayloads {
         IntStream.range(0, vector.length)
             .map(index -> Float.floatToRawIntBits(vector[index]))
             .toArray();
-    return Json.MAPPER.writeValueAsBytes(new Content(id, bits, FIRST_REVISION));
+    return Json.MAPPER.writeValueAsBytes(new Content(id, bits, getBucket(vector), FIRST_REVISION));
+  }
+
+  /**
+   * Chooses by its vector whether a search is filtered, and how selectively. Returns null for half
+   * of the vectors, and otherwise the number of buckets that match.
+   */
+  public static @Nullable Integer chooseBucketLimit(float[] vector) {
+    int bucket = getBucket(vector);
+    return bucket < BUCKET_COUNT / 2 ? null : 1 << (bucket % 6);
+  }
+
+  /**
+   * Returns {@code query} for the payloads of the points in the first {@code bucketLimit} buckets,
+   * or of all.
+   */
+  public static Query createQuery(Query query, @Nullable Integer bucketLimit) {
+    return (bucketLimit == null
+            ? query
+            : query.withFilter(Filter.lessThan(BUCKET_FIELD.key(), bucketLimit)))
+        .withPayload();
+  }
+
+  static int getBucket(float[] vector) {
+    return Math.floorMod(HashCommon.murmurHash3(Arrays.hashCode(vector)), BUCKET_COUNT);
   }
 
   public static PointBatch createUpdate(long id, int revision) {
