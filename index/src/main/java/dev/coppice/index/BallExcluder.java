@@ -35,7 +35,8 @@ final class BallExcluder {
 
   /** Returns true only if no live row of {@code views} is within the closed ball. */
   boolean isBallEmpty(List<RowView> views, float[] query, double squaredRadius) {
-    remainingCost = (long) MAX_COST * MAX_COST_DIMENSION / Math.max(MAX_COST_DIMENSION, query.length);
+    remainingCost =
+        (long) MAX_COST * MAX_COST_DIMENSION / Math.max(MAX_COST_DIMENSION, query.length);
     for (int index = 0; index < views.size(); index++) {
       RowView view = views.get(index);
       int partCount = view.source().getPartCount();

@@ -59,7 +59,9 @@ final class PartPass {
       if (part.isSortedTie()) {
         reranker.offerTiedRows(scan, view, viewIndex, part);
         scannedCount += Math.min(rowCount, scan.getRank());
-      } else if (byteCodes != null && matchCount * ROWS_PER_DIRECT_ROW >= rowCount && prefersByteCodes(scan, part)) {
+      } else if (byteCodes != null
+          && matchCount * ROWS_PER_DIRECT_ROW >= rowCount
+          && prefersByteCodes(scan, part)) {
         byteCodeScanner.scanRows(scan, segment, viewIndex, part.firstRow(), byteCodes);
         scannedCount += rowCount;
       } else if (byteCodes != null || matchCount <= MAX_UNFILTERED_ROW_COUNT) {
