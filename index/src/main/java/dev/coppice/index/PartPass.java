@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import org.jspecify.annotations.Nullable;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.part.BlockVerifier;
 import dev.coppice.index.part.PartModel;
@@ -44,12 +45,13 @@ final class PartPass {
     var segment = (Segment) view.source();
     Part part = segment.getPart(partIndex);
     int rowCount = part.rowCount();
-    ByteCodes byteCodes = part.byteCodes();
+    
     long scannedCount = 0;
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
       RowMask mask = scan.getMask();
+      ByteCodes byteCodes = chooseByteCodes(scan, part);
       boolean hasCodes = !part.isSortedTie() && byteCodes == null;
       // The bounds of a part with codes exclude most of its rows before the filter must test them.
       int matchCount = mask.estimateMatchCount(viewIndex, rowCount);
@@ -61,7 +63,7 @@ final class PartPass {
         scannedCount += Math.min(rowCount, scan.getRank());
       } else if (byteCodes != null
           && matchCount * ROWS_PER_DIRECT_ROW >= rowCount
-          && prefersByteCodes(scan, part)) {
+          ) {
         byteCodeScanner.scanRows(scan, segment, viewIndex, part.firstRow(), byteCodes);
         scannedCount += rowCount;
       } else if (byteCodes != null || matchCount <= MAX_UNFILTERED_ROW_COUNT) {
@@ -76,11 +78,15 @@ final class PartPass {
         + (remainingCount == 0 ? 0 : scanCodes(scans, remainingCount, view, viewIndex, part));
   }
 
-  private static boolean prefersByteCodes(QueryScan scan, Part part) {
-    return part.rowCount() <= MAX_NEAR_BYTE_CODE_ROW_COUNT
-        || scan.getSquaredRadius()
-            < MAX_RADIUS_RATIO * part.model().radius() * part.model().radius()
-                + MAX_DISTANCE_RATIO * scan.getParts().getTakenCentroidDistance();
+  /** Returns the byte codes of a part, or null if it has none or they do not suit the query. */
+  private static @Nullable ByteCodes chooseByteCodes(QueryScan scan, Part part) {
+    if (part.byteCodes() == null || part.rowCount() <= MAX_NEAR_BYTE_CODE_ROW_COUNT) {
+      return part.byteCodes();
+    }
+    double maxSquaredRadius =
+        MAX_RADIUS_RATIO * part.model().radius() * part.model().radius()
+            + MAX_DISTANCE_RATIO * scan.getParts().getTakenCentroidDistance();
+    return scan.getSquaredRadius() < maxSquaredRadius ? part.byteCodes() : null;
   }
 
   private long scanCodes(QueryScan[] scans, int count, RowView view, int viewIndex, Part part) {
