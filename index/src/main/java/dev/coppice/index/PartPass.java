@@ -1,12 +1,12 @@
 package dev.coppice.index;
 
-import org.jspecify.annotations.Nullable;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.part.BlockVerifier;
 import dev.coppice.index.part.PartModel;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
+import org.jspecify.annotations.Nullable;
 
 /** Scans one part for several queries while it is cached, two at a time where that is possible. */
 final class PartPass {
@@ -45,7 +45,7 @@ final class PartPass {
     var segment = (Segment) view.source();
     Part part = segment.getPart(partIndex);
     int rowCount = part.rowCount();
-    
+
     long scannedCount = 0;
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
@@ -61,9 +61,7 @@ final class PartPass {
       if (part.isSortedTie()) {
         reranker.offerTiedRows(scan, view, viewIndex, part);
         scannedCount += Math.min(rowCount, scan.getRank());
-      } else if (byteCodes != null
-          && matchCount * ROWS_PER_DIRECT_ROW >= rowCount
-          ) {
+      } else if (byteCodes != null && matchCount * ROWS_PER_DIRECT_ROW >= rowCount) {
         byteCodeScanner.scanRows(scan, segment, viewIndex, part.firstRow(), byteCodes);
         scannedCount += rowCount;
       } else if (byteCodes != null || matchCount <= MAX_UNFILTERED_ROW_COUNT) {
