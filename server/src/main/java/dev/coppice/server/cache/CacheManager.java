@@ -96,7 +96,7 @@ public final class CacheManager {
     switch (message) {
       case CachePull pull -> pullServer.handlePull(pull, request);
       case CacheCopyRequest copy -> offerCopy(copy, request);
-      case CacheNotice notice -> learnFacts(notice.facts());
+      case CacheNotice notice -> handleNotice(notice);
       case CachePullReply _ -> {}
     }
   }
@@ -134,7 +134,16 @@ public final class CacheManager {
     }
   }
 
-  private void learnFacts(List<Fact> facts) {
+  private void handleNotice(CacheNotice notice) {
+ Placement placement = notice.placement();
+ learnFacts(placement == null ? List.of(notice.cacheSet()) : List.of(placement, notice.cacheSet()));
+ int index = LongArrayList.wrap(notice.cacheSet().nodeIds()).indexOf(context.nodeId());
+ if (index >= 0) {
+   notice.streamRecipients(index).forEach(nodeId -> context.sendToNode(nodeId, notice));
+ }
+}
+
+private void learnFacts(List<Fact> facts) {
     if (facts.stream().anyMatch(map::isNewer)) {
       map.learnFacts(facts);
     }

@@ -416,14 +416,10 @@ public final class DirectoryLeader implements LeaderRole {
       }
       proposedCacheSets.remove(cacheSet.label());
       Placement placement = directory.map.getPlacement(cacheSet.label());
-      var notice =
-          new CacheNotice(placement == null ? List.of(cacheSet) : List.of(placement, cacheSet));
-      // Only callers need the readiness, and they learn it from the nodes that answer them.
-      boolean hasSameNodes =
-          Arrays.equals(cacheSet.nodeIds(), context.map().getCacheNodeIds(cacheSet.label()));
+      var notice = new CacheNotice(cacheSet, placement);
       LongStream.concat(
               Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()),
-              Arrays.stream(hasSameNodes ? cacheSet.readyNodeIds() : cacheSet.nodeIds()))
+              notice.streamRecipients(-1))
           .forEach(nodeId -> context.sendToNode(nodeId, notice));
     }
   }

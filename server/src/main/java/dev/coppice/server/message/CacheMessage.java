@@ -1,5 +1,8 @@
 package dev.coppice.server.message;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.raft.Entry;
@@ -7,9 +10,20 @@ import java.util.List;
 
 /** The copies and pulls of caches. They need {@code FeatureLevel.CLOCK_FREE}. */
 public sealed interface CacheMessage extends NodeMessage {
-  /** Tells the caches and voters of a cell its new cache set and its placement. It has no reply. */
-  @Added
-  record CacheNotice(List<Fact> facts) implements CacheMessage {}
+  /**
+ * Tells the voters and caches of a cell its new cache set, before their next reports would. The caches pass it on, because the handshakes with all of them would stall the directory's leader. It has no reply.
+ *
+ * @param placement null for the new cell of a split, which the directory does not know yet
+ */
+@Added
+record CacheNotice(Fact.CacheSet cacheSet, Fact.@Nullable Placement placement) implements CacheMessage {
+ private static final int FAN_OUT = 4;
+
+ /** Returns the caches that the one at {@code index} in the set notifies; -1 is the directory. */
+ public LongStream streamRecipients(int index) {
+   return Arrays.stream(cacheSet.nodeIds()).skip(FAN_OUT * (index + 1L)).limit(FAN_OUT);
+ }
+}
 
   /**
    * Asks a voter, or an earlier cache of the set, for a {@code SnapshotOffer}.
