@@ -20,8 +20,7 @@
  * check: fail -DMUTANT=UNCONFIRMED_VOTER
  * check: fail -DMUTANT=UNCONFIRMED_RELAY
  * check: fail -DMUTANT=PARTIAL_REPLY
- * check: fail -DMUTANT=IGNORED_TRUNCATION
- * check: fail -DMUTANT=REPLY_TO_DROPPED_COPY
+ * check: fail -DMUTANT=IGNORED_GAP
  */
 
 #define MAX_INDEX 2
@@ -33,8 +32,7 @@
 #define UNCONFIRMED_VOTER 3     /* A voter answers from what it has applied. */
 #define UNCONFIRMED_RELAY 4     /* A relay does so. */
 #define PARTIAL_REPLY 5         /* A reply that lacks the last entries confirms. */
-#define IGNORED_TRUNCATION 6    /* A source sends what its buffer still has. */
-#define REPLY_TO_DROPPED_COPY 7 /* A new copy takes the replies to the pulls of the previous one. */
+#define IGNORED_GAP 6           /* A cache applies a reply although it lacks an earlier one. */
 #ifndef MUTANT
 #define MUTANT NONE
 #endif
@@ -96,13 +94,12 @@ inline answerPull(link) {
   assert(pulls[link].afterIndex <= appliedIndexes[SOURCE(link)] ||
          MUTANT != NONE); /* A mutant must be found by a stale scan, or by a gap. */
   if
-  :: pulls[link].afterIndex < baseIndexes[SOURCE(link)] && MUTANT != IGNORED_TRUNCATION ->
-     clearPull(link)
+  :: pulls[link].afterIndex < baseIndexes[SOURCE(link)] -> clearPull(link)
   :: else ->
      if
-     :: pulls[link].afterIndex < baseIndexes[SOURCE(link)] ->
-        pulls[link].afterIndex = baseIndexes[SOURCE(link)]
-     :: else
+     /* It omits an entry that it has sent in the reply to an overlapping pull. */
+     :: pulls[link].afterIndex < appliedIndexes[SOURCE(link)] -> pulls[link].afterIndex++
+     :: skip
      fi;
      pulls[link].lastIndex = appliedIndexes[SOURCE(link)];
      if
@@ -154,8 +151,8 @@ inline copyAgain(node) {
   :: else
   fi;
   if
-  :: MUTANT != REPLY_TO_DROPPED_COPY && node == LEAF -> clearPull(LEAF_TO_VOTER); clearPull(LEAF_TO_RELAY)
-  :: MUTANT != REPLY_TO_DROPPED_COPY && node == RELAY -> clearPull(RELAY_TO_VOTER)
+  :: node == LEAF -> clearPull(LEAF_TO_VOTER); clearPull(LEAF_TO_RELAY)
+  :: node == RELAY -> clearPull(RELAY_TO_VOTER)
   :: else
   fi
 }
@@ -177,7 +174,11 @@ proctype runLink(byte link) {
        pulls[link].targetIndex = 0
      }
   :: atomic { pulls[link].state == CONFIRMED -> answerPull(link) }
-  :: atomic { pulls[link].state == ANSWERED -> applyReply(link) }
+  :: atomic {
+       pulls[link].state == ANSWERED &&
+           (pulls[link].afterIndex <= appliedIndexes[CHILD(link)] || MUTANT == IGNORED_GAP) ->
+       applyReply(link)
+     }
   :: atomic { pulls[link].state != IDLE -> clearPull(link) }
   od
 }

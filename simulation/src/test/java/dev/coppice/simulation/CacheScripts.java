@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -27,7 +28,11 @@ final class CacheScripts {
     simulation.workload.start(BURST_INTERVAL);
     simulation.operator.start(
         List.of(Order.SPLIT, Order.MERGE, Order.MOVE, Order.TRANSFER_LEADER), ORDER_INTERVAL);
-    for (int round = 0; round < FAULT_COUNT; round++) {
+    if (events.getRandom().nextBoolean()) {
+ // Slow pulls overlap, so a lost reply leaves a gap before the next one.
+ simulation.faults.addRule((_, _, type) -> !type.equals("CachePullReply") ? 0 : events.getRandom().nextInt(8) == 0 ? Rule.DROP : MILLISECONDS.toNanos(12), SECONDS.toNanos(1));
+}
+for (int round = 0; round < FAULT_COUNT; round++) {
       Placement cell = events.chooseElement(simulation.cluster.getCellPlacements());
       SimulatedMachine leader = simulation.cluster.findLeader(cell.groupId());
       simulation.faults.injectFault(

@@ -1,5 +1,8 @@
 package dev.coppice.server.cache;
 
+import dev.coppice.protocol.runtime.MovingAverage;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * after it arrived, once the entries of the reply are applied. The clock only decides when to send
  * a pull, to which source, and when to give up.
  *
- * <p>A source has at most one open pull of the cache, so a slow source gets fewer of them.
+ * <p>The open pulls at a source are bounded, so a slow source gets fewer of them.
  */
 final class CachePuller {
   /** Without reads, a cache pulls this often, so that it stays within its source's buffer. */
@@ -45,10 +48,15 @@ final class CachePuller {
   /** Parents that refuse pulls for less than this are probably finishing their own copies. */
   private static final long FALLBACK_DELAY_NANOS = MILLISECONDS.toNanos(1000);
 
-  /** A read, and the number of the first pull that can confirm it. */
+  /** Pulls overlap only on a network so slow that they would be at least this far apart. */
+private static final long MIN_OVERLAP_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+
+private static final double DURATION_WINDOW_PULL_COUNT = 32;
+
+/** A read, and the number of the first pull that can confirm it. */
   private record Waiter(long minPullNumber, Consumer<Boolean> onDone) {}
 
-  private record SentPull(CachePull message, long nodeId, long number, long sendNanos) {}
+  private record SentPull(CachePull message, long nodeId, PeerState peer, long number, long sendNanos) {}
 
   private final CacheManager manager;
   private final NodeContext context;
@@ -58,7 +66,12 @@ final class CachePuller {
   private final long historyId;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
-  /** {@code Long.MAX_VALUE} for a source with an open pull. */
+  private final MovingAverage pullNanos = new MovingAverage(0, DURATION_WINDOW_PULL_COUNT);
+
+/** Has only the sources with an open pull. */
+private final Long2IntMap openPullCountsByNodeId = new Long2IntOpenHashMap();
+
+/** When each source that has refused a pull may get another. */
   private final Long2LongMap availableNanosByNodeId = new Long2LongOpenHashMap();
 
   /** The sources that lack the next entry. */
@@ -69,13 +82,12 @@ final class CachePuller {
   private LongList fallbackNodeIds;
   private long leaderNodeId;
   private long lastPullNumber;
-  private int openPullCount;
+  
 
-  /** When the latest pull is overdue; 0 once it has ended. */
+  /** When the next reply of the latest pull's source is overdue; 0 if none is awaited. */
   private long hedgeNanos;
 
-  /** The source of the latest pull. */
-  private @Nullable PeerState latestPeer;
+  private @Nullable SentPull latestPull;
 
   /** When the next pull is due, if no read needs it earlier. */
   private long idlePullNanos;
@@ -157,14 +169,17 @@ final class CachePuller {
       failReads();
     }
     long dueNanos = getDueNanos();
-    if (nowNanos < dueNanos) {
-      timer.setDeadline(Math.min(dueNanos, nowNanos + IDLE_INTERVAL_NANOS));
+if (nowNanos < dueNanos) {
+ if (nowNanos >= getOverlapNanos()) {
+   sendPull(requireNonNull(latestPull).nodeId(), latestPull.peer(), nowNanos);
+ }
+ timer.setDeadline(Math.min(Math.min(dueNanos, getOverlapNanos()), nowNanos + IDLE_INTERVAL_NANOS));
     } else if (trySendPull(nowNanos)) {
       timer.setDeadline(Math.min(hedgeNanos, nowNanos + IDLE_INTERVAL_NANOS));
     } else if (needsFallback(nowNanos) && !truncatedNodeIds.isEmpty()) {
       cache.close();
     } else {
-      if (openPullCount == 0) {
+      if (openPullCountsByNodeId.isEmpty()) {
         // Every source is silent or has refused, so another copy of the cell may be better
         // connected.
         failReads();
@@ -180,11 +195,22 @@ final class CachePuller {
     return waiters.isEmpty() ? idlePullNanos : 0;
   }
 
-  /** A source that is merely slow gets few hedges, because they send the entries twice. */
+  /** Returns when the waiting reads get a pull beside the open ones, or {@code Long.MAX_VALUE}. */
+private long getOverlapNanos() {
+ int maxCount = topology.getMaxOpenPullCount();
+ if (latestPull == null || hedgeNanos == 0 || !isCaughtUp || waiters.isEmpty()
+    || waiters.getLast().minPullNumber() <= lastPullNumber
+    || openPullCountsByNodeId.get(latestPull.nodeId()) >= maxCount) {
+   return Long.MAX_VALUE;
+ }
+ return latestPull.sendNanos() + Math.max(MIN_OVERLAP_INTERVAL_NANOS, (long) pullNanos.getMean() / maxCount);
+}
+
+/** A source that is merely slow gets few hedges, because they send the entries twice. */
   private boolean mayPull(long nowNanos) {
     return hedgeNanos == 0
         || (isCaughtUp && hedgePolicy.tryAcquireToken())
-        || hedgePolicy.isStopped(requireNonNull(latestPeer), nowNanos);
+        || hedgePolicy.isStopped(requireNonNull(latestPull).peer(), nowNanos);
   }
 
   private boolean trySendPull(long nowNanos) {
@@ -194,7 +220,7 @@ final class CachePuller {
 
   /** No hedge goes to a fallback, because a slow cell delays all parents of all its caches. */
   private boolean needsFallback(long nowNanos) {
-    return openPullCount == 0
+    return openPullCountsByNodeId.isEmpty()
         && (nowNanos - lastProgressNanos > FALLBACK_DELAY_NANOS
             || truncatedNodeIds.containsAll(parentNodeIds));
   }
@@ -203,11 +229,13 @@ final class CachePuller {
     for (int index = 0; index < sourceNodeIds.size(); index++) {
       long nodeId = sourceNodeIds.getLong(index);
       PeerState peer =
-          availableNanosByNodeId.get(nodeId) > nowNanos || truncatedNodeIds.contains(nodeId)
+          openPullCountsByNodeId.containsKey(nodeId) || availableNanosByNodeId.get(nodeId) > nowNanos || truncatedNodeIds.contains(nodeId)
               ? null
               : context.caller().getSelector().findResponsivePeer(nodeId, nowNanos);
       if (peer != null && mayPull(nowNanos)) {
-        sendPull(nodeId, peer, nowNanos);
+context.counters().add(Counter.CACHE_PULLS_HEDGED, hedgeNanos == 0 ? 0 : 1);
+hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
+sendPull(nodeId, peer, nowNanos);
         return true;
       }
     }
@@ -215,38 +243,19 @@ final class CachePuller {
   }
 
   private void sendPull(long nodeId, PeerState peer, long nowNanos) {
-    latestPeer = peer;
-    if (hedgeNanos != 0) {
-
-      context.counters().increment(Counter.CACHE_PULLS_HEDGED);
-    }
     context.counters().increment(Counter.CACHE_PULLS);
-    long pullNumber = ++lastPullNumber;
+boolean isOverlapping = openPullCountsByNodeId.mergeInt(nodeId, 1, Integer::sum) > 1;
+var message = new CachePull(cache.getGroupId(), cache.getAppliedIndex(), cache.getAppliedTerm(), topology.getDepth(), /* allowsLeader= */ nodeId == leaderNodeId, context.nodeId(), isOverlapping);
+var pull = new SentPull(message, nodeId, peer, ++lastPullNumber, nowNanos);
+latestPull = pull;
+context.rpc().call(peer.getAddress(), message, PULL_TIMEOUT_NANOS, reply -> handleReply(pull, reply));
+}
 
-    openPullCount++;
-    availableNanosByNodeId.put(nodeId, Long.MAX_VALUE);
-    hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
-    var pull =
-        new CachePull(
-            cache.getGroupId(),
-            cache.getAppliedIndex(),
-            cache.getAppliedTerm(),
-            topology.getDepth(),
-            /* allowsLeader= */ nodeId == leaderNodeId);
-    context
-        .rpc()
-        .call(
-            peer.getAddress(),
-            pull,
-            PULL_TIMEOUT_NANOS,
-            reply -> handleReply(new SentPull(pull, nodeId, pullNumber, nowNanos), reply));
-  }
-
-  private void handleReply(SentPull pull, Message reply) {
+private void handleReply(SentPull pull, Message reply) {
     long nodeId = pull.nodeId();
     long nowNanos = context.nanoTime();
-    openPullCount--;
-    availableNanosByNodeId.remove(nodeId);
+    openPullCountsByNodeId.mergeInt(nodeId, -1, Integer::sum);
+openPullCountsByNodeId.remove(nodeId, 0);
     if (pull.number() == lastPullNumber) {
       hedgeNanos = 0;
     }
@@ -263,17 +272,22 @@ final class CachePuller {
     } else if (pulled.status() == PullStatus.DIVERGED
         || context.map().getHistory().getId() != historyId) {
       cache.close();
-    } else if (pulled.status() != PullStatus.TRUNCATED) {
-      applyReply(pull, pulled, nowNanos);
-    } else if (pull.message().appliedIndex() == cache.getAppliedIndex()) {
-      truncatedNodeIds.add(nodeId);
-    }
+    } else if (pulled.status() == PullStatus.TRUNCATED) {
+ if (pull.message().appliedIndex() == cache.getAppliedIndex()) { truncatedNodeIds.add(nodeId); }
+} else if (pulled.previousIndex() <= cache.getAppliedIndex()) {
+ applyReply(pull, pulled, nowNanos);
+} else {
+ // The reply to an earlier pull is lost. The next pull that overlaps none gets its entries.
+ hedgeNanos = 0;
+}
   }
 
   private void applyReply(SentPull pull, CachePullReply reply, long nowNanos) {
     hedgePolicy.recordAnswer(nowNanos - pull.sendNanos());
-    lastProgressNanos = nowNanos;
-    hedgeNanos = 0;
+    pullNanos.addSample((double) (nowNanos - pull.sendNanos()), 1);
+lastProgressNanos = nowNanos;
+boolean hasLaterPull = requireNonNull(latestPull).nodeId() == pull.nodeId() && openPullCountsByNodeId.containsKey(pull.nodeId());
+hedgeNanos = hasLaterPull ? nowNanos + hedgePolicy.getDelayNanos() : 0;
 
     setLeader(reply.leaderNodeId());
     if (!reply.entries().isEmpty()) {

@@ -87,22 +87,24 @@ final class PullServer {
             ? relay.getPuller().getLeaderNodeId()
             : ((Replica) copy).getLeaderNodeId();
     if (pull.appliedIndex() < buffer.getBaseIndex()) {
-      return new CachePullReply(PullStatus.TRUNCATED, List.of(), leaderNodeId);
+      return new CachePullReply(PullStatus.TRUNCATED, 0, List.of(), leaderNodeId);
     }
     // The cache's last entry was committed before the pull, so a confirmed copy has applied it.
     if (pull.appliedIndex() > buffer.getLastIndex()
         || buffer.findTerm(pull.appliedIndex()) != pull.appliedTerm()) {
-      return new CachePullReply(PullStatus.DIVERGED, List.of(), leaderNodeId);
+      return new CachePullReply(PullStatus.DIVERGED, 0, List.of(), leaderNodeId);
     }
 
-    List<Entry> entries = buffer.getEntries(pull.appliedIndex(), context.tuning().maxPullBytes());
+    long previousIndex = Math.max(pull.appliedIndex(), pull.isOverlapping() ? buffer.getSentIndex(pull.nodeId()) : 0);
+List<Entry> entries = buffer.getEntries(previousIndex, context.tuning().maxPullBytes());
+buffer.setSentIndex(pull.nodeId(), previousIndex + entries.size());
 
     for (Entry entry : entries) {
       context.counters().add(Counter.CACHE_SENT_BYTES, entry.command().length);
     }
-    boolean isCurrent = pull.appliedIndex() + entries.size() == buffer.getLastIndex();
+    boolean isCurrent = previousIndex + entries.size() == buffer.getLastIndex();
     return new CachePullReply(
-        isCurrent ? PullStatus.CURRENT : PullStatus.BEHIND, entries, leaderNodeId);
+        isCurrent ? PullStatus.CURRENT : PullStatus.BEHIND, previousIndex, entries, leaderNodeId);
   }
 
   private final class PendingPull implements PendingRead {

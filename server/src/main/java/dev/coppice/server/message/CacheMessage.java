@@ -45,19 +45,21 @@ record CacheNotice(Fact.CacheSet cacheSet, Fact.@Nullable Placement placement) i
    *     nodes with different versions of the set form no cycle.
    * @param allowsLeader false unless the sender knows that the receiver leads, and has no other
    *     source
+ * @param nodeId the sender
+ * @param isOverlapping the sender has another open pull at the receiver, whose entries the reply omits
    */
   @Added
-  record CachePull(long label, long appliedIndex, long appliedTerm, int depth, boolean allowsLeader)
+  record CachePull(long label, long appliedIndex, long appliedTerm, int depth, boolean allowsLeader, long nodeId, boolean isOverlapping)
       implements CacheMessage {}
 
   /**
    * The answer to a {@link CachePull}.
    *
-   * @param entries consecutive, from the one after the pull's {@code appliedIndex}
+   * @param entries consecutive, from the one after {@code previousIndex}
    * @param leaderNodeId the cell's leader as far as the sender knows, or 0
    */
   @Added
-  record CachePullReply(PullStatus status, List<Entry> entries, long leaderNodeId)
+  record CachePullReply(PullStatus status, long previousIndex, List<Entry> entries, long leaderNodeId)
       implements CacheMessage {}
 
   /** What a {@link CachePullReply} says about the cache. */

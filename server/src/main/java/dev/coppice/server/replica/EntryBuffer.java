@@ -1,5 +1,7 @@
 package dev.coppice.server.replica;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.runtime.CacheBudget;
@@ -18,6 +20,7 @@ public final class EntryBuffer {
 
   private final CacheBudget budget;
   private final Deque<Entry> entries = new ArrayDeque<>();
+private final Long2LongMap sentIndexesByNodeId = new Long2LongOpenHashMap();
 
   // The position that precedes the first entry.
   private long baseIndex;
@@ -67,7 +70,12 @@ public final class EntryBuffer {
     return List.copyOf(ordered.subList(0, count));
   }
 
-  void addEntry(Entry entry) {
+  /** Returns the last index of the latest reply to the cache on {@code nodeId}, or 0. */
+public long getSentIndex(long nodeId) { return sentIndexesByNodeId.get(nodeId); }
+
+public void setSentIndex(long nodeId, long index) { sentIndexesByNodeId.put(nodeId, index); }
+
+void addEntry(Entry entry) {
     long index = entry.index();
     if (index != getLastIndex() + 1) {
       // A halted replica skips its configuration entries.
