@@ -19,10 +19,7 @@ class HotspotScaleOutTest {
     List<Second> seconds = Stream.generate(simulation::runSecond).limit(15).toList();
 
     assertThat(seconds.getLast().cacheCount()).isGreaterThanOrEqualTo(24);
-    // See journal/read-confirmation.md.
-    KnownIssue.expectFailure(
-        () ->
-            assertThat(seconds.subList(12, 15)).allMatch(second -> second.failedQueryCount() == 0));
+    assertThat(seconds.subList(12, 15)).allMatch(second -> second.failedQueryCount() == 0);
   }
 
   /** Everything takes ten times as long as on the machines whose costs are modelled. */
