@@ -1,12 +1,12 @@
 package dev.coppice.simulation;
 
-import dev.coppice.simulation.SimulatedNetwork.Rule;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.simulation.Operator.Order;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 
 /** Scripts that read from caches while those, or their sources, fail or lag. */
@@ -29,10 +29,15 @@ final class CacheScripts {
     simulation.operator.start(
         List.of(Order.SPLIT, Order.MERGE, Order.MOVE, Order.TRANSFER_LEADER), ORDER_INTERVAL);
     if (events.getRandom().nextBoolean()) {
- // Slow pulls overlap, so a lost reply leaves a gap before the next one.
- simulation.faults.addRule((_, _, type) -> !type.equals("CachePullReply") ? 0 : events.getRandom().nextInt(8) == 0 ? Rule.DROP : MILLISECONDS.toNanos(12), SECONDS.toNanos(1));
-}
-for (int round = 0; round < FAULT_COUNT; round++) {
+      // Slow pulls overlap, so a lost reply leaves a gap before the next one.
+      simulation.faults.addRule(
+          (_, _, type) ->
+              !type.equals("CachePullReply")
+                  ? 0
+                  : events.getRandom().nextInt(8) == 0 ? Rule.DROP : MILLISECONDS.toNanos(12),
+          SECONDS.toNanos(1));
+    }
+    for (int round = 0; round < FAULT_COUNT; round++) {
       Placement cell = events.chooseElement(simulation.cluster.getCellPlacements());
       SimulatedMachine leader = simulation.cluster.findLeader(cell.groupId());
       simulation.faults.injectFault(

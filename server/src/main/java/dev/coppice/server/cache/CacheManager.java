@@ -135,15 +135,16 @@ public final class CacheManager {
   }
 
   private void handleNotice(CacheNotice notice) {
- Placement placement = notice.placement();
- learnFacts(placement == null ? List.of(notice.cacheSet()) : List.of(placement, notice.cacheSet()));
- int index = LongArrayList.wrap(notice.cacheSet().nodeIds()).indexOf(context.nodeId());
- if (index >= 0) {
-   notice.streamRecipients(index).forEach(nodeId -> context.sendToNode(nodeId, notice));
- }
-}
+    Placement placement = notice.placement();
+    learnFacts(
+        placement == null ? List.of(notice.cacheSet()) : List.of(placement, notice.cacheSet()));
+    int index = LongArrayList.wrap(notice.cacheSet().nodeIds()).indexOf(context.nodeId());
+    if (index >= 0) {
+      notice.streamRecipients(index).forEach(nodeId -> context.sendToNode(nodeId, notice));
+    }
+  }
 
-private void learnFacts(List<Fact> facts) {
+  private void learnFacts(List<Fact> facts) {
     if (facts.stream().anyMatch(map::isNewer)) {
       map.learnFacts(facts);
     }

@@ -1,8 +1,5 @@
 package dev.coppice.server.cache;
 
-import dev.coppice.protocol.runtime.MovingAverage;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -10,12 +7,15 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.HedgePolicy;
 import dev.coppice.protocol.rpc.PeerState;
+import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.server.message.CacheMessage.CachePull;
 import dev.coppice.server.message.CacheMessage.CachePullReply;
 import dev.coppice.server.message.CacheMessage.PullStatus;
 import dev.coppice.server.replica.DeadlineTimer;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -49,14 +49,15 @@ final class CachePuller {
   private static final long FALLBACK_DELAY_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Pulls overlap only on a network so slow that they would be at least this far apart. */
-private static final long MIN_OVERLAP_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+  private static final long MIN_OVERLAP_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
-private static final double DURATION_WINDOW_PULL_COUNT = 32;
+  private static final double DURATION_WINDOW_PULL_COUNT = 32;
 
-/** A read, and the number of the first pull that can confirm it. */
+  /** A read, and the number of the first pull that can confirm it. */
   private record Waiter(long minPullNumber, Consumer<Boolean> onDone) {}
 
-  private record SentPull(CachePull message, long nodeId, PeerState peer, long number, long sendNanos) {}
+  private record SentPull(
+      CachePull message, long nodeId, PeerState peer, long number, long sendNanos) {}
 
   private final CacheManager manager;
   private final NodeContext context;
@@ -68,10 +69,10 @@ private static final double DURATION_WINDOW_PULL_COUNT = 32;
 
   private final MovingAverage pullNanos = new MovingAverage(0, DURATION_WINDOW_PULL_COUNT);
 
-/** Has only the sources with an open pull. */
-private final Long2IntMap openPullCountsByNodeId = new Long2IntOpenHashMap();
+  /** Has only the sources with an open pull. */
+  private final Long2IntMap openPullCountsByNodeId = new Long2IntOpenHashMap();
 
-/** When each source that has refused a pull may get another. */
+  /** When each source that has refused a pull may get another. */
   private final Long2LongMap availableNanosByNodeId = new Long2LongOpenHashMap();
 
   /** The sources that lack the next entry. */
@@ -82,7 +83,6 @@ private final Long2IntMap openPullCountsByNodeId = new Long2IntOpenHashMap();
   private LongList fallbackNodeIds;
   private long leaderNodeId;
   private long lastPullNumber;
-  
 
   /** When the next reply of the latest pull's source is overdue; 0 if none is awaited. */
   private long hedgeNanos;
@@ -169,11 +169,12 @@ private final Long2IntMap openPullCountsByNodeId = new Long2IntOpenHashMap();
       failReads();
     }
     long dueNanos = getDueNanos();
-if (nowNanos < dueNanos) {
- if (nowNanos >= getOverlapNanos()) {
-   sendPull(requireNonNull(latestPull).nodeId(), latestPull.peer(), nowNanos);
- }
- timer.setDeadline(Math.min(Math.min(dueNanos, getOverlapNanos()), nowNanos + IDLE_INTERVAL_NANOS));
+    if (nowNanos < dueNanos) {
+      if (nowNanos >= getOverlapNanos()) {
+        sendPull(requireNonNull(latestPull).nodeId(), latestPull.peer(), nowNanos);
+      }
+      timer.setDeadline(
+          Math.min(Math.min(dueNanos, getOverlapNanos()), nowNanos + IDLE_INTERVAL_NANOS));
     } else if (trySendPull(nowNanos)) {
       timer.setDeadline(Math.min(hedgeNanos, nowNanos + IDLE_INTERVAL_NANOS));
     } else if (needsFallback(nowNanos) && !truncatedNodeIds.isEmpty()) {
@@ -196,17 +197,21 @@ if (nowNanos < dueNanos) {
   }
 
   /** Returns when the waiting reads get a pull beside the open ones, or {@code Long.MAX_VALUE}. */
-private long getOverlapNanos() {
- int maxCount = topology.getMaxOpenPullCount();
- if (latestPull == null || hedgeNanos == 0 || !isCaughtUp || waiters.isEmpty()
-    || waiters.getLast().minPullNumber() <= lastPullNumber
-    || openPullCountsByNodeId.get(latestPull.nodeId()) >= maxCount) {
-   return Long.MAX_VALUE;
- }
- return latestPull.sendNanos() + Math.max(MIN_OVERLAP_INTERVAL_NANOS, (long) pullNanos.getMean() / maxCount);
-}
+  private long getOverlapNanos() {
+    int maxCount = topology.getMaxOpenPullCount();
+    if (latestPull == null
+        || hedgeNanos == 0
+        || !isCaughtUp
+        || waiters.isEmpty()
+        || waiters.getLast().minPullNumber() <= lastPullNumber
+        || openPullCountsByNodeId.get(latestPull.nodeId()) >= maxCount) {
+      return Long.MAX_VALUE;
+    }
+    return latestPull.sendNanos()
+        + Math.max(MIN_OVERLAP_INTERVAL_NANOS, (long) pullNanos.getMean() / maxCount);
+  }
 
-/** A source that is merely slow gets few hedges, because they send the entries twice. */
+  /** A source that is merely slow gets few hedges, because they send the entries twice. */
   private boolean mayPull(long nowNanos) {
     return hedgeNanos == 0
         || (isCaughtUp && hedgePolicy.tryAcquireToken())
@@ -229,13 +234,15 @@ private long getOverlapNanos() {
     for (int index = 0; index < sourceNodeIds.size(); index++) {
       long nodeId = sourceNodeIds.getLong(index);
       PeerState peer =
-          openPullCountsByNodeId.containsKey(nodeId) || availableNanosByNodeId.get(nodeId) > nowNanos || truncatedNodeIds.contains(nodeId)
+          openPullCountsByNodeId.containsKey(nodeId)
+                  || availableNanosByNodeId.get(nodeId) > nowNanos
+                  || truncatedNodeIds.contains(nodeId)
               ? null
               : context.caller().getSelector().findResponsivePeer(nodeId, nowNanos);
       if (peer != null && mayPull(nowNanos)) {
-context.counters().add(Counter.CACHE_PULLS_HEDGED, hedgeNanos == 0 ? 0 : 1);
-hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
-sendPull(nodeId, peer, nowNanos);
+        context.counters().add(Counter.CACHE_PULLS_HEDGED, hedgeNanos == 0 ? 0 : 1);
+        hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
+        sendPull(nodeId, peer, nowNanos);
         return true;
       }
     }
@@ -244,18 +251,28 @@ sendPull(nodeId, peer, nowNanos);
 
   private void sendPull(long nodeId, PeerState peer, long nowNanos) {
     context.counters().increment(Counter.CACHE_PULLS);
-boolean isOverlapping = openPullCountsByNodeId.mergeInt(nodeId, 1, Integer::sum) > 1;
-var message = new CachePull(cache.getGroupId(), cache.getAppliedIndex(), cache.getAppliedTerm(), topology.getDepth(), /* allowsLeader= */ nodeId == leaderNodeId, context.nodeId(), isOverlapping);
-var pull = new SentPull(message, nodeId, peer, ++lastPullNumber, nowNanos);
-latestPull = pull;
-context.rpc().call(peer.getAddress(), message, PULL_TIMEOUT_NANOS, reply -> handleReply(pull, reply));
-}
+    boolean isOverlapping = openPullCountsByNodeId.mergeInt(nodeId, 1, Integer::sum) > 1;
+    var message =
+        new CachePull(
+            cache.getGroupId(),
+            cache.getAppliedIndex(),
+            cache.getAppliedTerm(),
+            topology.getDepth(),
+            /* allowsLeader= */ nodeId == leaderNodeId,
+            context.nodeId(),
+            isOverlapping);
+    var pull = new SentPull(message, nodeId, peer, ++lastPullNumber, nowNanos);
+    latestPull = pull;
+    context
+        .rpc()
+        .call(peer.getAddress(), message, PULL_TIMEOUT_NANOS, reply -> handleReply(pull, reply));
+  }
 
-private void handleReply(SentPull pull, Message reply) {
+  private void handleReply(SentPull pull, Message reply) {
     long nodeId = pull.nodeId();
     long nowNanos = context.nanoTime();
     openPullCountsByNodeId.mergeInt(nodeId, -1, Integer::sum);
-openPullCountsByNodeId.remove(nodeId, 0);
+    openPullCountsByNodeId.remove(nodeId, 0);
     if (pull.number() == lastPullNumber) {
       hedgeNanos = 0;
     }
@@ -273,21 +290,25 @@ openPullCountsByNodeId.remove(nodeId, 0);
         || context.map().getHistory().getId() != historyId) {
       cache.close();
     } else if (pulled.status() == PullStatus.TRUNCATED) {
- if (pull.message().appliedIndex() == cache.getAppliedIndex()) { truncatedNodeIds.add(nodeId); }
-} else if (pulled.previousIndex() <= cache.getAppliedIndex()) {
- applyReply(pull, pulled, nowNanos);
-} else {
- // The reply to an earlier pull is lost. The next pull that overlaps none gets its entries.
- hedgeNanos = 0;
-}
+      if (pull.message().appliedIndex() == cache.getAppliedIndex()) {
+        truncatedNodeIds.add(nodeId);
+      }
+    } else if (pulled.previousIndex() <= cache.getAppliedIndex()) {
+      applyReply(pull, pulled, nowNanos);
+    } else {
+      // The reply to an earlier pull is lost. The next pull that overlaps none gets its entries.
+      hedgeNanos = 0;
+    }
   }
 
   private void applyReply(SentPull pull, CachePullReply reply, long nowNanos) {
     hedgePolicy.recordAnswer(nowNanos - pull.sendNanos());
     pullNanos.addSample((double) (nowNanos - pull.sendNanos()), 1);
-lastProgressNanos = nowNanos;
-boolean hasLaterPull = requireNonNull(latestPull).nodeId() == pull.nodeId() && openPullCountsByNodeId.containsKey(pull.nodeId());
-hedgeNanos = hasLaterPull ? nowNanos + hedgePolicy.getDelayNanos() : 0;
+    lastProgressNanos = nowNanos;
+    boolean hasLaterPull =
+        requireNonNull(latestPull).nodeId() == pull.nodeId()
+            && openPullCountsByNodeId.containsKey(pull.nodeId());
+    hedgeNanos = hasLaterPull ? nowNanos + hedgePolicy.getDelayNanos() : 0;
 
     setLeader(reply.leaderNodeId());
     if (!reply.entries().isEmpty()) {

@@ -54,13 +54,18 @@ record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fa
     return depth;
   }
 
-  /** Returns how many pulls may be open at one source. Each further one shortens the wait for the next pull, which adds up over the levels, but only relays have time for many. */
-int getMaxOpenPullCount() {
- if (getDepth() > 1) { return 3; }
- return index < CacheSet.countRelays(cacheNodeIds.length, fanOut) ? 2 : 1;
-}
+  /**
+   * Returns how many pulls may be open at one source. Each further one shortens the wait for the
+   * next pull, which adds up over the levels, but only relays have time for many.
+   */
+  int getMaxOpenPullCount() {
+    if (getDepth() > 1) {
+      return 3;
+    }
+    return index < CacheSet.countRelays(cacheNodeIds.length, fanOut) ? 2 : 1;
+  }
 
-private int getLevelStart(int depth) {
+  private int getLevelStart(int depth) {
     return depth == 1 ? 0 : fanOut * (FOLLOWER_COUNT + getLevelStart(depth - 1));
   }
 

@@ -95,9 +95,11 @@ final class PullServer {
       return new CachePullReply(PullStatus.DIVERGED, 0, List.of(), leaderNodeId);
     }
 
-    long previousIndex = Math.max(pull.appliedIndex(), pull.isOverlapping() ? buffer.getSentIndex(pull.nodeId()) : 0);
-List<Entry> entries = buffer.getEntries(previousIndex, context.tuning().maxPullBytes());
-buffer.setSentIndex(pull.nodeId(), previousIndex + entries.size());
+    long previousIndex =
+        Math.max(
+            pull.appliedIndex(), pull.isOverlapping() ? buffer.getSentIndex(pull.nodeId()) : 0);
+    List<Entry> entries = buffer.getEntries(previousIndex, context.tuning().maxPullBytes());
+    buffer.setSentIndex(pull.nodeId(), previousIndex + entries.size());
 
     for (Entry entry : entries) {
       context.counters().add(Counter.CACHE_SENT_BYTES, entry.command().length);

@@ -1,29 +1,34 @@
 package dev.coppice.server.message;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.raft.Entry;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The copies and pulls of caches. They need {@code FeatureLevel.CLOCK_FREE}. */
 public sealed interface CacheMessage extends NodeMessage {
   /**
- * Tells the voters and caches of a cell its new cache set, before their next reports would. The caches pass it on, because the handshakes with all of them would stall the directory's leader. It has no reply.
- *
- * @param placement null for the new cell of a split, which the directory does not know yet
- */
-@Added
-record CacheNotice(Fact.CacheSet cacheSet, Fact.@Nullable Placement placement) implements CacheMessage {
- private static final int FAN_OUT = 4;
+   * Tells the voters and caches of a cell its new cache set, before their next reports would. The
+   * caches pass it on, because the handshakes with all of them would stall the directory's leader.
+   * It has no reply.
+   *
+   * @param placement null for the new cell of a split, which the directory does not know yet
+   */
+  @Added
+  record CacheNotice(Fact.CacheSet cacheSet, Fact.@Nullable Placement placement)
+      implements CacheMessage {
+    private static final int FAN_OUT = 4;
 
- /** Returns the caches that the one at {@code index} in the set notifies; -1 is the directory. */
- public LongStream streamRecipients(int index) {
-   return Arrays.stream(cacheSet.nodeIds()).skip(FAN_OUT * (index + 1L)).limit(FAN_OUT);
- }
-}
+    /**
+     * Returns the caches that the one at {@code index} in the set notifies; -1 is the directory.
+     */
+    public LongStream streamRecipients(int index) {
+      return Arrays.stream(cacheSet.nodeIds()).skip(FAN_OUT * (index + 1L)).limit(FAN_OUT);
+    }
+  }
 
   /**
    * Asks a voter, or an earlier cache of the set, for a {@code SnapshotOffer}.
@@ -45,11 +50,19 @@ record CacheNotice(Fact.CacheSet cacheSet, Fact.@Nullable Placement placement) i
    *     nodes with different versions of the set form no cycle.
    * @param allowsLeader false unless the sender knows that the receiver leads, and has no other
    *     source
- * @param nodeId the sender
- * @param isOverlapping the sender has another open pull at the receiver, whose entries the reply omits
+   * @param nodeId the sender
+   * @param isOverlapping the sender has another open pull at the receiver, whose entries the reply
+   *     omits
    */
   @Added
-  record CachePull(long label, long appliedIndex, long appliedTerm, int depth, boolean allowsLeader, long nodeId, boolean isOverlapping)
+  record CachePull(
+      long label,
+      long appliedIndex,
+      long appliedTerm,
+      int depth,
+      boolean allowsLeader,
+      long nodeId,
+      boolean isOverlapping)
       implements CacheMessage {}
 
   /**
@@ -59,7 +72,8 @@ record CacheNotice(Fact.CacheSet cacheSet, Fact.@Nullable Placement placement) i
    * @param leaderNodeId the cell's leader as far as the sender knows, or 0
    */
   @Added
-  record CachePullReply(PullStatus status, long previousIndex, List<Entry> entries, long leaderNodeId)
+  record CachePullReply(
+      PullStatus status, long previousIndex, List<Entry> entries, long leaderNodeId)
       implements CacheMessage {}
 
   /** What a {@link CachePullReply} says about the cache. */

@@ -1,10 +1,10 @@
 package dev.coppice.server.replica;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.runtime.CacheBudget;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,7 +20,7 @@ public final class EntryBuffer {
 
   private final CacheBudget budget;
   private final Deque<Entry> entries = new ArrayDeque<>();
-private final Long2LongMap sentIndexesByNodeId = new Long2LongOpenHashMap();
+  private final Long2LongMap sentIndexesByNodeId = new Long2LongOpenHashMap();
 
   // The position that precedes the first entry.
   private long baseIndex;
@@ -71,11 +71,15 @@ private final Long2LongMap sentIndexesByNodeId = new Long2LongOpenHashMap();
   }
 
   /** Returns the last index of the latest reply to the cache on {@code nodeId}, or 0. */
-public long getSentIndex(long nodeId) { return sentIndexesByNodeId.get(nodeId); }
+  public long getSentIndex(long nodeId) {
+    return sentIndexesByNodeId.get(nodeId);
+  }
 
-public void setSentIndex(long nodeId, long index) { sentIndexesByNodeId.put(nodeId, index); }
+  public void setSentIndex(long nodeId, long index) {
+    sentIndexesByNodeId.put(nodeId, index);
+  }
 
-void addEntry(Entry entry) {
+  void addEntry(Entry entry) {
     long index = entry.index();
     if (index != getLastIndex() + 1) {
       // A halted replica skips its configuration entries.
