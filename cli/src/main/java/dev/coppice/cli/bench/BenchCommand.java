@@ -5,6 +5,7 @@ import dev.coppice.bench.load.BenchOptions;
 import dev.coppice.bench.load.BenchOptions.Generator;
 import dev.coppice.bench.load.Benchmark;
 import dev.coppice.bench.load.ForeignPointCheck;
+import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.bench.report.RecordFile;
 import dev.coppice.bench.report.ReportBuilder;
 import dev.coppice.bench.report.RunRecord;
@@ -141,6 +142,14 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean isUndoEnabled;
 
   @Option(
+      names = "--filter-percent",
+      paramLabel = "PERCENT",
+      description =
+          "Give the points payloads of 200 bytes, and each query a filter that this share of them"
+              + " matches; with 100, no filter.")
+  private @Nullable Double filterPercent;
+
+  @Option(
       names = "--generator-index",
       paramLabel = "I",
       description = "This generator's index in a distributed run, from 0.")
@@ -211,7 +220,8 @@ public final class BenchCommand implements Callable<Integer> {
         settleSeconds,
         warmUpSeconds,
         startAtMillis,
-        isUndoEnabled);
+        isUndoEnabled,
+        filterPercent == null ? null : new IdFilter(filterPercent));
   }
 
   private WorkloadSource getWorkloadSource() {
@@ -264,7 +274,7 @@ public final class BenchCommand implements Callable<Integer> {
       if (isPartitionOnly || (generator.count() == 1 && !isOnlineLoad)) {
         loader.partitionCluster();
       }
-      return isPartitionOnly ? null : loader.loadSlice(generator);
+      return isPartitionOnly ? null : loader.loadSlice(generator, filterPercent != null);
     }
   }
 
