@@ -12,6 +12,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [The cover tree](cover-tree.md)
 - [Routing geometry](routing-geometry.md)
 - [Routing among 60,000 clusters](routing-index.md)
+- [Cells and routing time among many small clusters](small-clusters.md)
 - [Dropping the balls of deleted clusters](dropping-balls.md)
 - [Rebuilding subtrees that span several cells](subtree-rebuild.md)
 - [Handoff](handoff.md)
@@ -43,6 +44,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Departure horizon](departure-horizon.md) **Removed:** timed departure windows.
 - [Batching in the query path](query-batching.md)
 - [What a cheap query costs](query-cost.md)
+- [Pruning the further cells of a query](pruned-cells.md)
+- [Searches with a large k](large-k.md)
 - [Query loops](query-loops.md)
 - [Reporting that `k` has cut off a search](has-more.md)
 
