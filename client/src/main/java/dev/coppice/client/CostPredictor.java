@@ -15,6 +15,12 @@ final class CostPredictor {
   /** Each change of a prediction divides the waiting queries in two. */
   private static final double HYSTERESIS = 0.65;
 
+  /**
+   * In a congestion a prediction rises when this share of the answers is more expensive. Those take
+   * most of the CPU time, and a flood of such queries would use up the credits of the cheap ones.
+   */
+  private static final double MIN_CONGESTED_EXCESS = 0.4;
+
   private static final class Prediction {
     final MovingAverage classes = new MovingAverage(0, SMOOTHING_ANSWER_COUNT);
     long answerCount;
@@ -47,8 +53,11 @@ final class CostPredictor {
     double weight = Math.max(1, SMOOTHING_ANSWER_COUNT / ++prediction.answerCount);
     prediction.classes.addSample(
         isCongested ? Math.max(costClass, prediction.costClass) : costClass, weight);
-    if (Math.abs(prediction.classes.getMean() - prediction.costClass) > HYSTERESIS) {
+    double excess = prediction.classes.getMean() - prediction.costClass;
+    if (Math.abs(excess) > HYSTERESIS) {
       prediction.costClass = (int) Math.round(prediction.classes.getMean());
+    } else if (isCongested && excess > MIN_CONGESTED_EXCESS) {
+      prediction.costClass++;
     }
   }
 }

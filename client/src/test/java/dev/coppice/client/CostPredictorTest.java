@@ -29,6 +29,14 @@ class CostPredictorTest {
   }
 
   @Test
+  void raisesItsPredictionForAnEvenMixtureInACongestion() {
+    for (int index = 0; index < 10; index++) {
+      predictor.recordClass(cheapKey, index % 2, /* isCongested= */ true);
+    }
+    assertThat(predictor.predictClass(cheapKey)).isEqualTo(1);
+  }
+
+  @Test
   void lowersAPredictionOnlyForAnswersWithoutCongestion() {
     recordAnswers(cheapKey, /* costClass= */ 1, /* count= */ 5, /* isCongested= */ false);
     recordAnswers(cheapKey, 0, 200, true);
