@@ -89,6 +89,10 @@ final class Allocator {
     // Without co-visits, the striped voter of a split's donor looks like the other two.
     coVisitAffinities =
         group.coVisits.getShares().isEmpty() ? new double[affinities.length] : affinities.clone();
+    if (isSplit && !group.caches.isEmpty()) {
+      // Most queries need both halves, and the voters of many caches must stay free of queries.
+      addAffinity(group.hasIdleVoters() ? group.target.voters() : group.caches, 1);
+    }
     // Learners need no copy.
     addAffinity(group.members.learners(), 1);
   }

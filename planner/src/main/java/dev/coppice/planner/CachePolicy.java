@@ -121,8 +121,7 @@ final class CachePolicy {
    * few copies at a time, because they would add to it.
    */
   private boolean isOverloadSustained(GroupModel cell) {
-    return budget.isNearlyUnused()
-        && model.meanUtilization < 1
+    return budget.hasFewCacheCopies()
         && cell.streamCopies()
             .anyMatch(copy -> copy.node.isOverloadSustained && isOverloaded(copy.node));
   }

@@ -16,6 +16,7 @@ final class CopyBudget {
   private final ClusterModel model;
   private final Map<Integer, Set<GroupModel>> inboundGroupsByMachineIndex = new HashMap<>();
   private double totalCopyCount;
+ private double cacheCopyCount;
   private long nextOptimizationNanos;
 
   CopyBudget(ClusterModel model) {
@@ -24,6 +25,7 @@ final class CopyBudget {
 
   void clear() {
     totalCopyCount = 0;
+ cacheCopyCount = 0;
     inboundGroupsByMachineIndex.clear();
     model.nodes.forEach(node -> node.inboundCopyCounts.clear());
   }
@@ -36,6 +38,7 @@ final class CopyBudget {
             ClusterModel.MIN_CELL_WEIGHT,
             1);
     totalCopyCount += cost;
+ cacheCopyCount += priority == Priority.SCALE_OUT ? cost : 0;
     inboundGroupsByMachineIndex
         .computeIfAbsent(destination.machineIndex, _ -> new HashSet<>())
         .add(group);
@@ -72,9 +75,9 @@ final class CopyBudget {
             + model.options.settleTimeNanos() / Math.max(1, model.eligibleNodes.size());
   }
 
-  /** Returns whether the copies in flight are too few to raise the load of many nodes. */
-  boolean isNearlyUnused() {
-    return totalCopyCount * NODES_PER_OPTIONAL_COPY * NODES_PER_OPTIONAL_COPY
+  /** Returns whether the copies of caches are too few to raise the load of many nodes. */
+ boolean hasFewCacheCopies() {
+ return cacheCopyCount * NODES_PER_OPTIONAL_COPY * NODES_PER_OPTIONAL_COPY
         < model.eligibleNodes.size();
   }
 }

@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -181,6 +182,10 @@ final class GroupModel {
 
   boolean hasCopyOn(NodeModel node) {
     return hasMemberOn(node) || node.cachedCells.contains(this);
+  }
+
+  boolean hasIdleVoters() {
+    return caches.size() >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
   }
 
   boolean hasUnreadyCache() {

@@ -197,9 +197,9 @@ final class SplitPolicy {
     if (donor.caches.isEmpty() || (isLight && donor.hasLostDemand())) {
       return;
     }
-    boolean hasIdleVoters = donor.caches.size() >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
+    
     Stream.concat(
-            donor.caches.stream(), hasIdleVoters ? Stream.of() : donor.members.voters().stream())
+            donor.caches.stream(), donor.hasIdleVoters() ? Stream.of() : donor.members.voters().stream())
         .map(copy -> copy.node)
         .filter(node -> node.isEligible() && !newCell.hasCopyOn(node))
         .forEach(node -> caches.addCache(newCell, node));

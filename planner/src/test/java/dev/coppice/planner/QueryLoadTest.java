@@ -398,6 +398,17 @@ final class QueryLoadTest {
   }
 
   @Test
+  void usesEveryNodeForAHotspotThatExceedsTheCluster() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(23, 8, 9);
+    cluster.demandCores = 10;
+    cluster.runFor(10);
+    cluster.setHotspot(4, 1, 0.8);
+    cluster.runFor(8);
+
+    assertThat(cluster.getCells().get(4).caches).hasSize(5);
+  }
+
+  @Test
   void newPlannerKeepsTheCaches() {
     SimulatedCluster cluster = createServing(20, 80);
     cluster.setHotspot(10, 1, 0.4);
