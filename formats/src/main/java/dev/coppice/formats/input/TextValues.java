@@ -1,5 +1,6 @@
 package dev.coppice.formats.input;
 
+import tools.jackson.core.io.NumberInput;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -40,7 +41,7 @@ public final class TextValues {
   public static float parseComponent(String text) {
     float value;
     try {
-      value = Float.parseFloat(text);
+      value = NumberInput.parseFloat(text, /* useFastParser= */ true);
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException(quote(text) + " is not a number", e);
     }

@@ -1,5 +1,6 @@
 package dev.coppice.gateway.message;
 
+import tools.jackson.core.io.NumberInput;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.payload.Filter;
@@ -163,7 +164,7 @@ public final class PointJson {
    */
   private static String formatComponent(float component) {
     String shortest = Float.toString(component);
-    return (float) Double.parseDouble(shortest) == component
+    return (float) NumberInput.parseDouble(shortest, /* useFastParser= */ true) == component
         ? shortest
         : Double.toString(component);
   }

@@ -114,6 +114,7 @@ final class AdmissionRound {
     boolean isPartialAdmissionDue = write.pollPartialAdmission();
     WriteRequest message = write.message;
     if ((isWaiting && !isPartialAdmissionDue)
+        || write.awaitsFeatureLevel()
         || !requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
     }

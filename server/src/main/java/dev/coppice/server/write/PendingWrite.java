@@ -1,5 +1,6 @@
 package dev.coppice.server.write;
 
+import dev.coppice.protocol.rpc.ClusterMap;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -325,6 +326,14 @@ public final class PendingWrite implements IdReservations.Attempt {
       recordConflict(String.valueOf(Limits.createPayloadError(old.id(), e).getMessage()));
       return false;
     }
+  }
+
+  /** Returns whether the write needs a feature level that the directory is about to enable. */
+  boolean awaitsFeatureLevel() {
+    ClusterMap map = context.map();
+    return message.isExtended()
+        && map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
+        && map.findUpgradeBlockers().isEmpty();
   }
 
   /** Refuses the remaining rows, and returns true, if the shard cannot store their payloads. */
