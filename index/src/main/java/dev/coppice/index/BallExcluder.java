@@ -11,8 +11,11 @@ import java.util.List;
 
 /** Tries to prove that a ball holds no row, with only those filters whose data is on the heap. */
 final class BallExcluder {
-  /** The most work of one attempt, in rows of byte codes. It takes 5 to 20 us. */
+  /** The most work of one attempt, in rows of byte codes. At 64 dimensions it takes 10 to 60 us. */
   private static final int MAX_COST = 8192;
+
+  /** Longer vectors get a proportionally lower limit. */
+  private static final int MAX_COST_DIMENSION = 256;
 
   /** The cost of visiting a part, which includes a projection on its axes. */
   private static final int PART_COST = 512;
@@ -32,7 +35,8 @@ final class BallExcluder {
 
   /** Returns true only if no live row of {@code views} is within the closed ball. */
   boolean isBallEmpty(List<RowView> views, float[] query, double squaredRadius) {
-    remainingCost = MAX_COST;
+    remainingCost =
+        (long) MAX_COST * MAX_COST_DIMENSION / Math.max(MAX_COST_DIMENSION, query.length);
     for (int index = 0; index < views.size(); index++) {
       RowView view = views.get(index);
       int partCount = view.source().getPartCount();
