@@ -62,6 +62,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A write that is delayed before a node reads it](delayed-plain-write.md) **Removed:** timing rules for late writes.
 - [A fenced write has no effect](fenced-write-has-no-effect.md)
 - [Watermarks without tombstones](watermarks-without-tombstones.md)
+- [Payloads in the write path, and reads without a query vector](payloads.md)
 - [The cost of a small write](write-ticks.md)
 - [Writes into a hot cell](hot-writes.md)
 - [Write relays, and a simulator that shows why they are needed](write-relays.md)
