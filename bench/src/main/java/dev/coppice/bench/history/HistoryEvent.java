@@ -1,5 +1,8 @@
 package dev.coppice.bench.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.OptionalInt;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.coppice.bench.oracle.Write.Outcome;
@@ -131,7 +134,7 @@ public sealed interface HistoryEvent {
    *
    * @param partial whether the result was flagged as partial
    * @param exactWithinDistance of a partial result, the distance below which no point is missing
-   * @param bucketLimit only the {@linkplain CheckedPayloads buckets} below it match; null for all
+   * @param bucketLimit only the {@linkplain CheckedPayloads buckets} below it match; empty for all
    */
   record Search(
       long startNanos,
@@ -143,7 +146,7 @@ public sealed interface HistoryEvent {
       double[] squaredDistances,
       boolean partial,
       double exactWithinDistance,
-      @Nullable Integer bucketLimit)
+      @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_ABSENT) OptionalInt bucketLimit)
       implements HistoryEvent {
     public static Search create(
         long startNanos,
@@ -161,7 +164,7 @@ public sealed interface HistoryEvent {
           result.neighbors().stream().mapToDouble(Neighbor::squaredDistance).toArray(),
           result instanceof SearchResult.Partial,
           result instanceof SearchResult.Partial partial ? partial.exactWithinDistance() : 0,
-          bucketLimit);
+          bucketLimit == null ? OptionalInt.empty() : OptionalInt.of(bucketLimit));
     }
   }
 

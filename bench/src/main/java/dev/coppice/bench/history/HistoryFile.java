@@ -1,5 +1,8 @@
 package dev.coppice.bench.history;
 
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import dev.coppice.bench.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -21,10 +24,21 @@ public record HistoryFile(Path path) implements History {
 
   private static final ObjectReader EVENT_READER =
       Json.MAPPER
-          .readerFor(HistoryEvent.class)
-          .with(
-              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
-              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+          .rebuild()
+          .annotationIntrospector(new RequiredByDefault())
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .build()
+          .readerFor(HistoryEvent.class);
+
+  /** Requires every property that is not annotated as optional. */
+  private static final class RequiredByDefault extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
+      return !Boolean.FALSE.equals(super.hasRequiredMarker(config, member));
+    }
+  }
 
   /** Throws {@link IllegalArgumentException} if the file is malformed or incomplete. */
   @Override

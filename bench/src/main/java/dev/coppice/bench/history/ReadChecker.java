@@ -114,7 +114,7 @@ final class ReadChecker {
   }
 
   private static int getBucketLimit(Search search) {
-    return search.bucketLimit() == null ? Integer.MAX_VALUE : search.bucketLimit();
+    return search.bucketLimit().orElse(Integer.MAX_VALUE);
   }
 
   /** To a filtered search, an upsert that fails the filter is a delete. */

@@ -1,5 +1,6 @@
 package dev.coppice.bench.history;
 
+import java.util.OptionalInt;
 import static dev.coppice.bench.history.Promise.AVAILABILITY;
 import static dev.coppice.bench.history.Promise.DURABILITY;
 import static dev.coppice.bench.history.Promise.EXACT_QUERIES;
@@ -116,8 +117,7 @@ class HistoryCheckerTest {
                 Arrays.copyOf(new long[] {1}, count),
                 new double[count],
                 false,
-                0,
-                limit);
+                0, OptionalInt.of(limit));
         assertThat(assertViolated(createUpsert(2, 3, 1, vector[0]), search).actual().isEmpty())
             .isEqualTo(count == limit);
       }
@@ -353,8 +353,7 @@ class HistoryCheckerTest {
         ids,
         squaredDistances,
         false,
-        0,
-        null);
+        0, OptionalInt.empty());
   }
 
   private static Search flagPartial(Search search, boolean isAllowed, double exactWithinDistance) {
@@ -367,7 +366,6 @@ class HistoryCheckerTest {
         search.ids(),
         search.squaredDistances(),
         true,
-        exactWithinDistance,
-        null);
+        exactWithinDistance, OptionalInt.empty());
   }
 }

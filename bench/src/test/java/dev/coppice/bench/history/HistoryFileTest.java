@@ -1,5 +1,6 @@
 package dev.coppice.bench.history;
 
+import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -32,7 +33,8 @@ class HistoryFileTest {
                 new double[] {0.1, 1e300},
                 true,
                 Double.POSITIVE_INFINITY,
-                4),
+                OptionalInt.of(4)),
+            new HistoryEvent.Search(1, 2, vectors, 2, false, ids, new double[2], false, 0, OptionalInt.empty()),
             new HistoryEvent.Export(1, 2, ids, vectors),
             new HistoryEvent.FailedRead(1, 2, "error"),
             new HistoryEvent.Fault(1, 2, "kill", List.of("a")),
@@ -57,6 +59,7 @@ class HistoryFileTest {
             "null",
             "{\"type\":\"get\",",
             "{\"type\":\"other\"}",
+            "{\"type\":\"get\",\"start_nanos\":1,\"end_nanos\":2,\"vector\":[]}",
             "{\"type\":\"get\",\"start_nanos\":1,\"end_nanos\":2,\"id\":3}",
             "{\"type\":\"get\",\"start_nanos\":2,\"end_nanos\":1,\"id\":3,\"vector\":[]}")) {
       assertRefused("line 2", HistoryFile.HEADER, line, HistoryFile.TRAILER);
