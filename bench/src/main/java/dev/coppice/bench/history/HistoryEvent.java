@@ -2,7 +2,6 @@ package dev.coppice.bench.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.OptionalInt;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.coppice.bench.oracle.Write.Outcome;
@@ -16,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +146,8 @@ public sealed interface HistoryEvent {
       double[] squaredDistances,
       boolean partial,
       double exactWithinDistance,
-      @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_ABSENT) OptionalInt bucketLimit)
+      @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_ABSENT)
+          OptionalInt bucketLimit)
       implements HistoryEvent {
     public static Search create(
         long startNanos,

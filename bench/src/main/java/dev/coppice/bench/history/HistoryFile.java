@@ -1,8 +1,5 @@
 package dev.coppice.bench.history;
 
-import tools.jackson.databind.cfg.MapperConfig;
-import tools.jackson.databind.introspect.AnnotatedMember;
-import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import dev.coppice.bench.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,6 +10,9 @@ import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
 /**
  * A history in JSON Lines: {@link #HEADER}, one {@link HistoryEvent} per line, and {@link

@@ -1,6 +1,5 @@
 package dev.coppice.bench.history;
 
-import java.util.OptionalInt;
 import static dev.coppice.bench.history.Promise.AVAILABILITY;
 import static dev.coppice.bench.history.Promise.DURABILITY;
 import static dev.coppice.bench.history.Promise.EXACT_QUERIES;
@@ -28,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.assertj.core.api.ListAssert;
@@ -117,7 +117,8 @@ class HistoryCheckerTest {
                 Arrays.copyOf(new long[] {1}, count),
                 new double[count],
                 false,
-                0, OptionalInt.of(limit));
+                0,
+                OptionalInt.of(limit));
         assertThat(assertViolated(createUpsert(2, 3, 1, vector[0]), search).actual().isEmpty())
             .isEqualTo(count == limit);
       }
@@ -353,7 +354,8 @@ class HistoryCheckerTest {
         ids,
         squaredDistances,
         false,
-        0, OptionalInt.empty());
+        0,
+        OptionalInt.empty());
   }
 
   private static Search flagPartial(Search search, boolean isAllowed, double exactWithinDistance) {
@@ -366,6 +368,7 @@ class HistoryCheckerTest {
         search.ids(),
         search.squaredDistances(),
         true,
-        exactWithinDistance, OptionalInt.empty());
+        exactWithinDistance,
+        OptionalInt.empty());
   }
 }

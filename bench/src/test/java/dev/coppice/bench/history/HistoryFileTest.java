@@ -1,6 +1,5 @@
 package dev.coppice.bench.history;
 
-import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,7 +34,8 @@ class HistoryFileTest {
                 true,
                 Double.POSITIVE_INFINITY,
                 OptionalInt.of(4)),
-            new HistoryEvent.Search(1, 2, vectors, 2, false, ids, new double[2], false, 0, OptionalInt.empty()),
+            new HistoryEvent.Search(
+                1, 2, vectors, 2, false, ids, new double[2], false, 0, OptionalInt.empty()),
             new HistoryEvent.Export(1, 2, ids, vectors),
             new HistoryEvent.FailedRead(1, 2, "error"),
             new HistoryEvent.Fault(1, 2, "kill", List.of("a")),

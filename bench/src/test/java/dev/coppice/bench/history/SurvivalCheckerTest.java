@@ -1,6 +1,5 @@
 package dev.coppice.bench.history;
 
-import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.bench.history.HistoryEvent.Export;
@@ -8,6 +7,7 @@ import dev.coppice.bench.history.HistoryEvent.Get;
 import dev.coppice.bench.history.HistoryEvent.Search;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 final class SurvivalCheckerTest {
@@ -18,7 +18,8 @@ final class SurvivalCheckerTest {
   private static final WriteRequest UNKNOWN_WRITE =
       new WriteRequest(3, 4, 0, IDS, new float[] {2}, NO_IDS, IDS, "timeout");
   private static final Search OBSERVING_SEARCH =
-      new Search(5, 6, new float[] {0}, 1, false, IDS, new double[] {4}, false, 0, OptionalInt.empty());
+      new Search(
+          5, 6, new float[] {0}, 1, false, IDS, new double[] {4}, false, 0, OptionalInt.empty());
 
   @Test
   void reportsAnObservedWriteThatALaterGetOrExportLacks() {

@@ -1,6 +1,5 @@
 package dev.coppice.formats.input;
 
-import tools.jackson.core.io.NumberInput;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import tools.jackson.core.io.NumberInput;
 
 /** Parses the ids and vector components of text formats and arguments. */
 public final class TextValues {

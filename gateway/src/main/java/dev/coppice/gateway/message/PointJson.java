@@ -1,6 +1,5 @@
 package dev.coppice.gateway.message;
 
-import tools.jackson.core.io.NumberInput;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.payload.Filter;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.NumberInput;
 
 /** The bodies of gets, counts and scrolls, and their responses. */
 public final class PointJson {
