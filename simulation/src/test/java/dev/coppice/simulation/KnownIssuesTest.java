@@ -112,15 +112,4 @@ final class KnownIssuesTest {
     expectFailure(() -> assertThat(successor.node.isRecovered()).isTrue());
   }
 
-  @Test
-  void suddenHotspotFailsNoQuery() {
-    var simulation =
-        new HotspotSimulation(/* serverCount= */ 32, /* costFactor= */ 10, /* seed= */ 1);
-    simulation.startHotQueries();
-
-    int failedCount =
-        Stream.generate(simulation::runSecond).limit(10).mapToInt(Second::failedQueryCount).sum();
-
-    expectFailure(() -> assertThat(failedCount).isZero());
-  }
 }
