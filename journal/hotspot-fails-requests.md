@@ -1,5 +1,7 @@
 # A sudden large hotspot fails requests to its cells (open)
 
+[Caches](cache-policy.md) and [stripes](stripes.md) have since replaced the read replicas of this page.
+
 **Found by** the runs in [scale.md](scale.md). [The planner's part](planner-orders-too-many-replicas.md) and
 [the failures of other cells](hot-cell-sheds-other-queries.md) are fixed. One run of `HotspotContainment 1000 2000 60 1 50 15 1`, with 1,000 simulated nodes:
 
