@@ -16,7 +16,7 @@ final class CopyBudget {
   private final ClusterModel model;
   private final Map<Integer, Set<GroupModel>> inboundGroupsByMachineIndex = new HashMap<>();
   private double totalCopyCount;
- private double cacheCopyCount;
+  private double cacheCopyCount;
   private long nextOptimizationNanos;
 
   CopyBudget(ClusterModel model) {
@@ -25,7 +25,7 @@ final class CopyBudget {
 
   void clear() {
     totalCopyCount = 0;
- cacheCopyCount = 0;
+    cacheCopyCount = 0;
     inboundGroupsByMachineIndex.clear();
     model.nodes.forEach(node -> node.inboundCopyCounts.clear());
   }
@@ -38,7 +38,7 @@ final class CopyBudget {
             ClusterModel.MIN_CELL_WEIGHT,
             1);
     totalCopyCount += cost;
- cacheCopyCount += priority == Priority.SCALE_OUT ? cost : 0;
+    cacheCopyCount += priority == Priority.SCALE_OUT ? cost : 0;
     inboundGroupsByMachineIndex
         .computeIfAbsent(destination.machineIndex, _ -> new HashSet<>())
         .add(group);
@@ -76,8 +76,8 @@ final class CopyBudget {
   }
 
   /** Returns whether the copies of caches are too few to raise the load of many nodes. */
- boolean hasFewCacheCopies() {
- return cacheCopyCount * NODES_PER_OPTIONAL_COPY * NODES_PER_OPTIONAL_COPY
+  boolean hasFewCacheCopies() {
+    return cacheCopyCount * NODES_PER_OPTIONAL_COPY * NODES_PER_OPTIONAL_COPY
         < model.eligibleNodes.size();
   }
 }

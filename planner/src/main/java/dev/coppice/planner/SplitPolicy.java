@@ -2,7 +2,6 @@ package dev.coppice.planner;
 
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.Operation.SplitCause;
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.ArrayList;
@@ -197,9 +196,10 @@ final class SplitPolicy {
     if (donor.caches.isEmpty() || (isLight && donor.hasLostDemand())) {
       return;
     }
-    
+
     Stream.concat(
-            donor.caches.stream(), donor.hasIdleVoters() ? Stream.of() : donor.members.voters().stream())
+            donor.caches.stream(),
+            donor.hasIdleVoters() ? Stream.of() : donor.members.voters().stream())
         .map(copy -> copy.node)
         .filter(node -> node.isEligible() && !newCell.hasCopyOn(node))
         .forEach(node -> caches.addCache(newCell, node));

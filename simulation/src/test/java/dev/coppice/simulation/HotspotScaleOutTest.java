@@ -33,12 +33,10 @@ class HotspotScaleOutTest {
     List<Second> seconds = Stream.generate(simulation::runSecond).limit(14).toList();
 
     assertThat(before.cacheCount()).isZero();
- assertThat(seconds).allMatch(second -> second.failedQueryCount() == 0);
+    assertThat(seconds).allMatch(second -> second.failedQueryCount() == 0);
     assertThat(seconds.get(2).cacheCount()).isGreaterThanOrEqualTo(6);
     assertThat(seconds.getLast().cacheCount()).isLessThan(24);
     assertThat(seconds.subList(12, 14))
-        .allMatch(
-            second ->
-                second.answerCount() > 5 * before.answerCount());
+        .allMatch(second -> second.answerCount() > 5 * before.answerCount());
   }
 }

@@ -9,11 +9,9 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
-import dev.coppice.simulation.MeteredCluster.Second;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -111,5 +109,4 @@ final class KnownIssuesTest {
 
     expectFailure(() -> assertThat(successor.node.isRecovered()).isTrue());
   }
-
 }
