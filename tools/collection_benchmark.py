@@ -1,5 +1,6 @@
 """Measures what many small, idle collections cost a local cluster, and the time of each change.
 
+With --points, it measures one large collection instead.
 It prints one JSON object. Run it with PYTHONPATH=python/src. See docs/collections.md.
 """
 
@@ -61,7 +62,7 @@ def measure_idle_node(cluster: LocalCluster, client: Client, duration_s: float) 
     }
 
 
-def run_benchmark(cluster: LocalCluster, collection_count: int, idle_s: float) -> dict[str, Any]:
+def measure_small_collections(cluster: LocalCluster, collection_count: int, idle_s: float) -> dict[str, Any]:
     client = Client(cluster.get_url())
     ids = np.arange(100)
     vectors = np.random.default_rng().normal(size=(len(ids), DIMENSION))
@@ -91,10 +92,42 @@ def run_benchmark(cluster: LocalCluster, collection_count: int, idle_s: float) -
     return report
 
 
+def measure_large_collection(cluster: LocalCluster, point_count: int) -> dict[str, Any]:
+    """Stores the same unit vectors in the default collection and in a cosine one, which gets an alias."""
+    client = Client(cluster.get_url())
+    generator = np.random.default_rng(1)
+    centers = generator.normal(size=(1000, DIMENSION))
+    vectors = centers[generator.integers(len(centers), size=point_count)]
+    vectors += 0.1 * generator.normal(size=vectors.shape)
+    vectors = (vectors / np.linalg.norm(vectors, axis=1, keepdims=True)).astype(np.float32)
+    payloads = [{"drive": index // 1000, "camera": f"c{index % 8}"} for index in range(point_count)]
+    large = client.create_collection("large", DIMENSION, metric="cosine")
+    for collection in (client, large):
+        collection.upsert(np.arange(point_count), vectors, payloads)
+    while client.get_cluster()["pending_operation_count"]:
+        time.sleep(1)
+    client.set_alias("live", "large")
+    clients = {"default": client, "cosine": large, "alias": client.get_collection("live")}
+    durations_s = [
+        [measure_seconds(partial(each.search, vector)) for each in clients.values()] for vector in vectors[:6000]
+    ][3000:]
+    report: dict[str, Any] = {
+        f"search_{name}_ms": summarize_ms([row[index] for row in durations_s]) for index, name in enumerate(clients)
+    }
+    report["cell_count"] = client.get_cluster()["cell_count"] // 2
+    report["declare_s"] = round(measure_seconds(partial(large.declare_field, "drive", "integer")), 2)
+    targets = ["default", "large"] * 20
+    report["switch_alias_ms"] = summarize_ms([measure_seconds(partial(client.set_alias, "live", t)) for t in targets])
+    client.delete_alias("live")
+    report["delete_ms"] = round(1e3 * measure_seconds(partial(client.delete_collection, "large")))
+    return report
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("--collections", type=int, default=1000)
+    parser.add_argument("--points", type=int, default=0)
     parser.add_argument("--idle-seconds", type=float, default=15)
     parser.add_argument("--base-port", type=int, default=7400)
     arguments = parser.parse_args()
@@ -102,7 +135,11 @@ def main() -> None:
     try:
         cores = ("--cores-per-node", 1, "--first-core", min(os.sched_getaffinity(0)))
         cluster.start_nodes("--nodes", NODE_COUNT, "--base-port", arguments.base_port, "--dimension", DIMENSION, *cores)
-        print(json.dumps(run_benchmark(cluster, arguments.collections, arguments.idle_seconds)))
+        if arguments.points:
+            report = measure_large_collection(cluster, arguments.points)
+        else:
+            report = measure_small_collections(cluster, arguments.collections, arguments.idle_seconds)
+        print(json.dumps(report))
     finally:
         cluster.stop_nodes()
         delete_commit_positions(arguments.data_directory)
