@@ -6,6 +6,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellLoad;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.LocalScanner.Readiness;
 import dev.coppice.server.replica.GroupCopy;
@@ -30,6 +31,11 @@ public final class ScanService implements LocalScanner {
     public @Nullable CellView acquireView() {
       Cell cell = getCell(replica);
       return replica.isClosed() ? null : CellView.create(cell, cell.getPoints().acquireSnapshot());
+    }
+
+    @Override
+    public CellLoad getLoad() {
+      return getCell(replica).getLoad();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.server.cell.CellLoad;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ interface ScanTarget {
    * can no longer be read.
    */
   @Nullable CellView acquireView();
+
+  CellLoad getLoad();
 
   /** Returns an index that every later view has applied. */
   long getAppliedIndex();
