@@ -337,6 +337,7 @@ class Client:
         metric: str = "euclidean",
         fields: Mapping[str, str] | None = None,
         shard_count: int | None = None,
+        partition_key: str | None = None,
     ) -> "Client":
         """Creates a collection, unless it exists with these settings, and returns its client once it serves.
 
@@ -344,6 +345,8 @@ class Client:
             metric: "euclidean" or "cosine".
             fields: The type of each payload key that filters may name, such as `{"location": "geo"}`.
             shard_count: The number of ID shards, which never changes. The default is one per two nodes.
+            partition_key: A geo, keyword or integer field in `fields`. A search that filters on it reads few cells,
+                and any other search reads all.
 
         Raises:
             ConflictError: The name is an alias, or a collection with other settings.
@@ -353,6 +356,7 @@ class Client:
             "metric": metric,
             "fields": dict(fields or {}),
             "shard_count": None if shard_count is None else convert_integer("shard_count", shard_count, 1, 1024),
+            "partition_key": partition_key,
         }
         _collections.send_change(self._transport, "PUT", _collections.format_collection_path(name), options)
         return self.get_collection(name)

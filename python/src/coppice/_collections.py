@@ -26,6 +26,7 @@ class CollectionInfo:
         fields: The type of each payload key that filters may name.
         shard_count: The number of ID shards.
         aliases: The aliases that stand for the collection.
+        partition_key: The field by which the points are placed, if any.
     """
 
     name: str
@@ -34,6 +35,7 @@ class CollectionInfo:
     fields: dict[str, str]
     shard_count: int
     aliases: list[str]
+    partition_key: str | None = None
 
 
 class CollectionTransport(Transport):

@@ -7,6 +7,7 @@ import dev.coppice.client.write.WriteCaller;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.message.CoppiceException;
@@ -15,6 +16,7 @@ import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.FloatBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,23 +140,32 @@ public final class BulkImporter {
       return 0;
     }
     return Math.min(
-        MAX_SAMPLE_COMPONENT_COUNT / dimension,
+        MAX_SAMPLE_COMPONENT_COUNT / client.getSpec().getRoutingDimension(),
         BulkPlanner.getSampleSize(totalCount, getTargetCellSize()));
   }
 
   /**
    * Builds the routing tree for {@code totalCount} points from a uniform sample, and waits until
-   * its cells exist, so that each point is written once, to its final cell.
+   * its cells exist, so that each point is written once, to its final cell. Does nothing for a
+   * collection with a partition key, whose tree depends on the payloads.
    */
   public void partition(float[] sample, long totalCount) {
+    if (client.getSpec().partitionKey() == null) {
+      long[] rows = LongStream.range(0, sample.length / dimension).toArray();
+      partitionByRoutingVectors(normalizeVectors(rows, sample), totalCount);
+    }
+  }
+
+  /** Like {@link #partition}, for a sample of the results of {@link #computeRoutingVectors}. */
+  public void partitionByRoutingVectors(float[] sample, long totalCount) {
     client.checkCanBlock();
     if (sample.length == 0) {
       return;
     }
     BulkPlan plan =
         BulkPlanner.createPlan(
-            dimension,
-            normalizeVectors(LongStream.range(0, sample.length / dimension).toArray(), sample),
+            client.getSpec().getRoutingDimension(),
+            sample,
             totalCount,
             getTargetCellSize(),
             client.getSettings().maxCellSize(),
@@ -210,8 +221,22 @@ public final class BulkImporter {
         });
   }
 
-  /** Returns the vectors as the collection stores them, or throws if its metric refuses one. */
-  public float[] normalizeVectors(long[] ids, float[] vectors) {
+  /** Returns the rows by which the tree routes the points, or throws if the metric refuses one. */
+  public float[] computeRoutingVectors(PointBatch batch) {
+    CollectionSpec collection = client.getSpec();
+    float[] vectors = normalizeVectors(batch.ids(), batch.vectors());
+    if (collection.partitionKey() == null) {
+      return vectors;
+    }
+    FloatBuffer rows = FloatBuffer.allocate(batch.ids().length * collection.getRoutingDimension());
+    for (int row = 0; row < batch.ids().length; row++) {
+      float[] vector = Arrays.copyOfRange(vectors, row * dimension, (row + 1) * dimension);
+      rows.put(collection.getRoutingVector(vector, batch.getPayload(row)));
+    }
+    return rows.array();
+  }
+
+  private float[] normalizeVectors(long[] ids, float[] vectors) {
     return client.getSpec().metric() == Metric.COSINE
         ? Cosine.normalizePoints(ids, vectors, dimension)
         : vectors;
@@ -319,7 +344,7 @@ public final class BulkImporter {
     }
     maxRunBytes =
         Math.min(MAX_RUN_BYTES, Files.getFileStore(TEMPORARY_DIRECTORY).getUsableSpace() / 4);
-    sorter = new CellSorter(dimension, TEMPORARY_DIRECTORY);
+    sorter = new CellSorter(client.getSpec(), TEMPORARY_DIRECTORY);
     remainingRunRowCount =
         Math.min(
             ROWS_PER_CELL_WRITE * cellCount * client.getSettings().shardCount(),

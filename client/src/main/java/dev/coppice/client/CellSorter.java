@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Payloads;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -42,6 +43,7 @@ final class CellSorter implements AutoCloseable {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final long CELL_MASK = -1L << Integer.SIZE;
 
+  private final CollectionSpec collection;
   private final int dimension;
   private final FileChannel file;
   private final LongArrayList ids = new LongArrayList();
@@ -49,8 +51,9 @@ final class CellSorter implements AutoCloseable {
   /** The start of each row in the file, and then the end of the last. */
   private final LongArrayList offsets = LongArrayList.of(0);
 
-  CellSorter(int dimension, Path temporaryDirectory) throws IOException {
-    this.dimension = dimension;
+  CellSorter(CollectionSpec collection, Path temporaryDirectory) throws IOException {
+    this.collection = collection;
+    dimension = collection.dimension();
     Path path = Files.createTempFile(temporaryDirectory, "coppice-import", null);
     file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
   }
@@ -124,16 +127,17 @@ final class CellSorter implements AutoCloseable {
       int row = (int) keys[index];
       points.ids()[index] = ids.getLong(row);
       copyRow(rows, row, points.vectors(), index * dimension);
-      long payloadOffset = getOffset(row) + getVectorBytes();
-      long payloadBytes = getOffset(row + 1) - payloadOffset;
-      points
-          .payloads()
-          .add(
-              payloadBytes == 0
-                  ? Payloads.NONE
-                  : rows.asSlice(payloadOffset, payloadBytes).toArray(ValueLayout.JAVA_BYTE));
+      points.payloads().add(readPayload(rows, row));
     }
     return points;
+  }
+
+  private byte[] readPayload(MemorySegment rows, int row) {
+    long offset = getOffset(row) + getVectorBytes();
+    long byteCount = getOffset(row + 1) - offset;
+    return byteCount == 0
+        ? Payloads.NONE
+        : rows.asSlice(offset, byteCount).toArray(ValueLayout.JAVA_BYTE);
   }
 
   @Override
@@ -153,12 +157,15 @@ final class CellSorter implements AutoCloseable {
         .parallel()
         .forEach(
             task -> {
-              RoutingTree tree = RoutingTree.create(dimension, treeNodes);
+              RoutingTree tree = RoutingTree.create(collection.getRoutingDimension(), treeNodes);
               float[] vector = new float[dimension];
               long endRow = (task + 1L) * keys.length / taskCount;
               for (int row = (int) ((long) task * keys.length / taskCount); row < endRow; row++) {
                 copyRow(rows, row, vector, 0);
-                long label = tree.findLikelyLeaf(vector).owner();
+                byte[] payload =
+                    collection.partitionKey() == null ? Payloads.NONE : readPayload(rows, row);
+                long label =
+                    tree.findLikelyLeaf(collection.getRoutingVector(vector, payload)).owner();
                 keys[row] = (HashCommon.murmurHash3(label + salt) & CELL_MASK) | row;
               }
             });

@@ -428,7 +428,8 @@ public final class ClientCore {
     return router.<@Nullable Void>route(
         createDeadline(),
         route -> {
-          Limits.checkFieldTypes(points.ids(), points.payloads(), route.getFields());
+          Limits.checkFieldTypes(
+              points.ids(), points.payloads(), route.getFields(), route.getSpec().partitionKey());
           return completedFuture(null);
         });
   }

@@ -429,7 +429,11 @@ public final class CoppiceClient implements AutoCloseable {
       return points.payloads().isEmpty();
     }
     try {
-      Limits.checkFieldTypes(points.ids(), points.payloads(), record.fields().declared());
+      Limits.checkFieldTypes(
+          points.ids(),
+          points.payloads(),
+          record.fields().declared(),
+          record.spec().partitionKey());
       return true;
     } catch (CoppiceException _) {
       return false;

@@ -6,6 +6,7 @@ import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Payloads;
+import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -13,6 +14,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
+import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
@@ -53,6 +55,7 @@ final class SearchSender {
   private final class PendingSearch implements GroupCaller.ReadFactory {
     final CompletableFuture<SearchResult> future = new CompletableFuture<>();
     private final BoundQuery bound;
+    private final float[] homeVector;
     private final Query query;
     private final CollectionRoute route;
     private final long deadlineNanos;
@@ -74,6 +77,11 @@ final class SearchSender {
       this.route = route;
       this.bound = bound;
       query = bound.query();
+      SearchOptions options = bound.options();
+      homeVector =
+          QueryRegion.create(
+                  route.getSpec(), query.vector(), options == null ? null : options.filter())
+              .getHomeVector();
       this.deadlineNanos = deadlineNanos;
       requestedCount = query.k() + (Double.isFinite(query.maxDistance()) ? 1 : 0);
       costKey = CostPredictor.computeKey(query);
@@ -81,7 +89,7 @@ final class SearchSender {
     }
 
     void send() {
-      setHomeLeaf(map.getTree(route.getSpec().id()).findLikelyLeaf(query.vector()));
+      setHomeLeaf(map.getTree(route.getSpec().id()).findLikelyLeaf(homeVector));
       homeTreeChangeCount = -1;
       caller.callReplica(
           homeLabel, costClass, chooseTarget(), this, deadlineNanos, this::handleOutcome);
@@ -105,7 +113,7 @@ final class SearchSender {
     public long findCurrentGroupId(long groupId) {
       if (homeTreeChangeCount != map.getTreeChangeCount(route.getSpec().id())) {
         homeTreeChangeCount = map.getTreeChangeCount(route.getSpec().id());
-        setHomeLeaf(map.getTree(route.getSpec().id()).findLeaf(query.vector()));
+        setHomeLeaf(map.getTree(route.getSpec().id()).findLeaf(homeVector));
       }
       return homeLabel;
     }

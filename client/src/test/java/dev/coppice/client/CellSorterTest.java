@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.floats.FloatList;
 import java.io.IOException;
@@ -29,7 +30,7 @@ final class CellSorterTest {
   @Test
   void emitsTheRowsOfEachCellConsecutively() throws IOException {
     List<Float> cellIndexes = new ArrayList<>();
-    try (var sorter = new CellSorter(2, directory)) {
+    try (var sorter = new CellSorter(CollectionSpec.createDefault(2, 1), directory)) {
       for (int id = 0; id < 1000; id++) {
         sorter.add(new PointBatch(new long[] {id}, new float[] {id % CELL_COUNT, id}));
       }
@@ -57,7 +58,7 @@ final class CellSorterTest {
     Map<Long, List<Float>> expected = new HashMap<>();
     Map<Long, List<Float>> actual = new HashMap<>();
     var random = new Random(1);
-    try (var sorter = new CellSorter(2, directory)) {
+    try (var sorter = new CellSorter(CollectionSpec.createDefault(2, 1), directory)) {
       // The rows fill more than one chunk.
       for (int index = 0; index < 70_000; index++) {
         long[] ids = random.longs(2, -20_000, 20_000).toArray();
@@ -78,7 +79,7 @@ final class CellSorterTest {
       vectors[2 * row + 1] = row;
     }
     var emittedVectors = new FloatArrayList();
-    try (var sorter = new CellSorter(2, directory)) {
+    try (var sorter = new CellSorter(CollectionSpec.createDefault(2, 1), directory)) {
       sorter.add(new PointBatch(ids, vectors));
       sorter.emitRows(
           createTreeNodes(), batch -> emittedVectors.addAll(FloatList.of(batch.vectors())));
@@ -91,7 +92,7 @@ final class CellSorterTest {
   void addDoesNotCopyAllVectorsAtOnce() throws IOException {
     var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     var vectors = new float[4096 * 1024];
-    try (var sorter = new CellSorter(1024, directory)) {
+    try (var sorter = new CellSorter(CollectionSpec.createDefault(1024, 1), directory)) {
       long initialBytes = threads.getCurrentThreadAllocatedBytes();
       sorter.add(new PointBatch(new long[4096], vectors));
       assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(4 << 20);
@@ -101,7 +102,7 @@ final class CellSorterTest {
   @Test
   void emitsNothingForAnEmptyRun() throws IOException {
     Map<Long, List<Float>> actual = new HashMap<>();
-    try (var sorter = new CellSorter(2, directory)) {
+    try (var sorter = new CellSorter(CollectionSpec.createDefault(2, 1), directory)) {
       sorter.emitRows(createTreeNodes(), collectRows(actual));
     }
     assertThat(actual).isEmpty();

@@ -65,7 +65,8 @@ final class WriteEndpoint {
         write.ids(),
         write instanceof Write.Upsert upsert ? upsert.vectors() : new float[0],
         write.payloads());
-    Limits.checkFieldTypes(write.ids(), write.payloads(), cluster.getFields());
+    Limits.checkFieldTypes(
+        write.ids(), write.payloads(), cluster.getFields(), cluster.getSpec().partitionKey());
     if (write instanceof Write.FilteredDelete delete) {
       var _ = Limits.bindFilter(delete.filter(), cluster.getFields());
     }

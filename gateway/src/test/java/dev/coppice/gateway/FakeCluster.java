@@ -184,7 +184,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   @Override
   public CompletableFuture<CollectionInfo> describeCollection(String name) {
     return completedFuture(
-        new CollectionInfo(name, DIMENSION, getSpec().metric(), getFields(), 1, List.of()));
+        new CollectionInfo(name, DIMENSION, getSpec().metric(), getFields(), 1, List.of(), null));
   }
 
   @Override

@@ -422,8 +422,8 @@ public final class PointStore {
     policy.recordScans(scanCount);
   }
 
-  /** Starts a selection. {@code predicate} must be pure and thread-safe, and keep no argument. */
-  public Selection select(Predicate<float[]> predicate) {
+  /** Starts a selection. */
+  public Selection select(RowPredicate predicate) {
     return new Selection(dimension, predicate, acquireSnapshot());
   }
 

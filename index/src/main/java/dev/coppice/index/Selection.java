@@ -5,23 +5,22 @@ import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 
 /**
- * The rows of a store whose vectors match a predicate, for {@link PointStore#extract}. Results are
- * cached for the segments that the store had at {@link PointStore#select}; {@code extract}
- * evaluates the rows that were inserted or rewritten since.
+ * The rows of a store that match a predicate, for {@link PointStore#extract}. Results are cached
+ * for the segments that the store had at {@link PointStore#select}; {@code extract} evaluates the
+ * rows that were inserted or rewritten since.
  */
 public final class Selection {
   /** One bit per matching row, valid for the rows that are live in {@code view}. */
   private record Mask(RowView view, long[] words) {}
 
   private final int dimension;
-  private final Predicate<float[]> predicate;
+  private final RowPredicate predicate;
   private final Snapshot snapshot;
   private final Map<RowSource, Mask> masks = new ConcurrentHashMap<>();
 
-  Selection(int dimension, Predicate<float[]> predicate, Snapshot snapshot) {
+  Selection(int dimension, RowPredicate predicate, Snapshot snapshot) {
     this.dimension = dimension;
     this.predicate = predicate;
     this.snapshot = snapshot;
@@ -83,9 +82,12 @@ public final class Selection {
         unknown &= ~cached.view().getLiveWord(index);
       }
       for (; unknown != 0; unknown &= unknown - 1) {
-        verifier.copyVector(
-            view.source(), index * Long.SIZE + Long.numberOfTrailingZeros(unknown), vector, 0);
-        words[index] |= predicate.test(vector) ? Long.lowestOneBit(unknown) : 0;
+        int row = index * Long.SIZE + Long.numberOfTrailingZeros(unknown);
+        verifier.copyVector(view.source(), row, vector, 0);
+        words[index] |=
+            predicate.test(vector, () -> RowVerifier.readPayload(view.source(), row))
+                ? Long.lowestOneBit(unknown)
+                : 0;
       }
     }
     return words;

@@ -5,6 +5,7 @@ import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** An immutable view of a store, usable from any thread until it is released. */
@@ -34,9 +35,23 @@ public final class Snapshot {
    * row is about equally likely.
    */
   public float[] sampleVectors(int maxCount, RandomGenerator random) {
+    float[] vector = new float[dimension];
+    return sampleRows(
+        maxCount,
+        dimension,
+        random,
+        cursor -> {
+          cursor.copyVector(vector, 0);
+          return vector;
+        });
+  }
+
+  /** The same, with the {@code rowLength} values that {@code readRow} gives for a row. */
+  public float[] sampleRows(
+      int maxCount, int rowLength, RandomGenerator random, Function<RowCursor, float[]> readRow) {
     long rowCount = getRowCount();
     int count = (int) Math.min(maxCount, rowCount);
-    float[] sample = new float[count * dimension];
+    float[] sample = new float[count * rowLength];
     RowCursor cursor = openCursor();
     long position = -1;
     for (int index = 0; index < count; index++) {
@@ -45,9 +60,9 @@ public final class Snapshot {
       for (; position < chosen; position++) {
         cursor.next();
       }
-      int offset = random.nextInt(index + 1) * dimension;
-      System.arraycopy(sample, offset, sample, index * dimension, dimension);
-      cursor.copyVector(sample, offset);
+      int offset = random.nextInt(index + 1) * rowLength;
+      System.arraycopy(sample, offset, sample, index * rowLength, rowLength);
+      System.arraycopy(readRow.apply(cursor), 0, sample, offset, rowLength);
     }
     return sample;
   }

@@ -78,7 +78,7 @@ class FilteredSearchTest {
     }
     checkSearches("after writes");
 
-    store.extract(store.select(vector -> vector[0] > vector[1])).close();
+    store.extract(store.select((vector, _) -> vector[0] > vector[1])).close();
     points.removeIf(point -> point.row().vector()[0] > point.row().vector()[1]);
     checkSearches("after a split");
 

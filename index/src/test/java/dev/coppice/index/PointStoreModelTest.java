@@ -183,7 +183,7 @@ class PointStoreModelTest {
     int axis = random.nextInt(DIMENSION);
     float limit = sampler.get()[axis];
     Predicate<float[]> predicate = vector -> vector[axis] < limit;
-    Selection first = model.store().select(predicate);
+    Selection first = model.store().select((vector, _) -> predicate.test(vector));
     if (random.nextBoolean()) {
       first.precomputeRows();
     }

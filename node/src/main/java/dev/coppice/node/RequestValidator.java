@@ -139,7 +139,7 @@ final class RequestValidator {
 
   private static void checkPartition(PartitionRequest partition, CollectionSpec collection) {
     try {
-      RoutingTree.validate(partition.nodes(), collection.dimension());
+      RoutingTree.validate(partition.nodes(), collection.getRoutingDimension());
     } catch (IllegalArgumentException e) {
       throw Limits.createInvalidArgument(String.valueOf(e.getMessage()));
     }

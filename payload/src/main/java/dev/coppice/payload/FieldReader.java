@@ -84,6 +84,7 @@ public final class FieldReader {
     if (parser.currentToken() != JsonToken.START_ARRAY) {
       return parser.currentToken() == JsonToken.VALUE_NULL || readValue(parser, type, output);
     }
+    output.markArray();
     boolean valid = true;
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       valid &= readValue(parser, type, output);

@@ -12,9 +12,19 @@ public final class FieldValues {
   private final List<String> keywords = new ArrayList<>();
   private long[] keys = new long[4];
   private int keyCount;
+  private boolean isArray;
 
   public boolean isEmpty() {
     return getEntryCount() == 0;
+  }
+
+  /** Returns whether the payload had an array in this field, of any length. */
+  public boolean isArray() {
+    return isArray;
+  }
+
+  void markArray() {
+    isArray = true;
   }
 
   public int getEntryCount() {
@@ -55,6 +65,7 @@ public final class FieldValues {
   }
 
   void clear() {
+    isArray = false;
     keyCount = 0;
     keywords.clear();
   }

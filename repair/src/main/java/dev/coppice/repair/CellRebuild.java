@@ -73,7 +73,7 @@ final class CellRebuild {
     this.caller = caller;
     this.survey = survey;
     this.assignment = assignment;
-    tree = RoutingTree.create(collection.dimension(), assignment.pathNodes());
+    tree = RoutingTree.create(collection.getRoutingDimension(), assignment.pathNodes());
     attempt = new HandoffAttempt(RepairFence.DONOR_LABEL, caller.recoveryVersion, 0);
     assignment
         .leafIdsByLabel()
@@ -169,7 +169,9 @@ final class CellRebuild {
     var rowsByLabel = new TreeMap<Long, List<Insertion>>();
     for (Insertion row : rows) {
       rowsByLabel
-          .computeIfAbsent(tree.findLeaf(row.vector()).owner(), _ -> new ArrayList<>())
+          .computeIfAbsent(
+              tree.findLeaf(collection.getRoutingVector(row.vector(), row.payload())).owner(),
+              _ -> new ArrayList<>())
           .add(row);
     }
     return caller.forEach(

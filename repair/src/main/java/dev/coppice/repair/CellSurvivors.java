@@ -56,7 +56,7 @@ final class CellSurvivors {
     return holders;
   }
 
-  /** Returns the replicas that may cover {@code vector}. */
+  /** Returns the replicas that may cover the routing vector {@code vector}. */
   List<RowHolder> findHolders(float[] vector) {
     return streamPathIds(vector)
         .boxed()

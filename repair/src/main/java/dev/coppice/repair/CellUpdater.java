@@ -28,7 +28,7 @@ final class CellUpdater {
     return applyChanges(
         caller,
         collection,
-        row.vector(),
+        collection.getRoutingVector(row.vector(), row.payload()),
         leafId -> new PointChanges(List.of(new Insertion(row, leafId)), List.of()));
   }
 
@@ -56,7 +56,7 @@ final class CellUpdater {
     return applyChanges(
         caller,
         collection,
-        row.vector(),
+        collection.getRoutingVector(row.vector(), row.payload()),
         leafId ->
             new PointChanges(
                 List.of(), List.of(new Removal(row.id(), row.version(), leafId, departure))),
@@ -67,14 +67,14 @@ final class CellUpdater {
   private static CompletableFuture<Void> applyChanges(
       RepairCaller caller,
       CollectionSpec collection,
-      float[] vector,
+      float[] routingVector,
       LongFunction<PointChanges> createChanges,
       long... removalIntentVersions) {
     long deadlineNanos = caller.createDeadline();
     return Futures.repeat(
         caller.scheduler,
         () -> {
-          TreeNode leaf = caller.context.map().getTree(collection.id()).findLeaf(vector);
+          TreeNode leaf = caller.context.map().getTree(collection.id()).findLeaf(routingVector);
           var write =
               new CellWrite(
                   leaf.owner(),

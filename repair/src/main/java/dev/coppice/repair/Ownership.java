@@ -150,7 +150,8 @@ final class Ownership {
       for (CollectionSpec collection : map.getCollections().getSpecs()) {
         treesByCollectionId.put(
             collection.id(),
-            RoutingTree.create(collection.dimension(), map.getTree(collection.id()).getNodes()));
+            RoutingTree.create(
+                collection.getRoutingDimension(), map.getTree(collection.id()).getNodes()));
       }
     }
     return isStable || !restoredLabels.isEmpty();

@@ -230,7 +230,12 @@ final class Rebuild {
               .forEach(entry -> leafIds.addAll(LongArrayList.wrap(entry.getValue())));
           RoutingTree tree = ownership.getTree(collection);
           return new IntentReplay(
-                  caller, collection, row -> leafIds.contains(tree.findLeaf(row.vector()).id()))
+                  caller,
+                  collection,
+                  row ->
+                      leafIds.contains(
+                          tree.findLeaf(collection.getRoutingVector(row.vector(), row.payload()))
+                              .id()))
               .run(shardIds, survey.getPresentNodes());
         });
   }

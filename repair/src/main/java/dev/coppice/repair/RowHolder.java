@@ -18,7 +18,10 @@ import java.util.function.Predicate;
  * it; one whose watermark is lower may not have received it.
  */
 final class RowHolder {
-  /** The replica has every row in {@code area} that is completed and has not been removed. */
+  /**
+   * The replica has every row with a routing vector in {@code area} that is completed and has not
+   * been removed.
+   */
   record Region(Predicate<float[]> area, List<Watermark> watermarks) {}
 
   /** How current a replica is. */
@@ -91,7 +94,8 @@ final class RowHolder {
     return regions.stream().flatMap(region -> region.watermarks().stream()).toList();
   }
 
-  boolean coversVector(float[] vector) {
+  boolean coversRow(Row row) {
+    float[] vector = collection.getRoutingVector(row.vector(), row.payload());
     return regions.stream().anyMatch(region -> region.area().test(vector));
   }
 
@@ -104,6 +108,8 @@ final class RowHolder {
                 region.watermarks().stream()
                         .anyMatch(
                             mark -> mark.shardIndex() == shardIndex && mark.isCompleted(version))
-                    && region.area().test(row.vector()));
+                    && region
+                        .area()
+                        .test(collection.getRoutingVector(row.vector(), row.payload())));
   }
 }

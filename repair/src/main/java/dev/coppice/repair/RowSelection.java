@@ -92,7 +92,7 @@ final class RowSelection {
       boolean lacksInsertion =
           newRow != null
               && (isAvailable || isOvertaken)
-              && holder.coversVector(newRow.vector())
+              && holder.coversRow(newRow)
               && !observation.excludesRow(newRow);
       if (lacksRemoval || lacksInsertion) {
         return true;

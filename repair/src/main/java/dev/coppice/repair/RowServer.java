@@ -68,11 +68,11 @@ final class RowServer {
       tree =
           open.pathNodes().isEmpty()
               ? null
-              : RoutingTree.create(collection.dimension(), open.pathNodes());
+              : RoutingTree.create(collection.getRoutingDimension(), open.pathNodes());
     }
 
-    boolean isInRegion(float[] vector) {
-      return tree == null || tree.findLeaf(vector).owner() != TreeNode.NO_OWNER;
+    boolean isInRegion(float[] routingVector) {
+      return tree == null || tree.findLeaf(routingVector).owner() != TreeNode.NO_OWNER;
     }
 
     /** Adds the next selected rows to {@code page}. Returns false at the end of the snapshot. */
@@ -96,7 +96,10 @@ final class RowServer {
         // This verifies the row, whose id could otherwise be damaged and seem to be unselected.
         rows.copyVector(vector, 0);
         if (Arrays.binarySearch(shardIndexes, collection.findShardIndex(rows.getId())) >= 0
-            && isInRegion(vector)) {
+            && isInRegion(
+                collection.partitionKey() == null
+                    ? vector
+                    : collection.getRoutingVector(vector, rows.getPayload()))) {
           page.add(
               new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone(), rows.getPayload()));
           payloadBytes += page.getLast().payload().length;

@@ -99,7 +99,10 @@ final class ShardComparison {
         () -> {
           var rowsByLabel = new TreeMap<Long, List<Insertion>>();
           for (Insertion row : remainingRows) {
-            TreeNode leaf = map.getTreeOf(history.source().groupId()).findLeaf(row.vector());
+            CollectionSpec collection = map.getCollectionOf(history.source().groupId());
+            TreeNode leaf =
+                map.getTree(collection.id())
+                    .findLeaf(collection.getRoutingVector(row.vector(), row.payload()));
             rowsByLabel
                 .computeIfAbsent(leaf.owner(), _ -> new ArrayList<>())
                 .add(new Insertion(row.toRow(), leaf.id()));

@@ -170,7 +170,9 @@ final class SurvivorMerge {
         pageRows.stream().filter(row -> !openWritesById.containsKey(row.id())).toList();
     var idsByHolder = new LinkedHashMap<RowHolder, LongLinkedOpenHashSet>();
     for (Row row : rows) {
-      var holders = new ArrayList<>(cells.findHolders(row.vector()));
+      var holders =
+          new ArrayList<>(
+              cells.findHolders(collection.getRoutingVector(row.vector(), row.payload())));
       holders.addAll(holdersByShardIndex.getOrDefault(findShardIndex(row.id()), List.of()));
       holders.add(holder);
       holders.forEach(
@@ -294,7 +296,8 @@ final class SurvivorMerge {
   }
 
   private boolean isOrphan(Row row) {
-    return orphanTree.findLeaf(row.vector()).owner() != TreeNode.NO_OWNER;
+    return orphanTree.findLeaf(collection.getRoutingVector(row.vector(), row.payload())).owner()
+        != TreeNode.NO_OWNER;
   }
 
   private boolean isLost(int shardIndex) {

@@ -38,7 +38,8 @@ public final class CollectionCommand {
       String metric,
       Map<String, String> fields,
       int shardCount,
-      List<String> aliases) {
+      List<String> aliases,
+      @Nullable String partitionKey) {
     static Description create(CollectionInfo info) {
       var fields = new LinkedHashMap<String, String>();
       info.fields().list().forEach(field -> fields.put(field.key(), field.type().toString()));
@@ -48,7 +49,8 @@ public final class CollectionCommand {
           info.metric().toString(),
           fields,
           info.shardCount(),
-          info.aliases());
+          info.aliases(),
+          info.partitionKey());
     }
   }
 
@@ -81,6 +83,11 @@ public final class CollectionCommand {
               paramLabel = "N",
               description = "The number of ID shards (default: one per two nodes).")
           int shardCount,
+      @Option(
+              names = "--partition-key",
+              paramLabel = "KEY",
+              description = "A geo, keyword or integer field by which to place the points.")
+          @Nullable String partitionKey,
       @Mixin ConnectionOptions connection) {
     var declared =
         new Fields(
@@ -88,7 +95,8 @@ public final class CollectionCommand {
                 ? List.of()
                 : fields.stream().map(CollectionCommand::parseField).toList());
     try (CoppiceClient client = connection.connect()) {
-      client.createCollection(name, new CollectionOptions(dimension, metric, declared, shardCount));
+      client.createCollection(
+          name, new CollectionOptions(dimension, metric, declared, shardCount, partitionKey));
     }
     spec.commandLine().getOut().printf("Collection %s is ready.%n", name);
   }
@@ -108,7 +116,9 @@ public final class CollectionCommand {
               : List.of(client.getCollection(name).describeCollection());
     }
     PrintWriter output = spec.commandLine().getOut();
-    var table = new Table("NAME", ">DIMENSION", "METRIC", ">ID SHARDS", "ALIASES", "FIELDS");
+    var table =
+        new Table(
+            "NAME", ">DIMENSION", "METRIC", ">ID SHARDS", "ALIASES", "PARTITION KEY", "FIELDS");
     for (CollectionInfo info : collections) {
       Description each = Description.create(info);
       if (isJson) {
@@ -121,6 +131,7 @@ public final class CollectionCommand {
           each.metric(),
           each.shardCount(),
           String.join(",", each.aliases()),
+          each.partitionKey() == null ? "" : Json.MAPPER.writeValueAsString(each.partitionKey()),
           Json.MAPPER.writeValueAsString(each.fields()));
     }
     if (!isJson) {

@@ -89,7 +89,7 @@ final class ImportRun {
       }
     }
     progress.setExtraMessage("creating cells");
-    importer.partition(sample, rowCount);
+    importer.partitionByRoutingVectors(sample, rowCount);
     progress.setExtraMessage("").stepTo(skippedRowCount);
     checkpointNanos = System.nanoTime();
     try {
@@ -136,15 +136,16 @@ final class ImportRun {
     long rowCount = source.getRowCount();
     var sampler =
         new RowSampler(
-            rowCount, importer.getSampleSize(rowCount), client.getSettings().dimension());
+            rowCount, importer.getSampleSize(rowCount), client.getSpec().getRoutingDimension());
     Fields fields =
         source.getFields().list().stream()
             .reduce(client.getFields(), Fields::with, (first, _) -> first);
     source.forEachBatch(
         0,
         batch -> {
-          Limits.checkFieldTypes(batch.ids(), batch.payloads(), fields);
-          sampler.addRows(importer.normalizeVectors(batch.ids(), batch.vectors()));
+          Limits.checkFieldTypes(
+              batch.ids(), batch.payloads(), fields, client.getSpec().partitionKey());
+          sampler.addRows(importer.computeRoutingVectors(batch));
           if (checkpointFile != null) {
             updateChecksum(batch);
           }

@@ -6,6 +6,7 @@ import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import dev.coppice.protocol.cluster.CollectionTable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a collection.
@@ -19,7 +20,8 @@ public record CollectionInfo(
     Metric metric,
     Fields fields,
     int shardCount,
-    List<String> aliases) {
+    List<String> aliases,
+    @Nullable String partitionKey) {
   static CollectionInfo create(CollectionRecord record, CollectionTable collections) {
     CollectionSpec spec = record.spec();
     return new CollectionInfo(
@@ -28,6 +30,7 @@ public record CollectionInfo(
         spec.metric(),
         record.fields().declared(),
         spec.shardCount(),
-        collections.findAliases(record));
+        collections.findAliases(record),
+        spec.getPartitionKeyName());
   }
 }

@@ -69,6 +69,7 @@ public final class CatalogJson {
         .forEach(field -> json.writeStringProperty(field.key(), field.type().toString()));
     json.writeEndObject();
     json.writeNumberProperty("shard_count", collection.shardCount());
+    json.writeStringProperty("partition_key", collection.partitionKey());
     Json.writeArray(json, "aliases", collection.aliases(), json::writeString);
     json.writeEndObject();
   }
@@ -81,15 +82,14 @@ public final class CatalogJson {
               (int) reader.readInteger(name, 1, Limits.MAX_DIMENSION),
               options.metric(),
               options.fields(),
-              options.shardCount());
+              options.shardCount(),
+              options.partitionKey());
       case "metric" ->
           options.withMetric(checkArgument(() -> Metric.parse(reader.readString(name))));
       case "fields" -> options.withFields(checkArgument(() -> readFields(reader)));
       case "shard_count" ->
           options.withShardCount((int) reader.readInteger(name, 1, Ids.MAX_SHARD_COUNT));
-      default ->
-          throw createInvalidArgument(
-              "partition_key is not supported by this release; omit it, which changes no result");
+      default -> options.withPartitionKey(reader.readString(name));
     };
   }
 

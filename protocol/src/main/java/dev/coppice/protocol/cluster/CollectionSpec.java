@@ -1,16 +1,20 @@
 package dev.coppice.protocol.cluster;
 
+import dev.coppice.payload.Field;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable properties of a collection: a set of points with its own routing tree, cells and ID
  * shards.
  *
  * @param id part of the id of each of its groups; a name that is created again gets a new one
+ * @param partitionKey the field by which the tree divides the points first, or null
  */
-public record CollectionSpec(int id, int dimension, Metric metric, int shardCount) {
+public record CollectionSpec(
+    int id, int dimension, Metric metric, int shardCount, @Nullable Field partitionKey) {
   /** The collection that a cluster is created with, and that holds the data of release 0.6.0. */
   public static final int DEFAULT_ID = 0;
 
@@ -40,7 +44,23 @@ public record CollectionSpec(int id, int dimension, Metric metric, int shardCoun
   }
 
   public static CollectionSpec createDefault(int dimension, int shardCount) {
-    return new CollectionSpec(DEFAULT_ID, dimension, Metric.EUCLIDEAN, shardCount);
+    return new CollectionSpec(DEFAULT_ID, dimension, Metric.EUCLIDEAN, shardCount, null);
+  }
+
+  public @Nullable String getPartitionKeyName() {
+    return partitionKey == null ? null : partitionKey.key();
+  }
+
+  /** Returns the dimension of the routing tree. */
+  public int getRoutingDimension() {
+    return partitionKey == null ? dimension : RoutingSpace.KEY_DIMENSION + dimension;
+  }
+
+  /** Returns the vector by which the tree routes a point: without a partition key, its own. */
+  public float[] getRoutingVector(float[] vector, byte[] payload) {
+    return partitionKey == null
+        ? vector
+        : RoutingSpace.createVector(RoutingSpace.locateKey(partitionKey, payload), vector);
   }
 
   /** Returns the cluster-wide index of the ID shard that orders the writes of {@code pointId}. */

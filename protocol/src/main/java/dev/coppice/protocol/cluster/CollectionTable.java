@@ -111,7 +111,7 @@ public final class CollectionTable {
     Entry entry = getEntry(collectionId);
     RoutingTree tree = entry.tree;
     if (tree == null) {
-      tree = new RoutingTree(entry.record.spec().dimension());
+      tree = new RoutingTree(entry.record.spec().getRoutingDimension());
       tree.setRemovalListener(nodeId -> removalListener.onNodeRemoved(collectionId, nodeId));
       entry.tree = tree;
     }

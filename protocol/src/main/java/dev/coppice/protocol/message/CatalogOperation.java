@@ -1,8 +1,10 @@
 package dev.coppice.protocol.message;
 
 import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** A read or a change of the collections, their fields and their aliases. */
@@ -43,12 +45,22 @@ public sealed interface CatalogOperation {
 
   /** Creates a collection, unless it exists with these options. */
   record CreateCollection(String name, CollectionOptions options) implements CatalogOperation {
+    private static final List<FieldType> PARTITION_TYPES =
+        List.of(FieldType.GEO, FieldType.KEYWORD, FieldType.INTEGER);
+
     @Override
     public void checkArguments() {
       checkName(name);
       checkRange("dimension", options.dimension(), Limits.MAX_DIMENSION);
       if (options.shardCount() != 0) {
         checkRange("shard_count", options.shardCount(), Ids.MAX_SHARD_COUNT);
+      }
+      Field key = options.findPartitionField();
+      if (options.partitionKey() != null
+          && (key == null || !PARTITION_TYPES.contains(key.type()))) {
+        throw Limits.createInvalidArgument(
+            "partition_key=%s must be a key in fields, with one of the types %s"
+                .formatted(options.partitionKey(), PARTITION_TYPES));
       }
     }
 

@@ -3,11 +3,13 @@ package dev.coppice.protocol.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.payload.Condition;
+import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldReader;
 import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.Payloads;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The limits on requests, and the checks that clients and nodes both apply. */
 public final class Limits {
@@ -150,7 +152,8 @@ public final class Limits {
   }
 
   /** Throws a {@link CoppiceException} if a value in a payload lacks the type of its field. */
-  public static void checkFieldTypes(long[] ids, List<byte[]> payloads, Fields fields) {
+  public static void checkFieldTypes(
+      long[] ids, List<byte[]> payloads, Fields fields, @Nullable Field partitionKey) {
     if (payloads.isEmpty() || fields.list().isEmpty()) {
       return;
     }
@@ -158,6 +161,11 @@ public final class Limits {
     for (int row = 0; row < payloads.size(); row++) {
       try {
         reader.check(payloads.get(row));
+        if (partitionKey != null && reader.getValues(partitionKey).isArray()) {
+          throw new IllegalArgumentException(
+              "payload key %s is the partition_key, and cannot have an array"
+                  .formatted(partitionKey.key()));
+        }
       } catch (IllegalArgumentException e) {
         throw createPayloadError(ids[row], e);
       }

@@ -126,7 +126,7 @@ public final class Cell implements StateMachine {
     stagger = new ReplicaStagger(context, label);
     departures =
         new DepartureLog(context.caches().departureCounter(), context.caches().departures());
-    load = new CellLoad(context.caches().querySamples());
+    load = new CellLoad(context.caches().querySamples(), collection.partitionKey() == null);
     Metadata metadata =
         encodedMetadata.length == 0
             ? new Metadata(
@@ -343,7 +343,8 @@ public final class Cell implements StateMachine {
   private void beginOutgoing(OutgoingHandoff handoff) {
     handoffs.beginHandoff(
         handoff,
-        new MovingPoints(context, points, regions, handoff.movedLeafIds(), stagger, onCorruptFile));
+        new MovingPoints(
+            context, collection, points, regions, handoff.movedLeafIds(), stagger, onCorruptFile));
   }
 
   /**

@@ -26,6 +26,7 @@ public final class CellLoad {
   private static final double MAX_COST_RATIO = 4;
 
   private final CacheBudget sampleBudget;
+  private final boolean samplesQueries;
   private final Deque<QueryBall> querySample = new ArrayDeque<>();
   private final RescanRate rescanRate = new RescanRate();
   private double meanScanNanos = INITIAL_SCAN_NANOS;
@@ -39,7 +40,9 @@ public final class CellLoad {
   private long writeCount;
   private long reportedTerm;
 
-  CellLoad(CacheBudget sampleBudget) {
+  /** A sampled query must be a ball in the routing tree, which it is not with a partition key. */
+  CellLoad(CacheBudget sampleBudget, boolean samplesQueries) {
+    this.samplesQueries = samplesQueries;
     this.sampleBudget = sampleBudget;
   }
 
@@ -87,7 +90,8 @@ public final class CellLoad {
   private synchronized boolean offerToSample(
       float[] query, double squaredRadius, boolean isUseful) {
     int oldSize = querySample.size();
-    if ((oldSize < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
+    if (samplesQueries
+        && (oldSize < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
         && Double.isFinite(squaredRadius)) {
       if (oldSize == SAMPLE_CAPACITY) {
         dropOldestQuery();

@@ -6,7 +6,9 @@ import dev.coppice.geometry.LeafSelector;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.PointStore;
+import dev.coppice.index.RowPredicate;
 import dev.coppice.index.Selection;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.runtime.NodeContext;
 import java.io.UncheckedIOException;
@@ -37,7 +39,7 @@ public final class MovingPoints {
   private final PointStore store;
   private final ReplicaStagger stagger;
   private final LongConsumer onCorruptFile;
-  private final Predicate<float[]> predicate;
+  private final RowPredicate predicate;
   private final long compactionStartNanos;
   private Selection selection;
   private @Nullable MaintenanceTask compaction;
@@ -47,6 +49,7 @@ public final class MovingPoints {
 
   MovingPoints(
       NodeContext context,
+      CollectionSpec collection,
       PointStore store,
       CellRegions regions,
       long[] movedLeafIds,
@@ -56,7 +59,12 @@ public final class MovingPoints {
     this.context = context;
     this.store = store;
     this.stagger = stagger;
-    predicate = LeafSelector.create(store.getDimension(), regions.getPaths(), movedLeafIds);
+    Predicate<float[]> isMoved =
+        LeafSelector.create(collection.getRoutingDimension(), regions.getPaths(), movedLeafIds);
+    predicate =
+        collection.partitionKey() == null
+            ? (vector, _) -> isMoved.test(vector)
+            : (vector, payload) -> isMoved.test(collection.getRoutingVector(vector, payload.get()));
     selection = store.select(predicate);
     compactionStartNanos =
         context.nanoTime() + stagger.chooseDelayNanos(MAX_COMPACTION_DELAY_NANOS);
@@ -66,8 +74,8 @@ public final class MovingPoints {
             stagger.chooseDelayNanos(MAX_CLASSIFICATION_DELAY_NANOS), this::classifyNewPoints);
   }
 
-  /** Returns the thread-safe test of whether one of the cell's vectors moves. */
-  public Predicate<float[]> getPredicate() {
+  /** Returns the thread-safe test of whether one of the cell's rows moves. */
+  public RowPredicate getPredicate() {
     return predicate;
   }
 

@@ -18,6 +18,7 @@ import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
 import dev.coppice.protocol.message.CollectionOptions;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -91,11 +92,13 @@ final class CatalogRules {
     if (!hasOptions(record, create.options())) {
       CollectionSpec spec = record.spec();
       return refuseAsConflict(
-          "collection %s exists with dimension=%d, metric=%s, shard_count=%d and fields=%s",
+          "collection %s exists with dimension=%d, metric=%s, shard_count=%d, partition_key=%s and"
+              + " fields=%s",
           record.name(),
           spec.dimension(),
           spec.metric(),
           spec.shardCount(),
+          spec.getPartitionKeyName(),
           record.fields().declared().list().stream()
               .map(field -> field.key() + ":" + field.type())
               .toList());
@@ -108,6 +111,7 @@ final class CatalogRules {
     CollectionSpec spec = record.spec();
     return spec.dimension() == options.dimension()
         && spec.metric() == options.metric()
+        && Objects.equals(spec.partitionKey(), options.findPartitionField())
         && (options.shardCount() == 0 || options.shardCount() == spec.shardCount())
         && options.fields().list().containsAll(record.fields().initial().list())
         && record.fields().declared().list().containsAll(options.fields().list());

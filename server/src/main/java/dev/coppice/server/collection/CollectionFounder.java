@@ -72,7 +72,13 @@ final class CollectionFounder {
             : Math.min(
                 Math.ceilDiv(nodes.size(), 2),
                 Math.min(map.getSettings().shardCount(), Ids.MAX_SHARD_COUNT));
-    var spec = new CollectionSpec(getNextId(), options.dimension(), options.metric(), shardCount);
+    var spec =
+        new CollectionSpec(
+            getNextId(),
+            options.dimension(),
+            options.metric(),
+            shardCount,
+            options.findPartitionField());
     Collections.shuffle(nodes, context.scheduler().getRandom());
     var facts = new ArrayList<Fact>();
     facts.add(CollectionRecord.create(spec, create.name(), options.fields(), version));

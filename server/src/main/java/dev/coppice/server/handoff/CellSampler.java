@@ -6,6 +6,7 @@ import dev.coppice.geometry.partition.CellSample;
 import dev.coppice.geometry.partition.QueryBall;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.Snapshot;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellRegions;
@@ -27,7 +28,7 @@ record CellSampler(NodeContext context, Cell cell) {
   /** Returns a supplier, for any thread, of a copy of the node's current routing tree. */
   Supplier<RoutingTree> captureTree() {
     List<TreeNode> nodes = context.map().getTree(cell.getCollection().id()).getNodes();
-    int dimension = cell.getCollection().dimension();
+    int dimension = cell.getCollection().getRoutingDimension();
     return () -> RoutingTree.create(dimension, nodes);
   }
 
@@ -48,7 +49,7 @@ record CellSampler(NodeContext context, Cell cell) {
     Snapshot snapshot = cell.getPoints().acquireSnapshot();
     List<QueryBall> queries = cell.getLoad().getQuerySample();
     var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
-    int dimension = cell.getCollection().dimension();
+    int dimension = cell.getCollection().getRoutingDimension();
     context
         .workers()
         .<Runnable>submit(
@@ -61,7 +62,7 @@ record CellSampler(NodeContext context, Cell cell) {
                         pathNodes.get(),
                         regions.leafIds(),
                         snapshot.getRowCount(),
-                        snapshot.sampleVectors(maxPointCount, random),
+                        sampleRoutingVectors(snapshot, maxPointCount, random),
                         queries);
                 Optional<T> result = task.compute(sample, snapshot, random);
                 return () -> onDone.accept(result);
@@ -76,5 +77,21 @@ record CellSampler(NodeContext context, Cell cell) {
               snapshot.release();
               finish.run();
             });
+  }
+
+  private float[] sampleRoutingVectors(Snapshot snapshot, int maxCount, RandomGenerator random) {
+    CollectionSpec collection = cell.getCollection();
+    if (collection.partitionKey() == null) {
+      return snapshot.sampleVectors(maxCount, random);
+    }
+    float[] vector = new float[collection.dimension()];
+    return snapshot.sampleRows(
+        maxCount,
+        collection.getRoutingDimension(),
+        random,
+        cursor -> {
+          cursor.copyVector(vector, 0);
+          return collection.getRoutingVector(vector, cursor.getPayload());
+        });
   }
 }

@@ -173,7 +173,8 @@ final class DonorDriver {
     MovingPoints movingPoints = cell.getMovingPoints();
     stream =
         movingPoints == null
-            ? new PointStream(context, cell.getHandoffPoints(), _ -> true, this::handleCorruptFile)
+            ? new PointStream(
+                context, cell.getHandoffPoints(), (_, _) -> true, this::handleCorruptFile)
             : new PointStream(
                 context, cell.getPoints(), movingPoints.getPredicate(), this::handleCorruptFile);
   }

@@ -86,7 +86,7 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
 
   static int getSampleSize(NodeContext context, Cell cell) {
     return SubtreeSampler.getSampleSize(
-        cell.getCollection().dimension(),
+        cell.getCollection().getRoutingDimension(),
         cell.getPoints().getRowCount(),
         context.getSettings().maxCellSize());
   }

@@ -200,7 +200,7 @@ final class OperationStarter {
             lane,
             Math.min(
                 CellSample.MAX_POINT_COUNT,
-                MAX_SAMPLE_COMPONENTS / cell.getCollection().dimension()),
+                MAX_SAMPLE_COMPONENTS / cell.getCollection().getRoutingDimension()),
             (sample, _, random) -> plan.apply(sample, random),
             result -> {
               if (!isClosed.getAsBoolean()) {

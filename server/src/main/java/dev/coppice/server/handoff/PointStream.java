@@ -3,6 +3,7 @@ package dev.coppice.server.handoff;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.RowCursor;
+import dev.coppice.index.RowPredicate;
 import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.message.PointChanges;
@@ -10,7 +11,6 @@ import dev.coppice.server.runtime.NodeContext;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads the moving points of a snapshot as chunks, off the owner thread. */
@@ -19,16 +19,13 @@ final class PointStream {
   private final int dimension;
   private final Snapshot snapshot;
   private final RowCursor cursor;
-  private final Predicate<float[]> isMoving;
+  private final RowPredicate isMoving;
   private final LongConsumer onCorruptFile;
   private boolean isReading;
   private boolean isClosed;
 
   PointStream(
-      NodeContext context,
-      PointStore store,
-      Predicate<float[]> isMoving,
-      LongConsumer onCorruptFile) {
+      NodeContext context, PointStore store, RowPredicate isMoving, LongConsumer onCorruptFile) {
     this.onCorruptFile = onCorruptFile;
     this.context = context;
     this.isMoving = isMoving;
@@ -79,7 +76,7 @@ final class PointStream {
     long payloadBytes = 0;
     while (chunk.getCount() < maxCount && payloadBytes < maxPayloadBytes && cursor.next()) {
       cursor.copyVector(vector, 0);
-      if (isMoving.test(vector)) {
+      if (isMoving.test(vector, cursor::getPayload)) {
         byte[] payload = cursor.getPayload();
         payloadBytes += payload.length;
         // The recipient stages whatever it gets, so it does not read the leaf id.

@@ -63,6 +63,8 @@ final class SubtreeRebuilder {
   /** Replies to a collector with the sample of {@code cell} below {@code subtreeId}. */
   static void sendSample(NodeContext context, Cell cell, long subtreeId, Request request) {
     int maxCellSize = context.getSettings().maxCellSize();
+    // The ball of a query for one key is negligible beside the distances of keys.
+    boolean hasKey = cell.getCollection().partitionKey() != null;
     new CellSampler(context, cell)
         .<Message>submitTask(
             Workers.Lane.PLANNING,
@@ -75,7 +77,7 @@ final class SubtreeRebuilder {
                           sample,
                           subtreeId,
                           maxCellSize,
-                          query -> findRadius(searcher, snapshot, query),
+                          query -> hasKey ? 0 : findRadius(searcher, snapshot, query),
                           random)));
             },
             reply -> request.reply(reply.orElse(new HandoffReply(HandoffStatus.REFUSED))));

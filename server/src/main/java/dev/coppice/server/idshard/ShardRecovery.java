@@ -100,8 +100,8 @@ public final class ShardRecovery {
       float[] newVector = intent.newVector();
       if (oldVector != null
           && newVector != null
-          && region.test(oldVector)
-          && !region.test(newVector)) {
+          && region.test(shard.getCollection().getRoutingVector(oldVector, intent.oldPayload()))
+          && !region.test(shard.getCollection().getRoutingVector(newVector, intent.newPayload()))) {
         moves.add(requireNonNull(intent.getNewRow()));
       }
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
@@ -115,7 +116,11 @@ final class QueryServices {
                   context
                       .map()
                       .getTree(collectionId)
-                      .resolveLikelyLeaf(search.vector(), search.likelyLeafId())
+                      .resolveLikelyLeaf(
+                          QueryRegion.create(
+                                  record.spec(), search.vector(), search.getOptions().filter())
+                              .getHomeVector(),
+                          search.likelyLeafId())
                       .owner());
           case ScanRequest scan -> scanner.canScan(scan.labels());
           case ReadProbe _ -> true;

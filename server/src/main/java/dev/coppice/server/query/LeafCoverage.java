@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.message.Departure;
@@ -37,6 +38,7 @@ final class LeafCoverage {
   private final ClusterMap map;
   private final int collectionId;
   private final float[] query;
+  private final QueryRegion region;
   private final Long2ObjectMap<CellRead> reads = new Long2ObjectLinkedOpenHashMap<>(4);
   private final Map<DepartureKey, SeenDeparture> departures = new LinkedHashMap<>();
 
@@ -51,7 +53,8 @@ final class LeafCoverage {
   private long homeLeafId = TreeNode.ROOT_ID;
   private int scanCount;
 
-  LeafCoverage(ClusterMap map, int collectionId, float[] query) {
+  LeafCoverage(ClusterMap map, int collectionId, float[] query, QueryRegion region) {
+    this.region = region;
     this.collectionId = collectionId;
     this.map = map;
     this.query = query;
@@ -178,7 +181,13 @@ final class LeafCoverage {
           && neighbors.isCandidate(departure.id(), departure.computeMaxSquaredDistance(query))) {
         // The insertion preceded the departure, so any scan sent after this record was seen finds
         // it.
-        TreeNode leaf = map.getTree(collectionId).findLeaf(departure.newVector());
+        TreeNode leaf =
+            map.getTree(collectionId)
+                .findLeaf(
+                    map.getCollections()
+                        .getRecord(collectionId)
+                        .spec()
+                        .getRoutingVector(departure.newVector(), departure.newPayload()));
         if (!isCovered(leaf, seen.scanCount())) {
           neededCells.put(leaf.owner(), 0);
         }
@@ -227,20 +236,19 @@ final class LeafCoverage {
     candidates.clear();
     laterCandidates.clear();
     Long2ObjectMap<CellCandidate> candidatesByLabel = new Long2ObjectLinkedOpenHashMap<>(0);
-    map.getTree(collectionId)
-        .findLeaves(
-            query,
-            squaredRadius,
-            homeLeafId,
-            (leaf, lowerBound) -> {
-              if (!isCovered(leaf, 0)) {
-                candidatesByLabel
-                    .computeIfAbsent(
-                        leaf.owner(),
-                        (long label) -> new CellCandidate(label, candidatesByLabel.size()))
-                    .addLeaf(leaf.id(), lowerBound);
-              }
-            });
+    region.findLeaves(
+        map.getTree(collectionId),
+        squaredRadius,
+        homeLeafId,
+        (leaf, lowerBound) -> {
+          if (!isCovered(leaf, 0)) {
+            candidatesByLabel
+                .computeIfAbsent(
+                    leaf.owner(),
+                    (long label) -> new CellCandidate(label, candidatesByLabel.size()))
+                .addLeaf(leaf.id(), lowerBound);
+          }
+        });
     laterCandidates.addAll(candidatesByLabel.values());
   }
 

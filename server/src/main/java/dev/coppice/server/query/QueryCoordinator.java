@@ -1,6 +1,8 @@
 package dev.coppice.server.query;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -55,11 +57,16 @@ public final class QueryCoordinator {
     activeBytes += query.byteCount;
     if (activeBytes > maxActiveBytes
         || admission.shouldRefuseQuery(CostClass.classify(scanNanos, message), nowNanos)) {
+      CollectionSpec collection =
+          context.map().getCollections().getRecord(request.getCollectionId()).spec();
       localScanner.recordDemand(
           context
               .map()
               .getTree(request.getCollectionId())
-              .resolveLikelyLeaf(message.vector(), message.likelyLeafId())
+              .resolveLikelyLeaf(
+                  QueryRegion.create(collection, message.vector(), message.getOptions().filter())
+                      .getHomeVector(),
+                  message.likelyLeafId())
               .owner(),
           message.demandCount());
       query.onReply(new BusyReply(query.createFeedback(scanNanos, 0, true).pauseMicros()));

@@ -6,6 +6,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
@@ -94,6 +95,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final long deadlineNanos;
   private final QueryWindow window;
   private final NeighborMerger neighbors;
+  private final QueryRegion region;
   private final LeafCoverage coverage;
   private final CellTimeouts timeouts;
   private final ScanDispatcher dispatcher;
@@ -148,7 +150,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
     startNanos = nowNanos;
     startBallChangeCount = context.map().getTree(collectionId).getBallChangeCount();
     neighbors = new NeighborMerger(message.k(), computeSquaredRadius(message.maxDistance()));
-    coverage = new LeafCoverage(context.map(), collectionId, message.vector());
+    CollectionSpec collection = context.map().getCollections().getRecord(collectionId).spec();
+    region = QueryRegion.create(collection, message.vector(), message.getOptions().filter());
+    coverage = new LeafCoverage(context.map(), collectionId, message.vector(), region);
     dispatcher = new ScanDispatcher(context, localScanner, this, timeouts, window, deadlineNanos);
   }
 
@@ -194,7 +198,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
         context
             .map()
             .getTree(collectionId)
-            .resolveLikelyLeaf(message.vector(), message.likelyLeafId());
+            .resolveLikelyLeaf(region.getHomeVector(), message.likelyLeafId());
     homeLabel = homeLeaf.owner();
     coverage.setHomeLeaf(homeLeaf);
     queryNanos = getScanNanos();
@@ -335,7 +339,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (read == null
         || read.failure == null
         || coverage.getScanCount() > 1
-        || context.map().getTree(collectionId).findLeaf(message.vector()).owner() != homeLabel) {
+        || context.map().getTree(collectionId).findLeaf(region.getHomeVector()).owner()
+            != homeLabel) {
       return false;
     }
     isPartialPossible &= read.failure.code() != ErrorCode.OVERLOADED;
@@ -528,10 +533,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   /** A dropped ball enlarges other leaves, which a read from before that does not cover. */
   private boolean hasDroppedBall() {
-    return context
-        .map()
-        .getTree(collectionId)
-        .hasEnlargedLeaves(startBallChangeCount, message.vector(), neighbors.getSquaredRadius());
+    return region.hasEnlargedLeaves(
+        context.map().getTree(collectionId), startBallChangeCount, neighbors.getSquaredRadius());
   }
 
   private ErrorReply findFailure(Long2DoubleMap missingCells) {

@@ -228,8 +228,11 @@ final class AdmissionRound {
       if (message.isPayloadUpdate() && !write.tryMergePayload(row, requireNonNull(old))) {
         return Health.UNAVAILABLE;
       }
+      byte[] payload = write.resolver.getNewPayload(row);
       TreeNode leaf =
-          message.isPayloadUpdate() ? findLeaf(requireNonNull(old)) : write.cells.findNewLeaf(row);
+          message.isPayloadUpdate()
+              ? findLeaf(requireNonNull(old).vector(), payload)
+              : write.cells.findNewLeaf(row, payload);
       newLeaves.put(id, leaf);
       Health health = write.cells.requireLeaf(leaf);
       if (health != Health.AVAILABLE) {
@@ -257,15 +260,19 @@ final class AdmissionRound {
     return view.getShard().getRows().find(id);
   }
 
-  private TreeNode findLeaf(Row row) {
-    return context.map().getTree(view.getShard().getCollection().id()).findLeaf(row.vector());
+  private TreeNode findLeaf(float[] vector, byte[] payload) {
+    CollectionSpec collection = view.getShard().getCollection();
+    return context
+        .map()
+        .getTree(collection.id())
+        .findLeaf(collection.getRoutingVector(vector, payload));
   }
 
   private Health checkOldRow(PendingWrite write, int row, Row old) {
     if (write.refuseIfConflicting(row, old)) {
       return Health.UNAVAILABLE;
     }
-    TreeNode oldLeaf = findLeaf(old);
+    TreeNode oldLeaf = findLeaf(old.vector(), old.payload());
     Health health = write.cells.requireLeaf(oldLeaf);
     return health == Health.AVAILABLE && write.cells.checkBacklog(oldLeaf)
         ? Health.UNDECIDED

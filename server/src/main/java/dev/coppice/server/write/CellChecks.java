@@ -1,6 +1,8 @@
 package dev.coppice.server.write;
 
+import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.server.runtime.NodeContext;
@@ -125,14 +127,20 @@ final class CellChecks {
     return isDelayed;
   }
 
-  TreeNode findNewLeaf(int row) {
+  TreeNode findNewLeaf(int row, byte[] payload) {
     TreeNode leaf = newLeaves[row];
     if (leaf == null) {
+      CollectionSpec collection = view.getShard().getCollection();
+      RoutingTree tree = context.map().getTree(collection.id());
+      int offset = row * collection.dimension();
       leaf =
-          context
-              .map()
-              .getTree(view.getShard().getCollection().id())
-              .findLeaf(message.vectors(), row * view.getShard().getCollection().dimension());
+          collection.partitionKey() == null
+              ? tree.findLeaf(message.vectors(), offset)
+              : tree.findLeaf(
+                  collection.getRoutingVector(
+                      Arrays.copyOfRange(
+                          message.vectors(), offset, offset + collection.dimension()),
+                      payload));
       newLeaves[row] = leaf;
     }
     return leaf;

@@ -335,7 +335,9 @@ public final class PendingWrite implements IdReservations.Attempt {
     String reason =
         context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
             ? "payloads and filters need release 0.7.0 on every node; finish the upgrade"
-            : resolver.findTypeError(view.getShard().getEnforcedFields());
+            : resolver.findTypeError(
+                view.getShard().getEnforcedFields(),
+                view.getShard().getCollection().partitionKey());
     if (reason != null) {
       recordConflict(reason);
       releaseReservations();

@@ -3,6 +3,7 @@ package dev.coppice.server.write;
 import dev.coppice.index.Row;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.ConditionEvaluator;
+import dev.coppice.payload.Field;
 import dev.coppice.payload.Fields;
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.message.CoppiceException;
@@ -44,12 +45,12 @@ final class RowResolver {
   }
 
   /** Returns why a payload does not fit {@code fields}, or null if all do. */
-  @Nullable String findTypeError(Fields fields) {
+  @Nullable String findTypeError(Fields fields, @Nullable Field partitionKey) {
     if (message.payloads().isEmpty() || fields.equals(checkedFields)) {
       return null;
     }
     try {
-      Limits.checkFieldTypes(message.ids(), message.payloads(), fields);
+      Limits.checkFieldTypes(message.ids(), message.payloads(), fields, partitionKey);
     } catch (CoppiceException e) {
       return e.getMessage();
     }

@@ -3,6 +3,7 @@ package dev.coppice.server.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.server.message.Departure;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -14,7 +15,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class LeafCoverageTest {
   private final LeafCoverage coverage =
-      new LeafCoverage(new ScriptedCluster(2).map, CollectionSpec.DEFAULT_ID, new float[1]);
+      new LeafCoverage(
+          new ScriptedCluster(2).map,
+          CollectionSpec.DEFAULT_ID,
+          new float[1],
+          QueryRegion.create(CollectionSpec.createDefault(1, 1), new float[1], null));
 
   @BeforeEach
   void readBothCells() {

@@ -84,11 +84,17 @@ public final class IntentTask {
 
   /** Routes the current step unless its leaf is known, and returns the label of its cell. */
   public long routeSteps(RoutingTree tree) {
+    CollectionSpec collection = owner.getCollection();
     if (leaf == null) {
-      leaf = tree.findLeaf(getCurrentVector());
+      byte[] payload = isInsertionDue ? intent.newPayload() : intent.oldPayload();
+      leaf = tree.findLeaf(collection.getRoutingVector(getCurrentVector(), payload));
     }
     float[] oldVector = intent.oldVector();
-    isCombined = isInsertionDue && oldVector != null && tree.findLeaf(oldVector).id() == leaf.id();
+    isCombined =
+        isInsertionDue
+            && oldVector != null
+            && tree.findLeaf(collection.getRoutingVector(oldVector, intent.oldPayload())).id()
+                == leaf.id();
     lastLeaf = leaf;
     return leaf.owner();
   }

@@ -68,7 +68,7 @@ final class ShardTokenHistoryTest {
   @Test
   void otherCollectionsShareOneBudgetAndLeaveThatOfDefault() {
     int[] shardIndexes =
-        new CollectionSpec(1, 2, Metric.EUCLIDEAN, 10).streamShardIndexes().toArray();
+        new CollectionSpec(1, 2, Metric.EUCLIDEAN, 10, null).streamShardIndexes().toArray();
     for (int shardIndex : shardIndexes) {
       history.recordReply(shardIndex, new WriteToken(1, 50, 0, 0, 7));
     }
