@@ -20,6 +20,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 - [Collections in one cluster](collections.md)
 - [Switching an alias without clocks](aliases.md)
+- [A partition key as three more coordinates](partition-key.md)
 
 ### Scans and segments
 

@@ -1,9 +1,11 @@
 """Collections, aliases, cosine and fields on real processes, through Python, HTTP and the commands."""
 
+import json
 import subprocess
 import threading
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -63,7 +65,8 @@ def test_settings_and_errors(client: Client) -> None:
         ("/v1/collections/c", {"dimension": 0}, "dimension=0"),
         ("/v1/collections/c", {"dimension": 2, "metric": "dot"}, "metric=dot"),
         ("/v1/collections/c", {"dimension": 2, "fields": {"a": "text"}}, "text"),
-        ("/v1/collections/c", {"dimension": 2, "fields": {"a": "geo"}, "partition_key": "a"}, "partition_key"),
+        ("/v1/collections/c", {"dimension": 2, "fields": {"a": "float"}, "partition_key": "a"}, "partition_key=a"),
+        ("/v1/collections/c", {"dimension": 2, "partition_key": "a"}, "partition_key=a"),
         ("/v1/collections/c%20d", {"dimension": 2}, "name="),
         ("/v1/collections/default/fields/" + "x" * 256, {"type": "geo"}, "256 bytes"),
         ("/v1/aliases/a", {"collection": 7}, "collection"),
@@ -114,6 +117,30 @@ def test_import_plans_the_cells_of_a_cosine_collection_for_unit_vectors(
         return len(sizes) > 1 and all(sizes)
 
     wait_until(has_points_in_every_cell, "points in every cell")
+
+
+def test_search_for_one_partition_key_reads_few_cells(cluster: LocalCluster, client: Client, tmp_path: Path) -> None:
+    seeds = ("--seeds", cluster.get_nodes()[0]["address"])
+    options = ("--dimension", 2, "--field", "tenant=integer", "--partition-key", "tenant")
+    run_command("collection", "create", "keyed", *options, *seeds)
+    collection = client.create_collection("keyed", 2, fields={"tenant": "integer"}, partition_key="tenant")
+    rows = [{"id": index, "vector": [index, 0], "payload": {"tenant": index % 100}} for index in range(40_000)]
+    (tmp_path / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    run_command("import", tmp_path / "rows.jsonl", "--collection", "keyed", *seeds)
+    collection.update_payloads(107, {"tenant": 8})
+
+    def search_tenants(*tenants: int) -> Any:
+        body = {"vector": [0, 0], "k": 3, "filter": {"must": [{"key": "tenant", "match": {"any": tenants}}]}}
+        return urllib3.request("POST", cluster.get_url() + "/v1/collections/keyed/search", json=body).json()
+
+    assert [neighbor["id"] for neighbor in search_tenants(8)["neighbors"]] == [8, 107, 108]
+    assert [neighbor["id"] for neighbor in search_tenants(7)["neighbors"]] == [7, 207, 307]
+    assert search_tenants(7)["stats"]["cells_visited"] == 1 < search_tenants(*range(100))["stats"]["cells_visited"]
+    assert collection.describe_collection().partition_key == "tenant"
+    with pytest.raises(InvalidArgumentError, match="partition_key"):
+        collection.upsert(1, [0, 0], {"tenant": [1]})
+    with pytest.raises(ConflictError, match="partition_key=tenant"):
+        client.create_collection("keyed", 2, fields={"tenant": "integer"})
 
 
 def test_every_gateway_follows_a_recreated_name(cluster: LocalCluster, client: Client) -> None:

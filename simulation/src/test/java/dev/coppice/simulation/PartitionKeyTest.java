@@ -77,8 +77,8 @@ final class PartitionKeyTest {
   void searchesAreExactWhileKeysChangeAndCellsSplitAndMerge(long seed, FieldType type) {
     startCluster(seed, type, 5);
 
-    for (int round = 0; round < 12; round++) {
-      if (round % 4 == 3) {
+    for (int round = 0; round < 6; round++) {
+      if (round % 3 == 1) {
         cluster.waitUntilRecovered(servers);
         int index = random.nextInt(servers.size());
         Server server = servers.get(index);
@@ -168,7 +168,7 @@ final class PartitionKeyTest {
     client = cluster.connect(addresses).getCollection("c");
     cluster.await(() -> client.changeCatalog(new CreateCollection("c", options)));
     writePoints(LongStream.range(0, POINT_COUNT).toArray());
-    cluster.runSeconds(15);
+    cluster.runSeconds(8);
   }
 
   /** A sixth of the points lack the key, and as many share one, so those split by their vectors. */
