@@ -3,6 +3,8 @@ package dev.coppice.server.replica;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.runtime.CacheBudget;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +20,7 @@ public final class EntryBuffer {
 
   private final CacheBudget budget;
   private final Deque<Entry> entries = new ArrayDeque<>();
+  private final Long2LongMap sentIndexesByNodeId = new Long2LongOpenHashMap();
 
   // The position that precedes the first entry.
   private long baseIndex;
@@ -65,6 +68,15 @@ public final class EntryBuffer {
       bytes += ordered.get(count).command().length;
     }
     return List.copyOf(ordered.subList(0, count));
+  }
+
+  /** Returns the last index of the latest reply to the cache on {@code nodeId}, or 0. */
+  public long getSentIndex(long nodeId) {
+    return sentIndexesByNodeId.get(nodeId);
+  }
+
+  public void setSentIndex(long nodeId, long index) {
+    sentIndexesByNodeId.put(nodeId, index);
   }
 
   void addEntry(Entry entry) {
