@@ -133,8 +133,8 @@ def test_search_for_one_partition_key_reads_few_cells(cluster: LocalCluster, cli
         body = {"vector": [0, 0], "k": 3, "filter": {"must": [{"key": "tenant", "match": {"any": tenants}}]}}
         return urllib3.request("POST", cluster.get_url() + "/v1/collections/keyed/search", json=body).json()
 
-    assert [neighbor["id"] for neighbor in search_tenants(8)["neighbors"]] == [8, 107, 108]
-    assert [neighbor["id"] for neighbor in search_tenants(7)["neighbors"]] == [7, 207, 307]
+    assert [int(neighbor["id"]) for neighbor in search_tenants(8)["neighbors"]] == [8, 107, 108]
+    assert [int(neighbor["id"]) for neighbor in search_tenants(7)["neighbors"]] == [7, 207, 307]
     assert search_tenants(7)["stats"]["cells_visited"] == 1 < search_tenants(*range(100))["stats"]["cells_visited"]
     assert collection.describe_collection().partition_key == "tenant"
     with pytest.raises(InvalidArgumentError, match="partition_key"):

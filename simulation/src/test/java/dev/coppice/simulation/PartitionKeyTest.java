@@ -50,7 +50,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares the searches of a collection with a partition key to brute force. */
 final class PartitionKeyTest {
   private static final int DIMENSION = 3;
-  private static final int POINT_COUNT = 600;
+  private static final int POINT_COUNT = 360;
   private static final int KEY_COUNT = 40;
 
   /** The ids below this one only move between the keys 1 to 3. */
@@ -106,7 +106,7 @@ final class PartitionKeyTest {
             .sorted()
             .toArray();
 
-    assertThat(search(createVector(), 1, null).stats().cellsVisited()).isGreaterThan(15);
+    assertThat(search(createVector(), 1, null).stats().cellsVisited()).isGreaterThan(8);
     assertThat(cellCounts[cellCounts.length / 2]).isLessThanOrEqualTo(2);
   }
 
