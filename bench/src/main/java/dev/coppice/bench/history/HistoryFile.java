@@ -10,6 +10,9 @@ import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
 /**
  * A history in JSON Lines: {@link #HEADER}, one {@link HistoryEvent} per line, and {@link
@@ -21,10 +24,21 @@ public record HistoryFile(Path path) implements History {
 
   private static final ObjectReader EVENT_READER =
       Json.MAPPER
-          .readerFor(HistoryEvent.class)
-          .with(
-              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
-              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+          .rebuild()
+          .annotationIntrospector(new RequiredByDefault())
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .build()
+          .readerFor(HistoryEvent.class);
+
+  /** Requires every property that is not annotated as optional. */
+  private static final class RequiredByDefault extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
+      return !Boolean.FALSE.equals(super.hasRequiredMarker(config, member));
+    }
+  }
 
   /** Throws {@link IllegalArgumentException} if the file is malformed or incomplete. */
   @Override
