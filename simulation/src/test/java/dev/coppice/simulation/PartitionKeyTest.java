@@ -249,7 +249,8 @@ final class PartitionKeyTest {
 
   /** The locations lie on both sides of the antimeridian, about 6 km apart. */
   private static Location getLocation(int keyIndex) {
-    return new Location(60 + keyIndex % 7 * 0.05, (179.7 + keyIndex / 7 * 0.11 + 180) % 360 - 180);
+    int column = keyIndex / 7;
+    return new Location(60 + keyIndex % 7 * 0.05, (179.7 + column * 0.11 + 180) % 360 - 180);
   }
 
   private byte[] createPayload(int keyIndex) {

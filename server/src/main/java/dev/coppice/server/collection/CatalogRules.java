@@ -98,7 +98,7 @@ final class CatalogRules {
           spec.dimension(),
           spec.metric(),
           spec.shardCount(),
-          spec.getPartitionKeyName(),
+          String.valueOf(spec.getPartitionKeyName()),
           record.fields().declared().list().stream()
               .map(field -> field.key() + ":" + field.type())
               .toList());
