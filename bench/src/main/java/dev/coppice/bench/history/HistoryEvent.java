@@ -1,7 +1,6 @@
 package dev.coppice.bench.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.coppice.bench.oracle.Write.Outcome;
@@ -146,7 +145,7 @@ public sealed interface HistoryEvent {
       double[] squaredDistances,
       boolean partial,
       double exactWithinDistance,
-      @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_ABSENT)
+       @JsonInclude(JsonInclude.Include.NON_ABSENT)
           OptionalInt bucketLimit)
       implements HistoryEvent {
     public static Search create(

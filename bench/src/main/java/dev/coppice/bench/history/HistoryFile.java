@@ -1,5 +1,6 @@
 package dev.coppice.bench.history;
 
+import java.util.OptionalInt;
 import dev.coppice.bench.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -30,13 +31,13 @@ public record HistoryFile(Path path) implements History {
           .build()
           .readerFor(HistoryEvent.class);
 
-  /** Requires every property that is not annotated as optional. */
+  /** Requires every property whose type is not optional. */
   private static final class RequiredByDefault extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
 
     @Override
     public Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-      return !Boolean.FALSE.equals(super.hasRequiredMarker(config, member));
+      return member.getRawType() != OptionalInt.class;
     }
   }
 
