@@ -145,8 +145,7 @@ public sealed interface HistoryEvent {
       double[] squaredDistances,
       boolean partial,
       double exactWithinDistance,
-       @JsonInclude(JsonInclude.Include.NON_ABSENT)
-          OptionalInt bucketLimit)
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) OptionalInt bucketLimit)
       implements HistoryEvent {
     public static Search create(
         long startNanos,
