@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -30,13 +31,13 @@ public record HistoryFile(Path path) implements History {
           .build()
           .readerFor(HistoryEvent.class);
 
-  /** Requires every property that is not annotated as optional. */
+  /** Requires every property whose type is not optional. */
   private static final class RequiredByDefault extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
 
     @Override
     public Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-      return !Boolean.FALSE.equals(super.hasRequiredMarker(config, member));
+      return member.getRawType() != OptionalInt.class;
     }
   }
 
