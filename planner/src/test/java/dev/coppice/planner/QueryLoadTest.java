@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.planner.message.Operation.Split;
 import static dev.coppice.planner.SimulatedCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -410,6 +411,29 @@ final class QueryLoadTest {
   }
 
   @Test
+void keepsTheCachesOfANewCellThroughASlowSplit() {
+ SimulatedCluster cluster = createServing(21, 80);
+ SimulatedGroup cell = cluster.getCells().get(10);
+ cluster.setHotspot(10, 1, 0.4);
+ cluster.runFor(10);
+ int cacheCount = cluster.countCaches();
+ cell.pointCount = 1.1 * SimulatedCluster.MAX_CELL_SIZE;
+ cluster.stepListener = () -> {
+   if (cell.handoff instanceof Split split) {
+     cell.handoffEndNanos = Long.MAX_VALUE;
+     cluster.groups.get(split.newLabel()).caches.forEach(cache -> cache.copyEndNanos = Long.MAX_VALUE);
+   }
+ };
+
+ cluster.runFor(5);
+ int splitCacheCount = cluster.countCaches();
+ cluster.runFor(25);
+
+ assertThat(splitCacheCount).isGreaterThan(cacheCount);
+ assertThat(cluster.countCaches()).isGreaterThanOrEqualTo(splitCacheCount);
+}
+
+@Test
   void dropsTheCachesOfAnAbortedSplit() {
     SimulatedCluster cluster = createServing(21, 80);
     SimulatedGroup cell = cluster.getCells().get(10);

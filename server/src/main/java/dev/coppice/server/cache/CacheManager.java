@@ -1,5 +1,8 @@
 package dev.coppice.server.cache;
 
+import dev.coppice.server.cell.Cell;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -68,7 +71,10 @@ public final class CacheManager {
   /** The running fetches, and the failed ones until their retry is due. */
   private final Long2ObjectMap<CacheFetch> fetchesByLabel = new Long2ObjectLinkedOpenHashMap<>();
 
-  private boolean isStarted;
+  /** The new cells of running splits whose voters have indexed the points. */
+private final LongSet stagedLabels = new LongOpenHashSet();
+
+private boolean isStarted;
 
   /**
    * @param confirmer that of the owner thread
@@ -127,6 +133,7 @@ public final class CacheManager {
     labels.addAll(fetchesByLabel.keySet());
     map.getCacheSets().forEach(cacheSet -> labels.add(cacheSet.label()));
     labels.forEach(this::updateCell);
+stagedLabels.removeIf((long label) -> !isStaging(label));
     if (getUsedBytes() > context.tuning().getMaxCacheBytes()) {
       registry.getCaches().stream()
           .max(Comparator.comparingLong(CacheManager::getByteCount))
@@ -138,7 +145,11 @@ public final class CacheManager {
     Placement placement = notice.placement();
     learnFacts(
         placement == null ? List.of(notice.cacheSet()) : List.of(placement, notice.cacheSet()));
-    int index = LongArrayList.wrap(notice.cacheSet().nodeIds()).indexOf(context.nodeId());
+    if (notice.isStaged()) {
+ stagedLabels.add(notice.cacheSet().label());
+ updateCell(notice.cacheSet().label());
+}
+int index = LongArrayList.wrap(notice.cacheSet().nodeIds()).indexOf(context.nodeId());
     if (index >= 0) {
       notice.streamRecipients(index).forEach(nodeId -> context.sendToNode(nodeId, notice));
     }
@@ -173,14 +184,23 @@ public final class CacheManager {
       }
     } else if (copy instanceof CellCache cache) {
       cache.getPuller().setTopology(topology);
-    } else if (!fetchesByLabel.containsKey(label)) {
+    } else if (!fetchesByLabel.containsKey(label) && (stagedLabels.contains(label) || !isStaging(label))) {
       var fetch = new CacheFetch(this, cacheSet, topology);
       fetchesByLabel.put(label, fetch);
       fetch.start();
     }
   }
 
-  /** Returns null if this node must have no cache of the cell. */
+  /**
+ * Returns whether a local copy of another cell is handing points to the new cell {@code label}. A cache that followed that would index them itself, at the same time as all others.
+ */
+private boolean isStaging(long label) {
+ return replicas.getCopies().stream()
+   .map(copy -> copy.getMachine() instanceof Cell cell ? cell.getOutgoing() : null)
+   .anyMatch(handoff -> handoff != null && handoff.canAbort() && handoff.recipient().groupId() == label && handoff.recipient().version() == 1);
+}
+
+/** Returns null if this node must have no cache of the cell. */
   private @Nullable CacheTopology findTopology(long label) {
     Placement placement = map.getPlacement(label);
     boolean isAssigned =
@@ -198,7 +218,9 @@ public final class CacheManager {
   private void offerCopy(CacheCopyRequest message, Request request) {
     long label = message.cacheSet().label();
     learnFacts(List.of(message.cacheSet()));
-    updateCell(label);
+    // The sender may have had the donor's notice first.
+stagedLabels.add(label);
+updateCell(label);
     GroupCopy cache = registry.findCache(label);
     GroupCopy copy = cache != null ? cache : replicas.getServing(label);
     CacheFetch fetch = fetchesByLabel.get(label);

@@ -416,7 +416,7 @@ public final class DirectoryLeader implements LeaderRole {
       }
       proposedCacheSets.remove(cacheSet.label());
       Placement placement = directory.map.getPlacement(cacheSet.label());
-      var notice = new CacheNotice(cacheSet, placement);
+      var notice = new CacheNotice(cacheSet, placement, /* isStaged= */ false);
       LongStream.concat(
               Arrays.stream(placement == null ? new long[0] : placement.voterNodeIds()),
               notice.streamRecipients(-1))

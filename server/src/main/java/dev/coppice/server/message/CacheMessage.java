@@ -16,14 +16,15 @@ public sealed interface CacheMessage extends NodeMessage {
    * It has no reply.
    *
    * @param placement null for the new cell of a split, which the directory does not know yet
+ * @param isStaged the notice is from the donor of that split, and the voters of the new cell have indexed its points
    */
   @Added
-  record CacheNotice(Fact.CacheSet cacheSet, Fact.@Nullable Placement placement)
+  record CacheNotice(Fact.CacheSet cacheSet, Fact.@Nullable Placement placement, boolean isStaged)
       implements CacheMessage {
     private static final int FAN_OUT = 4;
 
     /**
-     * Returns the caches that the one at {@code index} in the set notifies; -1 is the directory.
+     * Returns the caches that the one at {@code index} in the set notifies; -1 is the first sender.
      */
     public LongStream streamRecipients(int index) {
       return Arrays.stream(cacheSet.nodeIds()).skip(FAN_OUT * (index + 1L)).limit(FAN_OUT);

@@ -1,5 +1,7 @@
 package dev.coppice.server.handoff;
 
+import dev.coppice.server.message.CacheMessage.CacheNotice;
+import java.util.ArrayList;
 import static dev.coppice.server.cell.CellFixture.DONOR;
 import static dev.coppice.server.cell.CellFixture.RECIPIENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,52 +28,62 @@ final class HandoffWarmUpTest {
   private final CellFixture fixture = new CellFixture();
   private final Set<ReplicaId> unreadyReplicas = new HashSet<>();
 
-  private int probeCount;
+  private final List<Long> notifiedNodeIds = new ArrayList<>();
+private int probeCount;
 
   @Test
-  void waitsForEachVoterAndCacheOfRecipientAndDonor() {
-    setCaches(RECIPIENT.groupId(), 7, 8);
-    HandoffWarmUp warmUp = createWarmUp(7, 8);
-    var copies =
-        List.of(
-            new ReplicaId(RECIPIENT.groupId(), 5),
-            new ReplicaId(RECIPIENT.groupId(), 8),
-            new ReplicaId(DONOR, 2),
-            new ReplicaId(DONOR, 7));
-    unreadyReplicas.addAll(copies);
+  void waitsForVotersThenCachesThenDonor() {
+ setCaches(1, new long[] {7, 8}, 7);
+ HandoffWarmUp warmUp = createWarmUp(7, 8);
+ var voter = new ReplicaId(RECIPIENT.groupId(), 5);
+ var donorCache = new ReplicaId(DONOR, 7);
+ unreadyReplicas.addAll(List.of(voter, donorCache));
 
-    for (ReplicaId copy : copies) {
-      assertThat(runFor(warmUp, 1000)).as("ended without %s", copy).isFalse();
-      unreadyReplicas.remove(copy);
-    }
-    assertThat(runFor(warmUp, 1000)).isTrue();
-  }
+ assertThat(runFor(warmUp, 1000)).isFalse();
+ assertThat(notifiedNodeIds).isEmpty();
 
-  @Test
-  void waitsForCachesThatTheRecipientGotAfterTheOrder() {
-    HandoffWarmUp warmUp = createWarmUp(7);
-    setCaches(RECIPIENT.groupId(), 7);
-    unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 7));
+ unreadyReplicas.remove(voter);
+ assertThat(runFor(warmUp, 1000)).isFalse();
+ assertThat(notifiedNodeIds).containsExactly(7L, 8L);
 
-    assertThat(runFor(warmUp, 1000)).isFalse();
-  }
+ unreadyReplicas.remove(donorCache);
+ assertThat(runFor(warmUp, 1000)).isFalse();
 
-  @Test
-  void boundsProbesAndEndsAfterTimeout() {
-    long[] cacheNodeIds = LongStream.rangeClosed(7, 20).toArray();
-    setCaches(RECIPIENT.groupId(), cacheNodeIds);
-    HandoffWarmUp warmUp = createWarmUp(cacheNodeIds);
-    for (long nodeId : cacheNodeIds) {
-      unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), nodeId));
-    }
+ unreadyReplicas.add(donorCache);
+ setCaches(2, new long[] {7, 8}, 7, 8);
+ assertThat(runFor(warmUp, 1000)).isFalse();
 
-    assertThat(runFor(warmUp, 9000)).isFalse();
-    assertThat(probeCount).isLessThanOrEqualTo(3 * 9000 / STEP_MILLIS);
-    assertThat(runFor(warmUp, 1100)).isTrue();
-  }
+ unreadyReplicas.remove(donorCache);
+ assertThat(runFor(warmUp, 1000)).isTrue();
+}
 
-  @Test
-  void waitsOnlyIfNodeIsQueried() {
+@Test
+void waitsForCachesAfterTheVotersHaveTimedOut() {
+ HandoffWarmUp warmUp = createWarmUp(7);
+ setCaches(1, new long[] {7});
+ unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
+
+ assertThat(runFor(warmUp, 19_000)).isFalse();
+ assertThat(notifiedNodeIds).containsExactly(7L);
+ assertThat(runFor(warmUp, 1100)).isTrue();
+}
+
+@Test
+void boundsProbesAndEndsAfterTimeout() {
+ long[] cacheNodeIds = LongStream.rangeClosed(7, 20).toArray();
+ setCaches(1, cacheNodeIds, cacheNodeIds);
+ HandoffWarmUp warmUp = createWarmUp(cacheNodeIds);
+ for (long nodeId = 1; nodeId <= 20; nodeId++) {
+  unreadyReplicas.add(new ReplicaId(DONOR, nodeId));
+ }
+
+ assertThat(runFor(warmUp, 9000)).isFalse();
+ assertThat(probeCount).isLessThanOrEqualTo(3 * 9000 / STEP_MILLIS);
+ assertThat(notifiedNodeIds).hasSize(4);
+ assertThat(runFor(warmUp, 1100)).isTrue();
+}
+
+@Test void waitsOnlyIfNodeIsQueried() {
     unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
     assertThat(createWarmUp().advanceWarmUp(0)).isTrue();
 
@@ -103,12 +115,12 @@ final class HandoffWarmUpTest {
     return new HandoffWarmUp(fixture.context, fixture.donor, RECIPIENT);
   }
 
-  private void setCaches(long label, long... nodeIds) {
-    fixture.context.map().publishFacts(List.of(new CacheSet(label, 1, nodeIds)));
-  }
+  private void setCaches(long version, long[] nodeIds, long... readyNodeIds) {
+ fixture.context.map().publishFacts(List.of(new CacheSet(RECIPIENT.groupId(), version, nodeIds, readyNodeIds)));
+}
 
   private Message createAnswer(long nodeId, Message message) {
-    if (message instanceof HandoffReadiness probe) {
+    if (message instanceof CacheNotice) { notifiedNodeIds.add(nodeId); } else if (message instanceof HandoffReadiness probe) {
       probeCount++;
       if (unreadyReplicas.contains(new ReplicaId(probe.label(), nodeId))) {
         return new HandoffReply(HandoffStatus.REFUSED);
