@@ -4,7 +4,7 @@
 
 A hot cell used to get *read replicas*, which were learners of its Raft group. That had three costs, all on the saturated leader:
 
-- It sent every write to each of them: 1.45 MB/s per replica at 5,000 writes/s. With about 80 replicas on 1,000 simulated nodes, the leader sent 133 MB/s at 70% of its core.
+- It sent every write to each of them: 1.45 MB/s per replica at 5,000 writes/s. On 1,000 simulated nodes with Ethernet, the leader sent 133 MB/s at 70% of its core.
 - Each added replica changed the configuration's version, so that [probes](read-confirmation.md#read-replicas) failed and reads fell back to the leader for 2 to 3 s.
 - Each replica probed two voters, which had to pace them.
 
