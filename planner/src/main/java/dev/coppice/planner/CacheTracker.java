@@ -32,11 +32,11 @@ final class CacheTracker {
     for (GroupModel cell : model.cells) {
       for (ReplicaModel cache : cell.caches) {
         NodeModel node = cache.node;
-if (cell.handoff != null && cell.leafCount == 0) {
- // The new cell of a split has nothing to copy until its voters have indexed the points.
- cache.lastHealthyNanos = model.nowNanos;
-}
-if (node.state != NodeState.UP || cell.hasMemberOn(node)) {
+        if (cell.handoff != null && cell.leafCount == 0) {
+          // The new cell of a split has nothing to copy until its voters have indexed the points.
+          cache.lastHealthyNanos = model.nowNanos;
+        }
+        if (node.state != NodeState.UP || cell.hasMemberOn(node)) {
           removeCaches(cell, cache::equals);
         } else if (model.nowNanos - cache.lastHealthyNanos > model.options.repairDelayNanos()) {
           // Without a majority no cache is ready, whatever its node.

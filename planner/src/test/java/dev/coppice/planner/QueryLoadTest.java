@@ -1,10 +1,10 @@
 package dev.coppice.planner;
 
-import dev.coppice.planner.message.Operation.Split;
 import static dev.coppice.planner.SimulatedCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Arrays;
@@ -411,29 +411,34 @@ final class QueryLoadTest {
   }
 
   @Test
-void keepsTheCachesOfANewCellThroughASlowSplit() {
- SimulatedCluster cluster = createServing(21, 80);
- SimulatedGroup cell = cluster.getCells().get(10);
- cluster.setHotspot(10, 1, 0.4);
- cluster.runFor(10);
- int cacheCount = cluster.countCaches();
- cell.pointCount = 1.1 * SimulatedCluster.MAX_CELL_SIZE;
- cluster.stepListener = () -> {
-   if (cell.handoff instanceof Split split) {
-     cell.handoffEndNanos = Long.MAX_VALUE;
-     cluster.groups.get(split.newLabel()).caches.forEach(cache -> cache.copyEndNanos = Long.MAX_VALUE);
-   }
- };
+  void keepsTheCachesOfANewCellThroughASlowSplit() {
+    SimulatedCluster cluster = createServing(21, 80);
+    SimulatedGroup cell = cluster.getCells().get(10);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(10);
+    int cacheCount = cluster.countCaches();
+    cell.pointCount = 1.1 * SimulatedCluster.MAX_CELL_SIZE;
+    cluster.stepListener =
+        () -> {
+          if (cell.handoff instanceof Split split) {
+            cell.handoffEndNanos = Long.MAX_VALUE;
+            cluster
+                .groups
+                .get(split.newLabel())
+                .caches
+                .forEach(cache -> cache.copyEndNanos = Long.MAX_VALUE);
+          }
+        };
 
- cluster.runFor(5);
- int splitCacheCount = cluster.countCaches();
- cluster.runFor(25);
+    cluster.runFor(5);
+    int splitCacheCount = cluster.countCaches();
+    cluster.runFor(25);
 
- assertThat(splitCacheCount).isGreaterThan(cacheCount);
- assertThat(cluster.countCaches()).isGreaterThanOrEqualTo(splitCacheCount);
-}
+    assertThat(splitCacheCount).isGreaterThan(cacheCount);
+    assertThat(cluster.countCaches()).isGreaterThanOrEqualTo(splitCacheCount);
+  }
 
-@Test
+  @Test
   void dropsTheCachesOfAnAbortedSplit() {
     SimulatedCluster cluster = createServing(21, 80);
     SimulatedGroup cell = cluster.getCells().get(10);

@@ -1,8 +1,5 @@
 package dev.coppice.server.cache;
 
-import dev.coppice.server.cell.Cell;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,6 +13,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.server.cell.Cell;
 import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.CacheMessage;
 import dev.coppice.server.message.CacheMessage.CacheCopyRequest;
@@ -36,6 +34,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +72,9 @@ public final class CacheManager {
   private final Long2ObjectMap<CacheFetch> fetchesByLabel = new Long2ObjectLinkedOpenHashMap<>();
 
   /** The new cells of running splits whose voters have indexed the points. */
-private final LongSet stagedLabels = new LongOpenHashSet();
+  private final LongSet stagedLabels = new LongOpenHashSet();
 
-private boolean isStarted;
+  private boolean isStarted;
 
   /**
    * @param confirmer that of the owner thread
@@ -133,7 +133,7 @@ private boolean isStarted;
     labels.addAll(fetchesByLabel.keySet());
     map.getCacheSets().forEach(cacheSet -> labels.add(cacheSet.label()));
     labels.forEach(this::updateCell);
-stagedLabels.removeIf((long label) -> !isStaging(label));
+    stagedLabels.removeIf((long label) -> !isStaging(label));
     if (getUsedBytes() > context.tuning().getMaxCacheBytes()) {
       registry.getCaches().stream()
           .max(Comparator.comparingLong(CacheManager::getByteCount))
@@ -146,10 +146,10 @@ stagedLabels.removeIf((long label) -> !isStaging(label));
     learnFacts(
         placement == null ? List.of(notice.cacheSet()) : List.of(placement, notice.cacheSet()));
     if (notice.isStaged()) {
- stagedLabels.add(notice.cacheSet().label());
- updateCell(notice.cacheSet().label());
-}
-int index = LongArrayList.wrap(notice.cacheSet().nodeIds()).indexOf(context.nodeId());
+      stagedLabels.add(notice.cacheSet().label());
+      updateCell(notice.cacheSet().label());
+    }
+    int index = LongArrayList.wrap(notice.cacheSet().nodeIds()).indexOf(context.nodeId());
     if (index >= 0) {
       notice.streamRecipients(index).forEach(nodeId -> context.sendToNode(nodeId, notice));
     }
@@ -184,7 +184,8 @@ int index = LongArrayList.wrap(notice.cacheSet().nodeIds()).indexOf(context.node
       }
     } else if (copy instanceof CellCache cache) {
       cache.getPuller().setTopology(topology);
-    } else if (!fetchesByLabel.containsKey(label) && (stagedLabels.contains(label) || !isStaging(label))) {
+    } else if (!fetchesByLabel.containsKey(label)
+        && (stagedLabels.contains(label) || !isStaging(label))) {
       var fetch = new CacheFetch(this, cacheSet, topology);
       fetchesByLabel.put(label, fetch);
       fetch.start();
@@ -192,15 +193,21 @@ int index = LongArrayList.wrap(notice.cacheSet().nodeIds()).indexOf(context.node
   }
 
   /**
- * Returns whether a local copy of another cell is handing points to the new cell {@code label}. A cache that followed that would index them itself, at the same time as all others.
- */
-private boolean isStaging(long label) {
- return replicas.getCopies().stream()
-   .map(copy -> copy.getMachine() instanceof Cell cell ? cell.getOutgoing() : null)
-   .anyMatch(handoff -> handoff != null && handoff.canAbort() && handoff.recipient().groupId() == label && handoff.recipient().version() == 1);
-}
+   * Returns whether a local copy of another cell is handing points to the new cell {@code label}. A
+   * cache that followed that would index them itself, at the same time as all others.
+   */
+  private boolean isStaging(long label) {
+    return replicas.getCopies().stream()
+        .map(copy -> copy.getMachine() instanceof Cell cell ? cell.getOutgoing() : null)
+        .anyMatch(
+            handoff ->
+                handoff != null
+                    && handoff.canAbort()
+                    && handoff.recipient().groupId() == label
+                    && handoff.recipient().version() == 1);
+  }
 
-/** Returns null if this node must have no cache of the cell. */
+  /** Returns null if this node must have no cache of the cell. */
   private @Nullable CacheTopology findTopology(long label) {
     Placement placement = map.getPlacement(label);
     boolean isAssigned =
@@ -219,8 +226,8 @@ private boolean isStaging(long label) {
     long label = message.cacheSet().label();
     learnFacts(List.of(message.cacheSet()));
     // The sender may have had the donor's notice first.
-stagedLabels.add(label);
-updateCell(label);
+    stagedLabels.add(label);
+    updateCell(label);
     GroupCopy cache = registry.findCache(label);
     GroupCopy copy = cache != null ? cache : replicas.getServing(label);
     CacheFetch fetch = fetchesByLabel.get(label);

@@ -1,11 +1,11 @@
 package dev.coppice.server.handoff;
 
-import dev.coppice.server.message.CacheMessage.CacheNotice;
-import dev.coppice.protocol.cluster.Fact.CacheSet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.cell.Cell;
+import dev.coppice.server.message.CacheMessage.CacheNotice;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * answer at full speed and no copy of the donor would stall at the seal. The donor's copies are
  * asked last: each must apply the seal before it scans again.
  *
- * <p>The recipient's voters first index the staged points. Its caches start only then, so that they copy finished segments.
+ * <p>The recipient's voters first index the staged points. Its caches start only then, so that they
+ * copy finished segments.
  *
  * <p>It affects only latency, so each of its two stages has a timeout.
  */
@@ -30,7 +31,10 @@ public final class HandoffWarmUp {
   /** A donor of this many times the maximum size needs its split more than a low latency. */
   private static final double MAX_DONOR_SIZE = 2.5;
 
-  /** A sample of this many of the donor's caches stands for all, so that the leader's work is bounded. */
+  /**
+   * A sample of this many of the donor's caches stands for all, so that the leader's work is
+   * bounded.
+   */
   private static final int MAX_POLLED_CACHE_COUNT = 8;
 
   private final NodeContext context;
@@ -41,7 +45,7 @@ public final class HandoffWarmUp {
   private final ReadinessPoll recipientPoll;
   private final ReadinessPoll donorPoll;
   private long deadlineNanos = Long.MAX_VALUE;
-private boolean areCachesStarted;
+  private boolean areCachesStarted;
 
   HandoffWarmUp(NodeContext context, Cell donor, Placement recipient) {
     this.context = context;
@@ -79,31 +83,32 @@ private boolean areCachesStarted;
     deadlineNanos = Math.min(deadlineNanos, context.nanoTime() + TIMEOUT_NANOS);
     boolean isOver = context.nanoTime() >= deadlineNanos || !isNeeded();
     var probe = new HandoffReadiness(recipient.groupId(), minChunkCount);
-if (!areCachesStarted && (isOver || recipientPoll.sendProbe(probe))) {
- areCachesStarted = true;
- startCaches();
- // An oversized donor does not wait, but one whose recipient was slow gives the caches their time.
- deadlineNanos = context.nanoTime() + (isOver && !hasUnreadyCaches() ? 0 : TIMEOUT_NANOS);
- isOver = !isNeeded() || context.nanoTime() >= deadlineNanos;
-}
-return isOver || (areCachesStarted && !hasUnreadyCaches() && isDonorReady());
-}
+    if (!areCachesStarted && (isOver || recipientPoll.sendProbe(probe))) {
+      areCachesStarted = true;
+      startCaches();
+      // An oversized donor does not wait, but one whose recipient was slow gives the caches their
+      // time.
+      deadlineNanos = context.nanoTime() + (isOver && !hasUnreadyCaches() ? 0 : TIMEOUT_NANOS);
+      isOver = !isNeeded() || context.nanoTime() >= deadlineNanos;
+    }
+    return isOver || (areCachesStarted && !hasUnreadyCaches() && isDonorReady());
+  }
 
-private void startCaches() {
- CacheSet cacheSet = context.map().getCacheSet(recipient.groupId());
- if (cacheSet != null) {
-  var notice = new CacheNotice(cacheSet, recipient, /* isStaged= */ true);
-  notice.streamRecipients(-1).forEach(nodeId -> context.sendToNode(nodeId, notice));
- }
-}
+  private void startCaches() {
+    CacheSet cacheSet = context.map().getCacheSet(recipient.groupId());
+    if (cacheSet != null) {
+      var notice = new CacheNotice(cacheSet, recipient, /* isStaged= */ true);
+      notice.streamRecipients(-1).forEach(nodeId -> context.sendToNode(nodeId, notice));
+    }
+  }
 
-/** Callers use only the caches that the map lists as ready. */
-private boolean hasUnreadyCaches() {
- CacheSet cacheSet = context.map().getCacheSet(recipient.groupId());
- return cacheSet != null && cacheSet.readyNodeIds().length < cacheSet.nodeIds().length;
-}
+  /** Callers use only the caches that the map lists as ready. */
+  private boolean hasUnreadyCaches() {
+    CacheSet cacheSet = context.map().getCacheSet(recipient.groupId());
+    return cacheSet != null && cacheSet.readyNodeIds().length < cacheSet.nodeIds().length;
+  }
 
-private boolean isDonorReady() {
+  private boolean isDonorReady() {
     Placement placement = context.map().getPlacement(donor.getLabel());
     if (placement != null) {
       donorPoll.addNodes(placement.voterNodeIds());

@@ -16,7 +16,8 @@ public sealed interface CacheMessage extends NodeMessage {
    * It has no reply.
    *
    * @param placement null for the new cell of a split, which the directory does not know yet
- * @param isStaged the notice is from the donor of that split, and the voters of the new cell have indexed its points
+   * @param isStaged the notice is from the donor of that split, and the voters of the new cell have
+   *     indexed its points
    */
   @Added
   record CacheNotice(Fact.CacheSet cacheSet, Fact.@Nullable Placement placement, boolean isStaged)

@@ -1,7 +1,5 @@
 package dev.coppice.server.handoff;
 
-import dev.coppice.server.message.CacheMessage.CacheNotice;
-import java.util.ArrayList;
 import static dev.coppice.server.cell.CellFixture.DONOR;
 import static dev.coppice.server.cell.CellFixture.RECIPIENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.CellFixture;
+import dev.coppice.server.message.CacheMessage.CacheNotice;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.runtime.Counters.Counter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,61 +29,62 @@ final class HandoffWarmUpTest {
   private final Set<ReplicaId> unreadyReplicas = new HashSet<>();
 
   private final List<Long> notifiedNodeIds = new ArrayList<>();
-private int probeCount;
+  private int probeCount;
 
   @Test
   void waitsForVotersThenCachesThenDonor() {
- setCaches(1, new long[] {7, 8}, 7);
- HandoffWarmUp warmUp = createWarmUp(7, 8);
- var voter = new ReplicaId(RECIPIENT.groupId(), 5);
- var donorCache = new ReplicaId(DONOR, 7);
- unreadyReplicas.addAll(List.of(voter, donorCache));
+    setCaches(1, new long[] {7, 8}, 7);
+    HandoffWarmUp warmUp = createWarmUp(7, 8);
+    var voter = new ReplicaId(RECIPIENT.groupId(), 5);
+    var donorCache = new ReplicaId(DONOR, 7);
+    unreadyReplicas.addAll(List.of(voter, donorCache));
 
- assertThat(runFor(warmUp, 1000)).isFalse();
- assertThat(notifiedNodeIds).isEmpty();
+    assertThat(runFor(warmUp, 1000)).isFalse();
+    assertThat(notifiedNodeIds).isEmpty();
 
- unreadyReplicas.remove(voter);
- assertThat(runFor(warmUp, 1000)).isFalse();
- assertThat(notifiedNodeIds).containsExactly(7L, 8L);
+    unreadyReplicas.remove(voter);
+    assertThat(runFor(warmUp, 1000)).isFalse();
+    assertThat(notifiedNodeIds).containsExactly(7L, 8L);
 
- unreadyReplicas.remove(donorCache);
- assertThat(runFor(warmUp, 1000)).isFalse();
+    unreadyReplicas.remove(donorCache);
+    assertThat(runFor(warmUp, 1000)).isFalse();
 
- unreadyReplicas.add(donorCache);
- setCaches(2, new long[] {7, 8}, 7, 8);
- assertThat(runFor(warmUp, 1000)).isFalse();
+    unreadyReplicas.add(donorCache);
+    setCaches(2, new long[] {7, 8}, 7, 8);
+    assertThat(runFor(warmUp, 1000)).isFalse();
 
- unreadyReplicas.remove(donorCache);
- assertThat(runFor(warmUp, 1000)).isTrue();
-}
+    unreadyReplicas.remove(donorCache);
+    assertThat(runFor(warmUp, 1000)).isTrue();
+  }
 
-@Test
-void waitsForCachesAfterTheVotersHaveTimedOut() {
- HandoffWarmUp warmUp = createWarmUp(7);
- setCaches(1, new long[] {7});
- unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
+  @Test
+  void waitsForCachesAfterTheVotersHaveTimedOut() {
+    HandoffWarmUp warmUp = createWarmUp(7);
+    setCaches(1, new long[] {7});
+    unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
 
- assertThat(runFor(warmUp, 19_000)).isFalse();
- assertThat(notifiedNodeIds).containsExactly(7L);
- assertThat(runFor(warmUp, 1100)).isTrue();
-}
+    assertThat(runFor(warmUp, 19_000)).isFalse();
+    assertThat(notifiedNodeIds).containsExactly(7L);
+    assertThat(runFor(warmUp, 1100)).isTrue();
+  }
 
-@Test
-void boundsProbesAndEndsAfterTimeout() {
- long[] cacheNodeIds = LongStream.rangeClosed(7, 20).toArray();
- setCaches(1, cacheNodeIds, cacheNodeIds);
- HandoffWarmUp warmUp = createWarmUp(cacheNodeIds);
- for (long nodeId = 1; nodeId <= 20; nodeId++) {
-  unreadyReplicas.add(new ReplicaId(DONOR, nodeId));
- }
+  @Test
+  void boundsProbesAndEndsAfterTimeout() {
+    long[] cacheNodeIds = LongStream.rangeClosed(7, 20).toArray();
+    setCaches(1, cacheNodeIds, cacheNodeIds);
+    HandoffWarmUp warmUp = createWarmUp(cacheNodeIds);
+    for (long nodeId = 1; nodeId <= 20; nodeId++) {
+      unreadyReplicas.add(new ReplicaId(DONOR, nodeId));
+    }
 
- assertThat(runFor(warmUp, 9000)).isFalse();
- assertThat(probeCount).isLessThanOrEqualTo(3 * 9000 / STEP_MILLIS);
- assertThat(notifiedNodeIds).hasSize(4);
- assertThat(runFor(warmUp, 1100)).isTrue();
-}
+    assertThat(runFor(warmUp, 9000)).isFalse();
+    assertThat(probeCount).isLessThanOrEqualTo(3 * 9000 / STEP_MILLIS);
+    assertThat(notifiedNodeIds).hasSize(4);
+    assertThat(runFor(warmUp, 1100)).isTrue();
+  }
 
-@Test void waitsOnlyIfNodeIsQueried() {
+  @Test
+  void waitsOnlyIfNodeIsQueried() {
     unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
     assertThat(createWarmUp().advanceWarmUp(0)).isTrue();
 
@@ -116,11 +117,16 @@ void boundsProbesAndEndsAfterTimeout() {
   }
 
   private void setCaches(long version, long[] nodeIds, long... readyNodeIds) {
- fixture.context.map().publishFacts(List.of(new CacheSet(RECIPIENT.groupId(), version, nodeIds, readyNodeIds)));
-}
+    fixture
+        .context
+        .map()
+        .publishFacts(List.of(new CacheSet(RECIPIENT.groupId(), version, nodeIds, readyNodeIds)));
+  }
 
   private Message createAnswer(long nodeId, Message message) {
-    if (message instanceof CacheNotice) { notifiedNodeIds.add(nodeId); } else if (message instanceof HandoffReadiness probe) {
+    if (message instanceof CacheNotice) {
+      notifiedNodeIds.add(nodeId);
+    } else if (message instanceof HandoffReadiness probe) {
       probeCount++;
       if (unreadyReplicas.contains(new ReplicaId(probe.label(), nodeId))) {
         return new HandoffReply(HandoffStatus.REFUSED);
