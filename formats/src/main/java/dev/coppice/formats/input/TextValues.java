@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import tools.jackson.core.io.NumberInput;
 
 /** Parses the ids and vector components of text formats and arguments. */
 public final class TextValues {
@@ -40,7 +41,7 @@ public final class TextValues {
   public static float parseComponent(String text) {
     float value;
     try {
-      value = Float.parseFloat(text);
+      value = NumberInput.parseFloat(text, /* useFastParser= */ true);
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException(quote(text) + " is not a number", e);
     }
