@@ -30,6 +30,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Interleaved distances](interleaved-distances.md)
 - [One part per cluster](one-part-per-cluster.md)
 - [Byte codes for wide parts](wide-parts.md)
+- [Small clusters, outliers and write buffers](small-clusters.md)
+- [Lookup tables for learned embeddings (not built)](lookup-table-kernel.md)
 - [Loading chunks before hashing them](load-then-hash.md)
 - [Shared passes on data where little prunes](shared-passes.md)
 - [A section table in segment files](segment-sections.md)

@@ -23,3 +23,5 @@ The final build without these codes, relative to the final build, on one million
 | Heap, bytes per row, without and with them | 14, 16 | 11, 11 | 20, 30 | 15, 20 |
 
 Using the codes also where the query is far outside a part's ball gained 8% on `grains`, and nothing elsewhere.
+
+The codes are now [built on opening, and scanned in stages](small-clusters.md#byte-codes).

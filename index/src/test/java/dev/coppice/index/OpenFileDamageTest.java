@@ -60,7 +60,7 @@ class OpenFileDamageTest {
   }
 
   /**
-   * Byte codes outlast the scan that builds them, so codes of a damaged row would hide it later.
+   * Byte codes outlast a scan, so codes of a damaged row would hide it later.
    */
   @Test
   void damageNeverEntersByteCodes() {
