@@ -3,7 +3,7 @@
 ## Problem
 
 On `grains`, which has many small clusters with heavy tails, FAISS IVF answered 4 to 6 times as many queries. Timers around each step of the scan showed why.
-Of 275 us, 71 went to parts of over 10,000 rows that mixed many clusters, and 55 to byte codes. The queries with the widest radius, a tenth of all, caused most of both.
+Of 275 us, 71 went to parts of over 10,000 rows that mixed many clusters, and 57 to byte codes. Two thirds of the time was spent outside the home cell.
 
 The first guess was that a poor radius from the home cell was the cause. Giving those queries twice their true squared radius saved only a quarter, so the index had to change.
 
@@ -61,7 +61,7 @@ it rejected all of 80,000 pairs of a store and a query from another cluster, in 
 
 ## Result
 
-Scan time relative to 0.6.0, on one million rows, with seeds 21, 22 and 23, which the tuning did not use:
+Scan time relative to 0863dcd5, which is the scan of 0.6.0 with the present interface, on one million rows, with seeds 21, 22 and 23, which the tuning did not use:
 
 | Data | Before | After | With AVX2, before and after; seed 21 | Heap before and after, bytes per row |
 |---|---|---|---|---|
@@ -71,27 +71,27 @@ Scan time relative to 0.6.0, on one million rows, with seeds 21, 22 and 23, whic
 | `arcs` | 0.73, 0.74, 0.67 | 0.71, 0.71, **0.69** | | 19, 20 |
 | `drives` with clusters of 1,000 rows | 0.27, 0.28, 0.28 | 0.22, 0.25, 0.25 | | 25, 18 |
 | `towns` with clusters of 1,000 rows; seed 21 | 0.70 | 0.63 | | 18, 21 |
-| `blobs`, k = 1 and 20; seed 21 | 1.00, 0.93 | 0.94, 0.90 | | |
+| `blobs`, k = 1, 20 and 100; seed 21 | 1.00, 0.93, 0.85 | 0.94, 0.90, 0.83 | | 12, 12 |
 
-`towns` and `arcs` lose with seed 23. Large builds take 0.84 to 1.06 times as long as before, and the flushes and merges of steady writes 0.54 to 0.89 times. Files do not grow.
+`towns` and `arcs` lose with seed 23. Large builds take 0.84 to 1.06 times as long as before, and the flushes and merges of steady writes 0.55 to 0.89 times. Files do not grow.
 A build before the last fix of the byte codes took 0.88 to 1.03 of the earlier time on `towns` with 128 and 768 dimensions and k = 1, 20 and 100. On `photos` it took 0.98 and 1.16, in two runs.
 
 ## Roofline
 
 On `drives` a query reads about 2,300 cache lines, and the loop that loads them takes a third of its time. The scan is thus still three times above that limit.
-Kernels on cached data reached about 2 vector operations per ns, so the rest is mostly instructions, and no method takes more than a tenth.
+Kernels on cached data reached about 2 vector operations per ns, so the rest is mostly instructions, and no other method takes more than a tenth.
 
 ## What failed, and what remains
 
 | Trial | Result |
 |---|---|
-| Half-spaces of four pivots instead of one | 4% fewer rows on `grains`, and no time |
+| Half-spaces of four pivots instead of one | 4% fewer rows on `grains`, and 9% more time in a rough version |
 | Loading the next chunks inside the hashing loop | 3 to 8% slower |
 | A kernel for all stages of four blocks of centroids | Within 10% of the staged kernel |
 | A helper method that fuses a product where the processor can | C2 did not inline it into a long kernel, which became 7 times slower. |
 | Outliers from 1.8 instead of 2.5 times the 90th percentile; a third of the memory for byte codes | 3% and 13% slower on `grains` |
 | A higher price of re-ranking in the code planner; smaller rounds of blocks | No gain |
-| Ids on the heap, so that a result needs no key and no CRC from the file | 5 to 18% faster on small clusters, for 8 bytes per row. Not kept: a search would no longer notice a damaged key, although its answer would be right. |
+| Ids on the heap, so that a result needs no key and no CRC from the file | 5 to 16% faster on small clusters, together with a faster sort, for 8 bytes per row. Not kept: a search would no longer notice a damaged key, although its answer would be right. |
 | A hash of each key on the heap, instead of the CRC of the row | About 4% faster, for 8 bytes per row. Not kept. |
 
 | Not built | Estimated gain |
