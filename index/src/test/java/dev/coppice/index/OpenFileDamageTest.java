@@ -59,9 +59,7 @@ class OpenFileDamageTest {
     checkSearch(snapshot, rows, rows.getFirst().vector());
   }
 
-  /**
-   * Byte codes outlast a scan, so codes of a damaged row would hide it later.
-   */
+  /** Byte codes outlast a scan, so codes of a damaged row would hide it later. */
   @Test
   void damageNeverEntersByteCodes() {
     int dimension = 32;
