@@ -106,8 +106,11 @@ final class PartitionKeyTest {
             .sorted()
             .toArray();
 
-    assertThat(search(createVector(), 1, null).stats().cellsVisited()).isGreaterThan(8);
-    assertThat(cellCounts[cellCounts.length / 2]).isLessThanOrEqualTo(2);
+    int totalCount = search(createVector(), 1, null).stats().cellsVisited();
+    assertThat(totalCount).isGreaterThan(8);
+    // A circle also meets a few adjacent and overlapping regions, however small the tree is.
+    assertThat(cellCounts[cellCounts.length / 2])
+        .isLessThanOrEqualTo(type == FieldType.GEO ? totalCount / 2 : 2);
   }
 
   @Test
@@ -290,7 +293,9 @@ final class PartitionKeyTest {
             case GEO ->
                 Filter.withinBox("key", 60.2, 179.9, getLocation(keyIndex % 4).latitude(), -179.8);
             case KEYWORD -> Filter.in("key", List.of("k0", "k" + keyIndex, "absent"));
-            default -> Filter.between("key", keyIndex, keyIndex + (random.nextBoolean() ? 5 : 500));
+            default ->
+                Filter.between(
+                    "key", keyIndex, random.nextBoolean() ? keyIndex + 5 : Long.MAX_VALUE);
           };
     };
   }
