@@ -58,7 +58,7 @@ class SettingSearch:
             recall = self.dataset.measure_recall(self.case, results)
             self.max_recall = max(self.max_recall, recall)
             if recall >= RECALL_TARGET:
-                if seconds < self.best_seconds:
+                if self.best is None or seconds < self.best_seconds:
                     self.best_seconds, self.best = seconds, (name, recall, create_search)
                 return
 
@@ -195,21 +195,22 @@ def measure_pgvector_case(
     conditions = [create_sql_condition(tile_filter) for tile_filter in case.filters]
     vectors = [format_vector(query) for query in dataset.queries]
 
-    def create_setting(ef_search: int | None) -> tuple[str, Callable[[], Search]]:
+    def create_setting(ef_search: int | None, plan_mode: str = "auto") -> tuple[str, Callable[[], Search]]:
         def create_search() -> Search:
             # The sum hides the order from the HNSW index, and without sorting only that index can give it.
             order = "embedding <-> %s::vector" if ef_search else "(embedding <-> %s::vector) + 0"
             connection.execute(f"SET enable_sort = {not ef_search}; SET hnsw.ef_search = {ef_search or 1}")
-            connection.execute("DISCARD PLANS")
+            connection.execute(f"SET plan_cache_mode = {plan_mode}; DISCARD PLANS")
             statement = f"SELECT id FROM tiles WHERE {conditions[0][0]} ORDER BY {order} LIMIT {K}"
             return lambda row: [
                 found[0] for found in connection.execute(statement, [*conditions[row][1], vectors[row]], prepare=True)
             ]
 
-        return f"HNSW ef_search={ef_search}" if ef_search else "exact, by the indexes of the fields", create_search
+        return f"HNSW ef_search={ef_search}" if ef_search else f"exact, {plan_mode}", create_search
 
     search = SettingSearch(dataset, case, lambda: int(schedstat.read_text().split()[0]) / 1e9)
-    ladders = [[create_setting(None)], [create_setting(ef_search) for ef_search in PGVECTOR_EF_SEARCH]]
+    ladders = [[create_setting(None, "force_custom_plan")], [create_setting(None)]]
+    ladders += [[create_setting(ef_search) for ef_search in PGVECTOR_EF_SEARCH]]
     for ladder in ladders if np.mean(case.match_counts) < len(dataset.base) / 100 else reversed(ladders):
         search.try_ladder(ladder)
     return search.measure_best(duration_seconds)
