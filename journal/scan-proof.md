@@ -129,19 +129,25 @@ plus `2^(o_(j+1) - o_j)` times the word shifted by `o_(j+1)`. Multiplying each s
 weights `f` with errors `e'`, for the largest `j <= 8` with `2^j |e| C + sqrt(n) C / 2 < 32,767`, so `f.l` is exact in 16
 bits too. Adding `floor(f.l / 2^j)` to the score replaces `|e| C` by `|e'| C / 2^j`.
 
-**Byte codes,** for buffered rows, wide parts and centroids. 64 rows share a center `c` and a scale `s` that keeps every component of `s (x - c)` below `2^31`. A code is within
+**Byte codes,** for buffered rows, wide parts and centroids. The rows of a group or part share a center `c` and a scale `s` that keeps every component of `s (x - c)` below `2^31`. A code is within
 `2^23 + 1` of that, and converting it to float32 adds at most 64. The query `s (q - c)` is rounded twice, so it is off by at most
 `2^-22.9 (s r + 2^31 sqrt(d))` in norm. The two are thus at most `s r (1 + 2^-20) + (2^23 + 2^11) sqrt(d)` apart, and the test of filter 5
 follows. Rows with a component above `2^60` get no filter, so `q - c` cannot overflow. If the product does, the limit is infinite too.
-A sum of squares only grows, so the test may end early. The last group of a part is padded with copies of its last row.
+The stages add the same `d` squares in another order, some with a fused multiplication, which only omits a rounding. Fields past the dimension add exact zeros.
+A sum of squares only grows, so a block may be dropped after any stage. The last block is padded with copies of the last row, which are never reported.
+The candidates are re-ranked in the order of their estimates, and the same test is repeated as the radius shrinks. Only re-ranked rows shrink it, never an estimate.
 
 For a centroid the same inequality is solved for the distance `r`. With `E = (2^23 + 2^11) sqrt(d)` and the estimate `f` in code units, the kernel takes
 `max(0, sqrt(min(f, MAX) (1 - e - 2^-20)) - E (1 + 2^-20)) (1 - 2^-19) / s`. The factor makes the rounded root at most the distance of the
 codes, and the margin of `E` covers underflow. The three later roundings and `1 + 2^-20` are together below `1 + 2^-19 - 12 u`.
 The rounded square is therefore at most `r^2 + 2^-150`, and takes the role of `f` in filter 1. The pivot's own estimate comes from its float32 centroid.
 
+**An empty ball.** `Searcher.mayHaveRowWithin` answers false only if every row is deleted or fails one of these tests at the given radius: filter 1, filter 2,
+its byte code, or, for the last rows of a write buffer, filter 5. It needs no bound of its own. Its data was copied to the heap from a verified file, so later damage cannot affect it.
+
 The partitioning, the choice of axes, stages and widths, the visiting order and the "likely" threshold affect only speed.
 `SearcherTest` compares searches with a linear scan on 14 data families, including denormals, components near the largest
 float and ties, at vector widths of 512, 256 and 128 bits. `LowerBoundTest` checks that every row passes filters 1 to 4, after every stage, at a
 radius of its own distance. `PartBoundsTest` does so for filter 1, at scales from `2^-140` to `2^105`, with offsets, ties and
-duplicates, and with queries on the normal through the outermost row, where a half-space is tight.
+duplicates, and with queries on the normal through the outermost row, where a half-space is tight. `ByteCodesTest` puts each row exactly on the radius, at magnitudes
+from `2^-150` to `2^126`. Every search of `SearcherTest` also checks that the ball through its nearest row is not reported as empty.
