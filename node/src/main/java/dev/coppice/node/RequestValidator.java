@@ -80,6 +80,7 @@ final class RequestValidator {
         Limits.checkSearchRequest(search.vector(), search.k(), collection.dimension());
         Limits.checkTimeout(search.timeoutMillis());
         Limits.checkMaxDistance(search.maxDistance());
+        Limits.checkCondition(search.getOptions().filter());
         Limits.checkMaxCellCount(search.getOptions().maxCellCount(), search.allowPartial());
         if (search.demandCount() < 0 || search.demandCount() > Limits.MAX_DEMAND_COUNT) {
           throw Limits.createInvalidArgument(
@@ -124,6 +125,7 @@ final class RequestValidator {
             "the payload of row=%d is not normalized".formatted(row));
       }
     }
+    Limits.checkCondition(write.deleteCondition());
     if (write.deleteCondition() != null && !write.isDelete()) {
       throw Limits.createInvalidArgument("only a delete may have a condition");
     }

@@ -29,6 +29,11 @@ public enum FieldType {
         "type=%s: expected one of %s".formatted(Json.quote(name), Arrays.toString(values())));
   }
 
+  /** Returns whether a value is one {@link SortKey}. */
+  boolean hasSingleKey() {
+    return this != KEYWORD && this != GEO;
+  }
+
   String describeValue() {
     return description;
   }

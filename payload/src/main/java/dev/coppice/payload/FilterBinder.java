@@ -174,11 +174,7 @@ final class FilterBinder {
   }
 
   private static Condition bindCircle(Field field, Map<?, ?> circle) {
-    double radius = toDouble(circle, "radius");
-    if (radius < 0) {
-      throw createError("radius=%s is negative", radius);
-    }
-    return new Condition.InCircle(field, toLocation(circle, "center"), radius);
+    return new Condition.InCircle(field, toLocation(circle, "center"), toDouble(circle, "radius"));
   }
 
   private static Condition bindBox(Field field, Map<?, ?> box) {

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.message;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.payload.Condition;
@@ -199,6 +200,15 @@ public final class Limits {
     } catch (IllegalArgumentException e) {
       // The cause tells a client whether later fields could accept the filter.
       throw (CoppiceException) createInvalidArgument(String.valueOf(e.getMessage())).initCause(e);
+    }
+  }
+
+  /** Throws a {@link CoppiceException} unless {@code condition} gives each key one type. */
+  public static void checkCondition(@Nullable Condition condition) {
+    try {
+      var _ = condition == null ? Fields.NONE : new Fields(condition.listFields());
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument("filter: " + e.getMessage());
     }
   }
 
