@@ -215,14 +215,14 @@ final class SimulatedClient {
 
   /** {@code onDone} receives null if the query fails. */
   void search(Query query, Consumer<@Nullable SearchResult> onDone) {
-    search(query, null, onDone);
+    search(query, CheckedPayloads.NO_FILTER, onDone);
   }
 
   /** Gives some queries a filter, if the points have payloads. */
   void searchWithAnyFilter(Query query) {
     search(
         query,
-        history.hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null,
+        history.hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : CheckedPayloads.NO_FILTER,
         _ -> {});
   }
 
@@ -233,7 +233,7 @@ final class SimulatedClient {
   }
 
   private void search(
-      Query query, @Nullable Integer bucketLimit, Consumer<@Nullable SearchResult> onDone) {
+      Query query, int bucketLimit, Consumer<@Nullable SearchResult> onDone) {
     long startNanos = events.getNowNanos();
     send(
         client ->

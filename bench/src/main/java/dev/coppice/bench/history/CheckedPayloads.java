@@ -37,6 +37,9 @@ public final class CheckedPayloads {
 
   private static final int BUCKET_COUNT = 64;
 
+  /** The bucket limit of a search without a filter. */
+  public static final int NO_FILTER = BUCKET_COUNT;
+
   private record Content(long id, int[] vectorBits, int bucket, int revision) {
     float[] getVector() {
       float[] vector = new float[vectorBits.length];
@@ -71,20 +74,20 @@ public final class CheckedPayloads {
   }
 
   /**
-   * Chooses by its vector whether a search is filtered, and how selectively. Returns null for half
+   * Chooses by its vector whether a search is filtered, and how selectively. Returns {@link #NO_FILTER} for half
    * of the vectors, and otherwise the number of buckets that match.
    */
-  public static @Nullable Integer chooseBucketLimit(float[] vector) {
+  public static int chooseBucketLimit(float[] vector) {
     int bucket = getBucket(vector);
-    return bucket < BUCKET_COUNT / 2 ? null : 1 << (bucket % 6);
+    return bucket < BUCKET_COUNT / 2 ? NO_FILTER : 1 << (bucket % 6);
   }
 
   /**
    * Returns {@code query} for the payloads of the points in the first {@code bucketLimit} buckets,
    * or of all.
    */
-  public static Query createQuery(Query query, @Nullable Integer bucketLimit) {
-    return (bucketLimit == null
+  public static Query createQuery(Query query, int bucketLimit) {
+    return (bucketLimit == NO_FILTER
             ? query
             : query.withFilter(Filter.lessThan(BUCKET_FIELD.key(), bucketLimit)))
         .withPayload();

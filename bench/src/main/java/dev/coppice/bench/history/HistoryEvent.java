@@ -1,5 +1,7 @@
 package dev.coppice.bench.history;
 
+import com.fasterxml.jackson.annotation.OptBoolean;
+import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.coppice.bench.oracle.Write.Outcome;
@@ -131,7 +133,7 @@ public sealed interface HistoryEvent {
    *
    * @param partial whether the result was flagged as partial
    * @param exactWithinDistance of a partial result, the distance below which no point is missing
-   * @param bucketLimit only the {@linkplain CheckedPayloads buckets} below it match; null for all
+   * @param bucketLimit only the {@linkplain CheckedPayloads buckets} below it match; a file may omit it
    */
   record Search(
       long startNanos,
@@ -142,14 +144,13 @@ public sealed interface HistoryEvent {
       long[] ids,
       double[] squaredDistances,
       boolean partial,
-      double exactWithinDistance,
-      @Nullable Integer bucketLimit)
+      double exactWithinDistance, @JacksonInject(value = "bucket_limit", useInput = OptBoolean.TRUE) int bucketLimit)
       implements HistoryEvent {
     public static Search create(
         long startNanos,
         long endNanos,
         Query query,
-        @Nullable Integer bucketLimit,
+        int bucketLimit,
         SearchResult result) {
       return new Search(
           startNanos,

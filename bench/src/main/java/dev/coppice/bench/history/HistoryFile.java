@@ -1,5 +1,6 @@
 package dev.coppice.bench.history;
 
+import tools.jackson.databind.InjectableValues;
 import dev.coppice.bench.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -24,7 +25,7 @@ public record HistoryFile(Path path) implements History {
           .readerFor(HistoryEvent.class)
           .with(
               DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
-              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES).with(new InjectableValues.Std().addValue("bucket_limit", CheckedPayloads.NO_FILTER));
 
   /** Throws {@link IllegalArgumentException} if the file is malformed or incomplete. */
   @Override

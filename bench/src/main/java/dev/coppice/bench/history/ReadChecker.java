@@ -95,7 +95,7 @@ final class ReadChecker {
         reportSearch(search, defect.get());
       } else if (!search.partial() || search.exactWithinDistance() > 0) {
         claimantsByLimit
-            .computeIfAbsent(getBucketLimit(search), _ -> new ArrayList<>())
+            .computeIfAbsent(search.bucketLimit(), _ -> new ArrayList<>())
             .add(search);
       }
     }
@@ -113,9 +113,6 @@ final class ReadChecker {
         .forEach((index, defect) -> reportSearch(claimants.get(index), defect));
   }
 
-  private static int getBucketLimit(Search search) {
-    return search.bucketLimit() == null ? Integer.MAX_VALUE : search.bucketLimit();
-  }
 
   /** To a filtered search, an upsert that fails the filter is a delete. */
   private static Write applyFilter(Write write, int bucketLimit) {

@@ -353,8 +353,7 @@ class HistoryCheckerTest {
         ids,
         squaredDistances,
         false,
-        0,
-        null);
+        0, CheckedPayloads.NO_FILTER);
   }
 
   private static Search flagPartial(Search search, boolean isAllowed, double exactWithinDistance) {
@@ -367,7 +366,6 @@ class HistoryCheckerTest {
         search.ids(),
         search.squaredDistances(),
         true,
-        exactWithinDistance,
-        null);
+        exactWithinDistance, CheckedPayloads.NO_FILTER);
   }
 }

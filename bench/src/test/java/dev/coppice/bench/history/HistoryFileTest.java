@@ -45,6 +45,11 @@ class HistoryFileTest {
     var readEvents = new ArrayList<HistoryEvent>();
     new HistoryFile(path).readEvents(readEvents::add);
     assertThat(readEvents).usingRecursiveComparison().isEqualTo(events);
+
+    Files.writeString(path, Files.readString(path).replace(",\"bucket_limit\":4", ""));
+    readEvents.clear();
+    new HistoryFile(path).readEvents(readEvents::add);
+    assertThat(((HistoryEvent.Search) readEvents.get(2)).bucketLimit()).isEqualTo(CheckedPayloads.NO_FILTER);
   }
 
   @Test

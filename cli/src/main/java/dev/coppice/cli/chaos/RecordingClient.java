@@ -93,8 +93,8 @@ record RecordingClient(
   HistoryEvent search(Query query) {
     return recordRead(
         startNanos -> {
-          Integer bucketLimit =
-              hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null;
+          int bucketLimit =
+              hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : CheckedPayloads.NO_FILTER;
           var result =
               client.search(hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query);
           long endNanos = history.getNowNanos();
