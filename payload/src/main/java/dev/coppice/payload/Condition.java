@@ -34,10 +34,10 @@ public sealed interface Condition {
 
   /** A {@link SortKey} from {@code minKey} to {@code maxKey}, both included. */
   record InRange(Field field, long minKey, long maxKey) implements OnField {
- public InRange {
- checkType(field, field.type().hasSingleKey());
-}
-}
+    public InRange {
+      checkType(field, field.type().hasSingleKey());
+    }
+  }
 
   /** One of the sorted {@link SortKey}s. */
   record InKeys(Field field, long[] keys) implements OnField {
@@ -65,10 +65,10 @@ public sealed interface Condition {
   }
 
   record InBox(Field field, GeoBox box) implements OnField {
- public InBox {
- checkType(field, field.type() == FieldType.GEO);
-}
-}
+    public InBox {
+      checkType(field, field.type() == FieldType.GEO);
+    }
+  }
 
   /** Returns the distinct fields that this condition reads. */
   default List<Field> listFields() {
@@ -86,7 +86,8 @@ public sealed interface Condition {
           case Not not -> not.condition().estimateBytes();
           case HasId hasId -> (long) Long.BYTES * hasId.ids().length;
           case InKeys set -> (long) Long.BYTES * set.keys().length;
-          case InKeywords set -> set.keywords().stream().mapToLong(keyword -> 48L + keyword.length()).sum();
+          case InKeywords set ->
+              set.keywords().stream().mapToLong(keyword -> 48L + keyword.length()).sum();
           case IsEmpty _, InRange _, InCircle _, InBox _ -> 0;
         };
   }

@@ -222,7 +222,9 @@ final class SimulatedClient {
   void searchWithAnyFilter(Query query) {
     search(
         query,
-        history.hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : CheckedPayloads.NO_FILTER,
+        history.hasPayloads
+            ? CheckedPayloads.chooseBucketLimit(query.vector())
+            : CheckedPayloads.NO_FILTER,
         _ -> {});
   }
 
@@ -232,8 +234,7 @@ final class SimulatedClient {
         (_, _) -> {});
   }
 
-  private void search(
-      Query query, int bucketLimit, Consumer<@Nullable SearchResult> onDone) {
+  private void search(Query query, int bucketLimit, Consumer<@Nullable SearchResult> onDone) {
     long startNanos = events.getNowNanos();
     send(
         client ->

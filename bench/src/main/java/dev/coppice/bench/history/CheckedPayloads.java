@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -74,8 +73,8 @@ public final class CheckedPayloads {
   }
 
   /**
-   * Chooses by its vector whether a search is filtered, and how selectively. Returns {@link #NO_FILTER} for half
-   * of the vectors, and otherwise the number of buckets that match.
+   * Chooses by its vector whether a search is filtered, and how selectively. Returns {@link
+   * #NO_FILTER} for half of the vectors, and otherwise the number of buckets that match.
    */
   public static int chooseBucketLimit(float[] vector) {
     int bucket = getBucket(vector);

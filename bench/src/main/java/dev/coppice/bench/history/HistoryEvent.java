@@ -1,9 +1,9 @@
 package dev.coppice.bench.history;
 
-import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import dev.coppice.bench.oracle.Write.Outcome;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.Query;
@@ -133,7 +133,8 @@ public sealed interface HistoryEvent {
    *
    * @param partial whether the result was flagged as partial
    * @param exactWithinDistance of a partial result, the distance below which no point is missing
-   * @param bucketLimit only the {@linkplain CheckedPayloads buckets} below it match; a file may omit it
+   * @param bucketLimit only the {@linkplain CheckedPayloads buckets} below it match; a file may
+   *     omit it
    */
   record Search(
       long startNanos,
@@ -144,14 +145,11 @@ public sealed interface HistoryEvent {
       long[] ids,
       double[] squaredDistances,
       boolean partial,
-      double exactWithinDistance, @JacksonInject(value = "bucket_limit", useInput = OptBoolean.TRUE) int bucketLimit)
+      double exactWithinDistance,
+      @JacksonInject(value = "bucket_limit", useInput = OptBoolean.TRUE) int bucketLimit)
       implements HistoryEvent {
     public static Search create(
-        long startNanos,
-        long endNanos,
-        Query query,
-        int bucketLimit,
-        SearchResult result) {
+        long startNanos, long endNanos, Query query, int bucketLimit, SearchResult result) {
       return new Search(
           startNanos,
           endNanos,

@@ -1,6 +1,5 @@
 package dev.coppice.bench.history;
 
-import tools.jackson.databind.InjectableValues;
 import dev.coppice.bench.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.InjectableValues;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -25,7 +25,8 @@ public record HistoryFile(Path path) implements History {
           .readerFor(HistoryEvent.class)
           .with(
               DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
-              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES).with(new InjectableValues.Std().addValue("bucket_limit", CheckedPayloads.NO_FILTER));
+              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .with(new InjectableValues.Std().addValue("bucket_limit", CheckedPayloads.NO_FILTER));
 
   /** Throws {@link IllegalArgumentException} if the file is malformed or incomplete. */
   @Override

@@ -94,9 +94,7 @@ final class ReadChecker {
       if (defect.isPresent()) {
         reportSearch(search, defect.get());
       } else if (!search.partial() || search.exactWithinDistance() > 0) {
-        claimantsByLimit
-            .computeIfAbsent(search.bucketLimit(), _ -> new ArrayList<>())
-            .add(search);
+        claimantsByLimit.computeIfAbsent(search.bucketLimit(), _ -> new ArrayList<>()).add(search);
       }
     }
     claimantsByLimit.forEach(
@@ -112,7 +110,6 @@ final class ReadChecker {
     new TreeMap<>(Oracle.checkWrittenPoints(claims, new WriteHistory(observableWrites)))
         .forEach((index, defect) -> reportSearch(claimants.get(index), defect));
   }
-
 
   /** To a filtered search, an upsert that fails the filter is a delete. */
   private static Write applyFilter(Write write, int bucketLimit) {

@@ -353,7 +353,8 @@ class HistoryCheckerTest {
         ids,
         squaredDistances,
         false,
-        0, CheckedPayloads.NO_FILTER);
+        0,
+        CheckedPayloads.NO_FILTER);
   }
 
   private static Search flagPartial(Search search, boolean isAllowed, double exactWithinDistance) {
@@ -366,6 +367,7 @@ class HistoryCheckerTest {
         search.ids(),
         search.squaredDistances(),
         true,
-        exactWithinDistance, CheckedPayloads.NO_FILTER);
+        exactWithinDistance,
+        CheckedPayloads.NO_FILTER);
   }
 }

@@ -49,7 +49,8 @@ class HistoryFileTest {
     Files.writeString(path, Files.readString(path).replace(",\"bucket_limit\":4", ""));
     readEvents.clear();
     new HistoryFile(path).readEvents(readEvents::add);
-    assertThat(((HistoryEvent.Search) readEvents.get(2)).bucketLimit()).isEqualTo(CheckedPayloads.NO_FILTER);
+    assertThat(((HistoryEvent.Search) readEvents.get(2)).bucketLimit())
+        .isEqualTo(CheckedPayloads.NO_FILTER);
   }
 
   @Test

@@ -17,7 +17,17 @@ final class SurvivalCheckerTest {
   private static final WriteRequest UNKNOWN_WRITE =
       new WriteRequest(3, 4, 0, IDS, new float[] {2}, NO_IDS, IDS, "timeout");
   private static final Search OBSERVING_SEARCH =
-      new Search(5, 6, new float[] {0}, 1, false, IDS, new double[] {4}, false, 0, CheckedPayloads.NO_FILTER);
+      new Search(
+          5,
+          6,
+          new float[] {0},
+          1,
+          false,
+          IDS,
+          new double[] {4},
+          false,
+          0,
+          CheckedPayloads.NO_FILTER);
 
   @Test
   void reportsAnObservedWriteThatALaterGetOrExportLacks() {

@@ -94,7 +94,9 @@ record RecordingClient(
     return recordRead(
         startNanos -> {
           int bucketLimit =
-              hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : CheckedPayloads.NO_FILTER;
+              hasPayloads
+                  ? CheckedPayloads.chooseBucketLimit(query.vector())
+                  : CheckedPayloads.NO_FILTER;
           var result =
               client.search(hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query);
           long endNanos = history.getNowNanos();

@@ -6,8 +6,8 @@ import dev.coppice.payload.GeoCircle;
 import dev.coppice.payload.Location;
 
 /**
- * Decides from its quantized coordinates whether a location is in a circle, unless it is within
- * 9 mm of the boundary. That margin exceeds half the diagonal of a unit, and all rounding errors.
+ * Decides from its quantized coordinates whether a location is in a circle, unless it is within 9
+ * mm of the boundary. That margin exceeds half the diagonal of a unit, and all rounding errors.
  */
 final class CircleBounds {
   private static final double MARGIN_RADIANS = 1.4e-9;

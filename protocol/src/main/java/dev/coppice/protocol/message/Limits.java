@@ -1,6 +1,5 @@
 package dev.coppice.protocol.message;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.payload.Condition;
@@ -9,6 +8,7 @@ import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.Payloads;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The limits on requests, and the checks that clients and nodes both apply. */
 public final class Limits {

@@ -95,7 +95,8 @@ public final class QueryCoordinator {
       this.message = message;
       Condition filter = message.getOptions().filter();
       byteCount =
-          QUERY_BYTES + (filter == null ? 0 : filter.estimateBytes())
+          QUERY_BYTES
+              + (filter == null ? 0 : filter.estimateBytes())
               + (long) message.k()
                   * (NEIGHBOR_BYTES
                       + (message.getOptions().payloadSelection() == null ? 0 : PAYLOAD_BYTES))
