@@ -215,16 +215,14 @@ final class SimulatedClient {
 
   /** {@code onDone} receives null if the query fails. */
   void search(Query query, Consumer<@Nullable SearchResult> onDone) {
-    search(query, CheckedPayloads.NO_FILTER, onDone);
+    search(query, null, onDone);
   }
 
   /** Gives some queries a filter, if the points have payloads. */
   void searchWithAnyFilter(Query query) {
     search(
         query,
-        history.hasPayloads
-            ? CheckedPayloads.chooseBucketLimit(query.vector())
-            : CheckedPayloads.NO_FILTER,
+        history.hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null,
         _ -> {});
   }
 
@@ -234,7 +232,8 @@ final class SimulatedClient {
         (_, _) -> {});
   }
 
-  private void search(Query query, int bucketLimit, Consumer<@Nullable SearchResult> onDone) {
+  private void search(
+      Query query, @Nullable Integer bucketLimit, Consumer<@Nullable SearchResult> onDone) {
     long startNanos = events.getNowNanos();
     send(
         client ->

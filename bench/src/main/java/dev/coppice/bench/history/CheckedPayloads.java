@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -35,9 +36,6 @@ public final class CheckedPayloads {
   public static final Field BUCKET_FIELD = new Field("bucket", FieldType.INTEGER);
 
   private static final int BUCKET_COUNT = 64;
-
-  /** The bucket limit of a search without a filter. */
-  public static final int NO_FILTER = BUCKET_COUNT;
 
   private record Content(long id, int[] vectorBits, int bucket, int revision) {
     float[] getVector() {
@@ -73,20 +71,20 @@ public final class CheckedPayloads {
   }
 
   /**
-   * Chooses by its vector whether a search is filtered, and how selectively. Returns {@link
-   * #NO_FILTER} for half of the vectors, and otherwise the number of buckets that match.
+   * Chooses by its vector whether a search is filtered, and how selectively. Returns null for half
+   * of the vectors, and otherwise the number of buckets that match.
    */
-  public static int chooseBucketLimit(float[] vector) {
+  public static @Nullable Integer chooseBucketLimit(float[] vector) {
     int bucket = getBucket(vector);
-    return bucket < BUCKET_COUNT / 2 ? NO_FILTER : 1 << (bucket % 6);
+    return bucket < BUCKET_COUNT / 2 ? null : 1 << (bucket % 6);
   }
 
   /**
    * Returns {@code query} for the payloads of the points in the first {@code bucketLimit} buckets,
    * or of all.
    */
-  public static Query createQuery(Query query, int bucketLimit) {
-    return (bucketLimit == NO_FILTER
+  public static Query createQuery(Query query, @Nullable Integer bucketLimit) {
+    return (bucketLimit == null
             ? query
             : query.withFilter(Filter.lessThan(BUCKET_FIELD.key(), bucketLimit)))
         .withPayload();

@@ -1,9 +1,9 @@
 package dev.coppice.bench.history;
 
-import com.fasterxml.jackson.annotation.JacksonInject;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.OptBoolean;
 import dev.coppice.bench.oracle.Write.Outcome;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.Query;
@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,8 +134,7 @@ public sealed interface HistoryEvent {
    *
    * @param partial whether the result was flagged as partial
    * @param exactWithinDistance of a partial result, the distance below which no point is missing
-   * @param bucketLimit only the {@linkplain CheckedPayloads buckets} below it match; a file may
-   *     omit it
+   * @param bucketLimit only the {@linkplain CheckedPayloads buckets} below it match; empty for all
    */
   record Search(
       long startNanos,
@@ -146,10 +146,15 @@ public sealed interface HistoryEvent {
       double[] squaredDistances,
       boolean partial,
       double exactWithinDistance,
-      @JacksonInject(value = "bucket_limit", useInput = OptBoolean.TRUE) int bucketLimit)
+      @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_ABSENT)
+          OptionalInt bucketLimit)
       implements HistoryEvent {
     public static Search create(
-        long startNanos, long endNanos, Query query, int bucketLimit, SearchResult result) {
+        long startNanos,
+        long endNanos,
+        Query query,
+        @Nullable Integer bucketLimit,
+        SearchResult result) {
       return new Search(
           startNanos,
           endNanos,
@@ -160,7 +165,7 @@ public sealed interface HistoryEvent {
           result.neighbors().stream().mapToDouble(Neighbor::squaredDistance).toArray(),
           result instanceof SearchResult.Partial,
           result instanceof SearchResult.Partial partial ? partial.exactWithinDistance() : 0,
-          bucketLimit);
+          bucketLimit == null ? OptionalInt.empty() : OptionalInt.of(bucketLimit));
     }
   }
 

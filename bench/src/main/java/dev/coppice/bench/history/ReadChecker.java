@@ -94,7 +94,9 @@ final class ReadChecker {
       if (defect.isPresent()) {
         reportSearch(search, defect.get());
       } else if (!search.partial() || search.exactWithinDistance() > 0) {
-        claimantsByLimit.computeIfAbsent(search.bucketLimit(), _ -> new ArrayList<>()).add(search);
+        claimantsByLimit
+            .computeIfAbsent(getBucketLimit(search), _ -> new ArrayList<>())
+            .add(search);
       }
     }
     claimantsByLimit.forEach(
@@ -109,6 +111,10 @@ final class ReadChecker {
     List<Answer> claims = claimants.stream().map(this::createExactClaim).toList();
     new TreeMap<>(Oracle.checkWrittenPoints(claims, new WriteHistory(observableWrites)))
         .forEach((index, defect) -> reportSearch(claimants.get(index), defect));
+  }
+
+  private static int getBucketLimit(Search search) {
+    return search.bucketLimit().orElse(Integer.MAX_VALUE);
   }
 
   /** To a filtered search, an upsert that fails the filter is a delete. */

@@ -93,10 +93,8 @@ record RecordingClient(
   HistoryEvent search(Query query) {
     return recordRead(
         startNanos -> {
-          int bucketLimit =
-              hasPayloads
-                  ? CheckedPayloads.chooseBucketLimit(query.vector())
-                  : CheckedPayloads.NO_FILTER;
+          Integer bucketLimit =
+              hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null;
           var result =
               client.search(hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query);
           long endNanos = history.getNowNanos();
