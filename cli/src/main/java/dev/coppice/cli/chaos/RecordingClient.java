@@ -1,5 +1,6 @@
 package dev.coppice.cli.chaos;
 
+import org.jspecify.annotations.Nullable;
 import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryWriter;
@@ -91,11 +92,18 @@ record RecordingClient(
   }
 
   HistoryEvent search(Query query) {
+    return search(query, null);
+  }
+
+  /** Gives some queries a filter, if the points have payloads. Their field must be declared. */
+  void searchWithAnyFilter(Query query) {
+    search(query, hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null);
+  }
+
+  private HistoryEvent search(Query query, @Nullable Integer bucketLimit) {
     return recordRead(
         startNanos -> {
-          Integer bucketLimit =
-              hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null;
-          var result =
+                    var result =
               client.search(hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query);
           long endNanos = history.getNowNanos();
           if (hasPayloads) {
