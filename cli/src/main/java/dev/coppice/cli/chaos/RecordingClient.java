@@ -1,6 +1,5 @@
 package dev.coppice.cli.chaos;
 
-import org.jspecify.annotations.Nullable;
 import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryWriter;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends blocking requests, and adds each with its result or error to a history. Thread-safe.
@@ -103,7 +103,7 @@ record RecordingClient(
   private HistoryEvent search(Query query, @Nullable Integer bucketLimit) {
     return recordRead(
         startNanos -> {
-                    var result =
+          var result =
               client.search(hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query);
           long endNanos = history.getNowNanos();
           if (hasPayloads) {

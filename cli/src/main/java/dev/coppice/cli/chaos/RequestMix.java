@@ -67,7 +67,8 @@ final class RequestMix {
     // A rare large k makes a query span many cells.
     int k = random.nextInt(100) == 0 ? 20 * MAX_K : random.nextInt(1, MAX_K + 1);
     Query query = Query.create(vector, k);
-    pickClient(random).searchWithAnyFilter(random.nextInt(4) == 0 ? query.withPartialAllowed() : query);
+    pickClient(random)
+        .searchWithAnyFilter(random.nextInt(4) == 0 ? query.withPartialAllowed() : query);
   }
 
   private void writeAndRead(SplittableRandom random) {
