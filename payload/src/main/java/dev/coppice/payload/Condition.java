@@ -33,11 +33,16 @@ public sealed interface Condition {
   record IsEmpty(Field field) implements OnField {}
 
   /** A {@link SortKey} from {@code minKey} to {@code maxKey}, both included. */
-  record InRange(Field field, long minKey, long maxKey) implements OnField {}
+  record InRange(Field field, long minKey, long maxKey) implements OnField {
+    public InRange {
+      checkType(field, field.type().hasSingleKey());
+    }
+  }
 
   /** One of the sorted {@link SortKey}s. */
   record InKeys(Field field, long[] keys) implements OnField {
     public InKeys {
+      checkType(field, field.type().hasSingleKey());
       keys = sort(keys);
     }
   }
@@ -45,19 +50,52 @@ public sealed interface Condition {
   /** One of the sorted {@code keywords}. */
   record InKeywords(Field field, List<String> keywords) implements OnField {
     public InKeywords {
+      checkType(field, field.type() == FieldType.KEYWORD);
       keywords = keywords.stream().sorted().toList();
     }
   }
 
-  record InCircle(Field field, Location center, double radiusMeters) implements OnField {}
+  record InCircle(Field field, Location center, double radiusMeters) implements OnField {
+    public InCircle {
+      checkType(field, field.type() == FieldType.GEO);
+      if (!(radiusMeters >= 0)) {
+        throw new IllegalArgumentException("filter: radius=%s is negative".formatted(radiusMeters));
+      }
+    }
+  }
 
-  record InBox(Field field, GeoBox box) implements OnField {}
+  record InBox(Field field, GeoBox box) implements OnField {
+    public InBox {
+      checkType(field, field.type() == FieldType.GEO);
+    }
+  }
 
   /** Returns the distinct fields that this condition reads. */
   default List<Field> listFields() {
     var fields = new LinkedHashSet<Field>();
     collectFields(this, fields);
     return List.copyOf(fields);
+  }
+
+  /** Returns about the heap that this condition takes. */
+  default long estimateBytes() {
+    return 64
+        + switch (this) {
+          case All all -> all.conditions().stream().mapToLong(Condition::estimateBytes).sum();
+          case Any any -> any.conditions().stream().mapToLong(Condition::estimateBytes).sum();
+          case Not not -> not.condition().estimateBytes();
+          case HasId hasId -> (long) Long.BYTES * hasId.ids().length;
+          case InKeys set -> (long) Long.BYTES * set.keys().length;
+          case InKeywords set ->
+              set.keywords().stream().mapToLong(keyword -> 48L + keyword.length()).sum();
+          case IsEmpty _, InRange _, InCircle _, InBox _ -> 0;
+        };
+  }
+
+  private static void checkType(Field field, boolean applies) {
+    if (!applies) {
+      throw new IllegalArgumentException("the condition does not apply to field=" + field);
+    }
   }
 
   private static void collectFields(Condition condition, Set<Field> fields) {

@@ -6,11 +6,11 @@ import dev.coppice.payload.GeoCircle;
 import dev.coppice.payload.Location;
 
 /**
- * Decides from its quantized coordinates whether a location is in a circle, unless it is within
- * about 6 cm of the boundary. That margin exceeds the quantization and all rounding errors.
+ * Decides from its quantized coordinates whether a location is in a circle, unless it is within 9
+ * mm of the boundary. That margin exceeds half the diagonal of a unit, and all rounding errors.
  */
 final class CircleBounds {
-  private static final double MARGIN_RADIANS = 1e-8;
+  private static final double MARGIN_RADIANS = 1.4e-9;
   private static final double RELATIVE_MARGIN = 1e-12;
   private static final double UNIT_RADIANS = Math.toRadians(QuantizedBox.UNIT_DEGREES);
 
@@ -57,8 +57,8 @@ final class CircleBounds {
   }
 
   Side findSide(int quantizedLatitude, int quantizedLongitude) {
-    double height = quantizedLatitude * UNIT_RADIANS - latitude;
-    double width = Math.abs(quantizedLongitude * UNIT_RADIANS - longitude);
+    double height = Math.min((quantizedLatitude + 0.5) * UNIT_RADIANS, Math.PI / 2) - latitude;
+    double width = Math.abs((quantizedLongitude + 0.5) * UNIT_RADIANS - longitude);
     width = width > Math.PI ? 2 * Math.PI - width : width;
     // Taylor bounds, which are tight in a small circle: x^2 (1 - x^2 / 3) <= sin^2 x <= x^2.
     double heightTerm = height * height / 4;

@@ -8,6 +8,7 @@ import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.Payloads;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The limits on requests, and the checks that clients and nodes both apply. */
 public final class Limits {
@@ -199,6 +200,15 @@ public final class Limits {
     } catch (IllegalArgumentException e) {
       // The cause tells a client whether later fields could accept the filter.
       throw (CoppiceException) createInvalidArgument(String.valueOf(e.getMessage())).initCause(e);
+    }
+  }
+
+  /** Throws a {@link CoppiceException} unless {@code condition} gives each key one type. */
+  public static void checkCondition(@Nullable Condition condition) {
+    try {
+      var _ = condition == null ? Fields.NONE : new Fields(condition.listFields());
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument("filter: " + e.getMessage());
     }
   }
 

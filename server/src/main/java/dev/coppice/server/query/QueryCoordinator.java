@@ -1,5 +1,6 @@
 package dev.coppice.server.query;
 
+import dev.coppice.payload.Condition;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -92,8 +93,10 @@ public final class QueryCoordinator {
       this.request = request;
       this.startNanos = startNanos;
       this.message = message;
+      Condition filter = message.getOptions().filter();
       byteCount =
           QUERY_BYTES
+              + (filter == null ? 0 : filter.estimateBytes())
               + (long) message.k()
                   * (NEIGHBOR_BYTES
                       + (message.getOptions().payloadSelection() == null ? 0 : PAYLOAD_BYTES))
