@@ -24,7 +24,7 @@ LINK_PATTERN = re.compile(r"\]\((?!https?:)([^)#]*)(?:#([^)]+))?\)")
 TOOL_PATTERN = re.compile(r"\btools/\w+\.\w+")
 DEFAULT_BASE_PORT = 7400
 SHELL_PRELUDE = 'curl() { command curl --fail-with-body "$@"; }\n'
-JAVA_TEMPLATE = "import dev.coppice.client.*;\nimport dev.coppice.payload.Filter;\nvoid main() throws Exception {\n%s}\n"
+JAVA_TEMPLATE = "import dev.coppice.client.*;\nimport dev.coppice.payload.*;\nvoid main() throws Exception {\n%s}\n"
 DOCUMENTS = sorted([*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/**/*.md")])
 
 
