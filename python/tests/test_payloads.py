@@ -106,6 +106,15 @@ def test_one_invalid_payload_stores_no_point(cluster: LocalCluster, points: Clie
     assert points.count_points() == 0
 
 
+def test_http_accepts_exactly_the_json_that_nodes_can_read(cluster: LocalCluster, points: Client) -> None:
+    for value in (float("nan"), float("-inf")):
+        response = post(cluster, "upsert", {"points": [{"id": 9, "vector": [1, 0], "payload": {"x": [value]}}]})
+        assert (response.status, "id=9" in response.json()["error"]["message"]) == (400, True)
+    payload = {"k" * 60_000: 1, "large": 10**400}
+    assert post(cluster, "upsert", {"points": [{"id": 9, "vector": [1, 0], "payload": payload}]}).status == 200
+    assert points.get_points([9]).payloads == [payload]
+
+
 def test_arrow_columns_are_input(points: Client) -> None:
     time = datetime.datetime(2026, 3, 1, 0, 30, tzinfo=datetime.UTC)
     table = pa.table(

@@ -30,6 +30,7 @@ final class FilterBinder {
 
   static boolean hasCondition(@Nullable Object json) {
     return switch (json) {
+      case Map<?, ?> map when map.get("range") instanceof Map<?, ?> range -> hasCondition(range);
       case Map<?, ?> map ->
           map.entrySet().stream()
               .anyMatch(

@@ -9,6 +9,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.json.JsonFactory;
@@ -16,9 +17,9 @@ import tools.jackson.core.json.JsonFactory;
 /** The Jackson calls that payloads and filters share. */
 final class Json {
   private static final int MAX_QUOTED_LENGTH = 80;
-  private static final JsonFactory FACTORY = new JsonFactory();
+  private static final JsonFactory FACTORY = JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxNameLength(Payloads.MAX_BYTES).build()).build();
   private static final JsonFactory STRICT_FACTORY =
-      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      FACTORY.rebuild().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   private Json() {}
 
@@ -54,6 +55,9 @@ final class Json {
 
   /** Copies the current token. A number keeps its digits, which no binary type would. */
   static void copyToken(JsonParser parser, JsonGenerator generator) {
+    if (parser.isNaN()) { // A caller's parser may accept NaN and Infinity.
+      throw new IllegalArgumentException(parser.getString() + " is not a JSON number; use null");
+    }
     JsonToken token = parser.currentToken();
     switch (token) {
       case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> generator.writeNumber(parser.getString());

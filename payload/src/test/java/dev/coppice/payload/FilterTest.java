@@ -102,6 +102,13 @@ class FilterTest {
   }
 
   @Test
+  void aRangeNeedsABoundToCountAsACondition() {
+    assertThat(List.of("{}", "{\"gt\":null}", "{\"gt\":null,\"lt\":0}"))
+        .map(range -> Filter.parse("{\"must\":[{\"key\":\"i\",\"range\":%s}]}".formatted(range)).hasCondition())
+        .containsExactly(false, false, true);
+  }
+
+  @Test
   void onlyEmptyListsAndNestedFiltersHaveNoCondition() {
     assertThat(List.of("{}", "{\"must\":[{\"must_not\":[]}],\"should\":null}"))
         .noneMatch(json -> Filter.parse(json).hasCondition());
