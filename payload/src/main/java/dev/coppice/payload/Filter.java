@@ -140,7 +140,10 @@ public final class Filter {
     return new FilterBinder(fields).bind(json);
   }
 
-  /** Returns false for a filter that consists only of empty lists, nested filters and ranges without a bound. */
+  /**
+   * Returns false for a filter that consists only of empty lists, nested filters and ranges without
+   * a bound.
+   */
   public boolean hasCondition() {
     return FilterBinder.hasCondition(json);
   }

@@ -17,7 +17,11 @@ import tools.jackson.core.json.JsonFactory;
 /** The Jackson calls that payloads and filters share. */
 final class Json {
   private static final int MAX_QUOTED_LENGTH = 80;
-  private static final JsonFactory FACTORY = JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxNameLength(Payloads.MAX_BYTES).build()).build();
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNameLength(Payloads.MAX_BYTES).build())
+          .build();
   private static final JsonFactory STRICT_FACTORY =
       FACTORY.rebuild().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 

@@ -104,7 +104,10 @@ class FilterTest {
   @Test
   void aRangeNeedsABoundToCountAsACondition() {
     assertThat(List.of("{}", "{\"gt\":null}", "{\"gt\":null,\"lt\":0}"))
-        .map(range -> Filter.parse("{\"must\":[{\"key\":\"i\",\"range\":%s}]}".formatted(range)).hasCondition())
+        .map(
+            range ->
+                Filter.parse("{\"must\":[{\"key\":\"i\",\"range\":%s}]}".formatted(range))
+                    .hasCondition())
         .containsExactly(false, false, true);
   }
 
