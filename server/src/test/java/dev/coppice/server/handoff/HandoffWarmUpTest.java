@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.CellFixture;
+import dev.coppice.server.message.CacheMessage.CacheNotice;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.runtime.Counters.Counter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,47 +28,58 @@ final class HandoffWarmUpTest {
   private final CellFixture fixture = new CellFixture();
   private final Set<ReplicaId> unreadyReplicas = new HashSet<>();
 
+  private final List<Long> notifiedNodeIds = new ArrayList<>();
   private int probeCount;
 
   @Test
-  void waitsForEachVoterAndCacheOfRecipientAndDonor() {
-    setCaches(RECIPIENT.groupId(), 7, 8);
+  void waitsForVotersThenCachesThenDonor() {
+    setCaches(1, new long[] {7, 8}, 7);
     HandoffWarmUp warmUp = createWarmUp(7, 8);
-    var copies =
-        List.of(
-            new ReplicaId(RECIPIENT.groupId(), 5),
-            new ReplicaId(RECIPIENT.groupId(), 8),
-            new ReplicaId(DONOR, 2),
-            new ReplicaId(DONOR, 7));
-    unreadyReplicas.addAll(copies);
+    var voter = new ReplicaId(RECIPIENT.groupId(), 5);
+    var donorCache = new ReplicaId(DONOR, 7);
+    unreadyReplicas.addAll(List.of(voter, donorCache));
 
-    for (ReplicaId copy : copies) {
-      assertThat(runFor(warmUp, 1000)).as("ended without %s", copy).isFalse();
-      unreadyReplicas.remove(copy);
-    }
+    assertThat(runFor(warmUp, 1000)).isFalse();
+    assertThat(notifiedNodeIds).isEmpty();
+
+    unreadyReplicas.remove(voter);
+    assertThat(runFor(warmUp, 1000)).isFalse();
+    assertThat(notifiedNodeIds).containsExactly(7L, 8L);
+
+    unreadyReplicas.remove(donorCache);
+    assertThat(runFor(warmUp, 1000)).isFalse();
+
+    unreadyReplicas.add(donorCache);
+    setCaches(2, new long[] {7, 8}, 7, 8);
+    assertThat(runFor(warmUp, 1000)).isFalse();
+
+    unreadyReplicas.remove(donorCache);
     assertThat(runFor(warmUp, 1000)).isTrue();
   }
 
   @Test
-  void waitsForCachesThatTheRecipientGotAfterTheOrder() {
+  void waitsForCachesAfterTheVotersHaveTimedOut() {
     HandoffWarmUp warmUp = createWarmUp(7);
-    setCaches(RECIPIENT.groupId(), 7);
-    unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 7));
+    setCaches(1, new long[] {7});
+    unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
 
-    assertThat(runFor(warmUp, 1000)).isFalse();
+    assertThat(runFor(warmUp, 19_000)).isFalse();
+    assertThat(notifiedNodeIds).containsExactly(7L);
+    assertThat(runFor(warmUp, 1100)).isTrue();
   }
 
   @Test
   void boundsProbesAndEndsAfterTimeout() {
     long[] cacheNodeIds = LongStream.rangeClosed(7, 20).toArray();
-    setCaches(RECIPIENT.groupId(), cacheNodeIds);
+    setCaches(1, cacheNodeIds, cacheNodeIds);
     HandoffWarmUp warmUp = createWarmUp(cacheNodeIds);
-    for (long nodeId : cacheNodeIds) {
-      unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), nodeId));
+    for (long nodeId = 1; nodeId <= 20; nodeId++) {
+      unreadyReplicas.add(new ReplicaId(DONOR, nodeId));
     }
 
     assertThat(runFor(warmUp, 9000)).isFalse();
     assertThat(probeCount).isLessThanOrEqualTo(3 * 9000 / STEP_MILLIS);
+    assertThat(notifiedNodeIds).hasSize(4);
     assertThat(runFor(warmUp, 1100)).isTrue();
   }
 
@@ -103,12 +116,17 @@ final class HandoffWarmUpTest {
     return new HandoffWarmUp(fixture.context, fixture.donor, RECIPIENT);
   }
 
-  private void setCaches(long label, long... nodeIds) {
-    fixture.context.map().publishFacts(List.of(new CacheSet(label, 1, nodeIds)));
+  private void setCaches(long version, long[] nodeIds, long... readyNodeIds) {
+    fixture
+        .context
+        .map()
+        .publishFacts(List.of(new CacheSet(RECIPIENT.groupId(), version, nodeIds, readyNodeIds)));
   }
 
   private Message createAnswer(long nodeId, Message message) {
-    if (message instanceof HandoffReadiness probe) {
+    if (message instanceof CacheNotice) {
+      notifiedNodeIds.add(nodeId);
+    } else if (message instanceof HandoffReadiness probe) {
       probeCount++;
       if (unreadyReplicas.contains(new ReplicaId(probe.label(), nodeId))) {
         return new HandoffReply(HandoffStatus.REFUSED);
