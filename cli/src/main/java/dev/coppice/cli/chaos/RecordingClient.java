@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends blocking requests, and adds each with its result or error to a history. Thread-safe.
@@ -91,10 +92,17 @@ record RecordingClient(
   }
 
   HistoryEvent search(Query query) {
+    return search(query, null);
+  }
+
+  /** Gives some queries a filter, if the points have payloads. Their field must be declared. */
+  void searchWithAnyFilter(Query query) {
+    search(query, hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null);
+  }
+
+  private HistoryEvent search(Query query, @Nullable Integer bucketLimit) {
     return recordRead(
         startNanos -> {
-          Integer bucketLimit =
-              hasPayloads ? CheckedPayloads.chooseBucketLimit(query.vector()) : null;
           var result =
               client.search(hasPayloads ? CheckedPayloads.createQuery(query, bucketLimit) : query);
           long endNanos = history.getNowNanos();

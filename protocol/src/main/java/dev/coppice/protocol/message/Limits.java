@@ -210,6 +210,15 @@ public final class Limits {
     }
   }
 
+  /** Throws a {@link CoppiceException} unless {@code condition} gives each key one type. */
+  public static void checkCondition(@Nullable Condition condition) {
+    try {
+      var _ = condition == null ? Fields.NONE : new Fields(condition.listFields());
+    } catch (IllegalArgumentException e) {
+      throw createInvalidArgument("filter: " + e.getMessage());
+    }
+  }
+
   /** {@code maxCellCount} is 0 for no limit. */
   public static void checkMaxCellCount(int maxCellCount, boolean allowPartial) {
     if (maxCellCount < 0) {
