@@ -6,6 +6,7 @@ import dev.coppice.index.part.PartModel;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
+import org.jspecify.annotations.Nullable;
 
 /** Scans one part for several queries while it is cached, two at a time where that is possible. */
 final class PartPass {
@@ -14,6 +15,14 @@ final class PartPass {
 
   /** Re-ranking one row costs about as much as scoring the codes of this many. */
   private static final int ROWS_PER_DIRECT_ROW = 32;
+
+  /** Up to this many rows, all stages of byte codes cost less than preparing other codes. */
+  private static final int MAX_NEAR_BYTE_CODE_ROW_COUNT = 192;
+
+  // More rows need a ball that holds few of them, so that the first stages drop most. Its squared
+  // radius must be below these fractions of the squared centroid distance and part radius together.
+  private static final double MAX_DISTANCE_RATIO = 0.75;
+  private static final double MAX_RADIUS_RATIO = 0.25;
 
   private final BlockVerifier blockVerifier = new BlockVerifier();
   private final Reranker reranker;
@@ -36,12 +45,13 @@ final class PartPass {
     var segment = (Segment) view.source();
     Part part = segment.getPart(partIndex);
     int rowCount = part.rowCount();
-    ByteCodes byteCodes = part.byteCodes();
+
     long scannedCount = 0;
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
       RowMask mask = scan.getMask();
+      ByteCodes byteCodes = chooseByteCodes(scan, part);
       boolean hasCodes = !part.isSortedTie() && byteCodes == null;
       // The bounds of a part with codes exclude most of its rows before the filter must test them.
       int matchCount = mask.estimateMatchCount(viewIndex, rowCount);
@@ -64,6 +74,17 @@ final class PartPass {
     }
     return scannedCount
         + (remainingCount == 0 ? 0 : scanCodes(scans, remainingCount, view, viewIndex, part));
+  }
+
+  /** Returns the byte codes of a part, or null if it has none or they do not suit the query. */
+  private static @Nullable ByteCodes chooseByteCodes(QueryScan scan, Part part) {
+    if (part.byteCodes() == null || part.rowCount() <= MAX_NEAR_BYTE_CODE_ROW_COUNT) {
+      return part.byteCodes();
+    }
+    double maxSquaredRadius =
+        MAX_RADIUS_RATIO * part.model().radius() * part.model().radius()
+            + MAX_DISTANCE_RATIO * scan.getParts().getTakenCentroidDistance();
+    return scan.getSquaredRadius() < maxSquaredRadius ? part.byteCodes() : null;
   }
 
   private long scanCodes(QueryScan[] scans, int count, RowView view, int viewIndex, Part part) {

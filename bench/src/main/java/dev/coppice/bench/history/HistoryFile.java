@@ -6,10 +6,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
 /**
  * A history in JSON Lines: {@link #HEADER}, one {@link HistoryEvent} per line, and {@link
@@ -21,10 +25,21 @@ public record HistoryFile(Path path) implements History {
 
   private static final ObjectReader EVENT_READER =
       Json.MAPPER
-          .readerFor(HistoryEvent.class)
-          .with(
-              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
-              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+          .rebuild()
+          .annotationIntrospector(new RequiredByDefault())
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .build()
+          .readerFor(HistoryEvent.class);
+
+  /** Requires every property whose type is not optional. */
+  private static final class RequiredByDefault extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
+      return member.getRawType() != OptionalInt.class;
+    }
+  }
 
   /** Throws {@link IllegalArgumentException} if the file is malformed or incomplete. */
   @Override

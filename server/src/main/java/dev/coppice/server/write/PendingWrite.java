@@ -14,6 +14,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.IdShard;
@@ -325,6 +326,14 @@ public final class PendingWrite implements IdReservations.Attempt {
       recordConflict(String.valueOf(Limits.createPayloadError(old.id(), e).getMessage()));
       return false;
     }
+  }
+
+  /** Returns whether the write needs a feature level that the directory is about to enable. */
+  boolean awaitsFeatureLevel() {
+    ClusterMap map = context.map();
+    return message.isExtended()
+        && map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
+        && map.findUpgradeBlockers().isEmpty();
   }
 
   /** Refuses the remaining rows, and returns true, if the shard cannot store their payloads. */
