@@ -5,9 +5,9 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from xml.etree import ElementTree
 
 import urllib3
-
 from local_cluster import LAUNCHER, REPOSITORY, LocalCluster
 
 PIP = (sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check")
@@ -50,3 +50,11 @@ def test_every_part_has_the_version_of_the_pom(cluster: LocalCluster) -> None:
     assert find_first("<version>(.*)</version>", "docs/java-client.md") == version
     assert subprocess.check_output([LAUNCHER, "--version"], text=True) == f"coppice {version}\n"
     assert urllib3.request("GET", cluster.get_url() + "/openapi.json").json()["info"]["version"] == version
+
+
+def test_modules_of_the_launcher_build_without_test_jars() -> None:
+    """bin/coppice builds with maven.test.skip, which creates none."""
+    poms = [pom for pom in REPOSITORY.glob("*/pom.xml") if pom.parent.name != "simulation"]
+    path = "{*}dependencies/{*}dependency[{*}type='test-jar']"
+    assert poms
+    assert [pom for pom in poms if ElementTree.parse(pom).find(path) is not None] == []
