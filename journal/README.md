@@ -48,6 +48,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [What a cheap query costs](query-cost.md)
 - [Query loops](query-loops.md)
 - [Reporting that `k` has cut off a search](has-more.md)
+- [Exact filtered search](filtered-search.md)
 
 ### Overload
 
