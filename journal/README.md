@@ -12,7 +12,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [The cover tree](cover-tree.md)
 - [Routing geometry](routing-geometry.md)
 - [Routing among 60,000 clusters](routing-index.md)
-- [Cells and routing time among many small clusters](small-clusters.md)
+- [Cells and routing time among many small clusters](routing-small-clusters.md)
 - [Dropping the balls of deleted clusters](dropping-balls.md)
 - [Rebuilding subtrees that span several cells](subtree-rebuild.md)
 - [Handoff](handoff.md)
@@ -21,6 +21,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 - [Collections in one cluster](collections.md)
 - [Switching an alias without clocks](aliases.md)
+- [A partition key as three more coordinates](partition-key.md)
 
 ### Scans and segments
 
@@ -31,6 +32,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Interleaved distances](interleaved-distances.md)
 - [One part per cluster](one-part-per-cluster.md)
 - [Byte codes for wide parts](wide-parts.md)
+- [Small clusters, outliers and write buffers](small-clusters.md)
+- [Lookup tables for learned embeddings (not built)](lookup-table-kernel.md)
 - [Loading chunks before hashing them](load-then-hash.md)
 - [Shared passes on data where little prunes](shared-passes.md)
 - [A section table in segment files](segment-sections.md)
@@ -48,6 +51,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Searches with a large k](large-k.md)
 - [Query loops](query-loops.md)
 - [Reporting that `k` has cut off a search](has-more.md)
+- [Exact filtered search](filtered-search.md)
 
 ### Overload
 
@@ -65,6 +69,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A write that is delayed before a node reads it](delayed-plain-write.md) **Removed:** timing rules for late writes.
 - [A fenced write has no effect](fenced-write-has-no-effect.md)
 - [Watermarks without tombstones](watermarks-without-tombstones.md)
+- [Payloads in the write path, and reads without a query vector](payloads.md)
 - [The cost of a small write](write-ticks.md)
 - [Writes into a hot cell](hot-writes.md)
 - [Write relays, and a simulator that shows why they are needed](write-relays.md)

@@ -9,11 +9,9 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
-import dev.coppice.simulation.MeteredCluster.Second;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -110,17 +108,5 @@ final class KnownIssuesTest {
     cluster.runSeconds(60);
 
     expectFailure(() -> assertThat(successor.node.isRecovered()).isTrue());
-  }
-
-  @Test
-  void suddenHotspotFailsNoQuery() {
-    var simulation =
-        new HotspotSimulation(/* serverCount= */ 32, /* costFactor= */ 10, /* seed= */ 1);
-    simulation.startHotQueries();
-
-    int failedCount =
-        Stream.generate(simulation::runSecond).limit(10).mapToInt(Second::failedQueryCount).sum();
-
-    expectFailure(() -> assertThat(failedCount).isZero());
   }
 }

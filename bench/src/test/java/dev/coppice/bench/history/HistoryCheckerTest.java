@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.assertj.core.api.ListAssert;
@@ -117,7 +118,7 @@ class HistoryCheckerTest {
                 new double[count],
                 false,
                 0,
-                limit);
+                OptionalInt.of(limit));
         assertThat(assertViolated(createUpsert(2, 3, 1, vector[0]), search).actual().isEmpty())
             .isEqualTo(count == limit);
       }
@@ -354,7 +355,7 @@ class HistoryCheckerTest {
         squaredDistances,
         false,
         0,
-        null);
+        OptionalInt.empty());
   }
 
   private static Search flagPartial(Search search, boolean isAllowed, double exactWithinDistance) {
@@ -368,6 +369,6 @@ class HistoryCheckerTest {
         search.squaredDistances(),
         true,
         exactWithinDistance,
-        null);
+        OptionalInt.empty());
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.NumberInput;
 
 /** The bodies of gets, counts and scrolls, and their responses. */
 public final class PointJson {
@@ -163,7 +164,7 @@ public final class PointJson {
    */
   private static String formatComponent(float component) {
     String shortest = Float.toString(component);
-    return (float) Double.parseDouble(shortest) == component
+    return (float) NumberInput.parseDouble(shortest, /* useFastParser= */ true) == component
         ? shortest
         : Double.toString(component);
   }

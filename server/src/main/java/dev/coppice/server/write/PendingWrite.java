@@ -14,6 +14,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.IdShard;
@@ -327,6 +328,14 @@ public final class PendingWrite implements IdReservations.Attempt {
     }
   }
 
+  /** Returns whether the write needs a feature level that the directory is about to enable. */
+  boolean awaitsFeatureLevel() {
+    ClusterMap map = context.map();
+    return message.isExtended()
+        && map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
+        && map.findUpgradeBlockers().isEmpty();
+  }
+
   /** Refuses the remaining rows, and returns true, if the shard cannot store their payloads. */
   boolean refuseIfInvalid() {
     if (!message.isExtended()) {
@@ -335,7 +344,9 @@ public final class PendingWrite implements IdReservations.Attempt {
     String reason =
         context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
             ? "payloads and filters need release 0.7.0 on every node; finish the upgrade"
-            : resolver.findTypeError(view.getShard().getEnforcedFields());
+            : resolver.findTypeError(
+                view.getShard().getEnforcedFields(),
+                view.getShard().getCollection().partitionKey());
     if (reason != null) {
       recordConflict(reason);
       releaseReservations();
