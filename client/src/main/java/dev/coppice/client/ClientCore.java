@@ -353,14 +353,17 @@ public final class ClientCore {
     return routeWrite(
         updates.ids(),
         writeCaller,
-        (route, deadlineNanos) ->
-            writeSender.write(
-                route,
-                updates,
-                new WriteSender.Conditional(null, missingIds),
-                identity,
-                writeCaller,
-                deadlineNanos));
+        (route, deadlineNanos) -> {
+          // An earlier attempt, in a collection that was then deleted, may have added these.
+          Arrays.stream(updates.ids()).forEach(missingIds::remove);
+          return writeSender.write(
+              route,
+              updates,
+              new WriteSender.Conditional(null, missingIds),
+              identity,
+              writeCaller,
+              deadlineNanos);
+        });
   }
 
   public CompletableFuture<@Nullable Void> delete(long[] ids, @Nullable WriteIdentity identity) {
@@ -387,7 +390,14 @@ public final class ClientCore {
     Supplier<CompletableFuture<@Nullable Void>> start =
         () ->
             router.<@Nullable Void>route(
-                deadlineNanos, route -> attempt.apply(route, deadlineNanos));
+                deadlineNanos,
+                route ->
+                    attempt
+                        .apply(route, deadlineNanos)
+                        .exceptionallyCompose(
+                            failure ->
+                                CompletableFuture.failedFuture(
+                                    router.dropDeletedEffects(route, failure))));
     return router.isFixed() ? start.get() : runDividedWrite(ids, writeCaller, start);
   }
 

@@ -125,6 +125,18 @@ public final class CollectionRouter {
                     : failedFuture(failure));
   }
 
+  /**
+   * Returns the failure of a write, without its effects if those were in a former target of this
+   * alias that has been deleted. The whole write is then repeated in the current target.
+   */
+  public Throwable dropDeletedEffects(CollectionRoute route, Throwable failure) {
+    CollectionRecord record = collections.getRecord(route.getSpec().id());
+    boolean isAlias = fixedSpec == null && !name.equals(record.name());
+    return isAlias && record.state() != CollectionRecord.State.ACTIVE
+        ? Replies.toError(new CollectionChanged(record)).toException()
+        : failure;
+  }
+
   /** Returns whether another record than the cached one may accept the argument. Thread-safe. */
   public boolean mayDependOnRecord(CoppiceException invalidArgument) {
     return invalidArgument.getCode() == ErrorCode.INVALID_ARGUMENT
