@@ -32,6 +32,14 @@ Counts, scrolls and deletes first parsed every payload of a shard, because its s
 
 Parsing grows with the collection, and columns with the matches, so shards now have columns. A profile of the import puts all column building at 17% of the node's samples, for cells and shards together.
 
+## Other costs
+
+- **Rows without payloads.** The same import without payloads took 17, 19 and 19 s in 0.6.0, and 23, 23 and 18 s in this release, with all its other changes. One profile of each
+  had 1,130 and 1,047 samples in the node's Java code, and 29% more time in the JIT compiler for this release. The cause is not isolated further.
+- **Vectors as text** were the slowest way in and out. Jackson's parser for decimals replaced the JDK's, after agreeing with it on a million random and halfway inputs. An import of 100,000
+  JSON lines went from 12.0, 16.3 and 15.3 s to 13.9, 13.6 and 13.8 s, and a JSON page of 10,000 vectors from 312, 347 and 318 ms to 284, 321 and 287 ms. The first is within the noise; formatting dominates the second.
+- **Large payloads.** One node with a heap of 512 MiB stored 14,000 payloads of 60 kB, split its cell, and returned each of them in a scroll.
+
 ## Checking
 
 Each checked upsert repeats its id and vector in its payload, so any read shows a payload that belongs to another version. Each update sets a revision, which the
