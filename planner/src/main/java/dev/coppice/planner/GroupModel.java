@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.planner.message.ReplicaReport.LeaderReport;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Ids;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -181,6 +182,10 @@ final class GroupModel {
 
   boolean hasCopyOn(NodeModel node) {
     return hasMemberOn(node) || node.cachedCells.contains(this);
+  }
+
+  boolean hasIdleVoters() {
+    return caches.size() >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
   }
 
   boolean hasUnreadyCache() {
