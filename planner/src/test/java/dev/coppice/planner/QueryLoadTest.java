@@ -4,6 +4,7 @@ import static dev.coppice.planner.SimulatedCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Arrays;
@@ -398,6 +399,17 @@ final class QueryLoadTest {
   }
 
   @Test
+  void usesEveryNodeForAHotspotThatExceedsTheCluster() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(23, 8, 9);
+    cluster.demandCores = 10;
+    cluster.runFor(10);
+    cluster.setHotspot(4, 1, 0.8);
+    cluster.runFor(8);
+
+    assertThat(cluster.getCells().get(4).caches).hasSize(5);
+  }
+
+  @Test
   void newPlannerKeepsTheCaches() {
     SimulatedCluster cluster = createServing(20, 80);
     cluster.setHotspot(10, 1, 0.4);
@@ -407,6 +419,34 @@ final class QueryLoadTest {
 
     assertThat(cluster.runFor(60)).isLessThan(1);
     assertThat(cluster.events).isEmpty();
+  }
+
+  @Test
+  void keepsTheCachesOfANewCellThroughASlowSplit() {
+    SimulatedCluster cluster = createServing(21, 80);
+    SimulatedGroup cell = cluster.getCells().get(10);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(10);
+    int cacheCount = cluster.countCaches();
+    cell.pointCount = 1.1 * SimulatedCluster.MAX_CELL_SIZE;
+    cluster.stepListener =
+        () -> {
+          if (cell.handoff instanceof Split split) {
+            cell.handoffEndNanos = Long.MAX_VALUE;
+            cluster
+                .groups
+                .get(split.newLabel())
+                .caches
+                .forEach(cache -> cache.copyEndNanos = Long.MAX_VALUE);
+          }
+        };
+
+    cluster.runFor(5);
+    int splitCacheCount = cluster.countCaches();
+    cluster.runFor(25);
+
+    assertThat(splitCacheCount).isGreaterThan(cacheCount);
+    assertThat(cluster.countCaches()).isGreaterThanOrEqualTo(splitCacheCount);
   }
 
   @Test
