@@ -155,6 +155,10 @@ final class LiveMajorityTest {
     }
     cluster.start(writers.getLast(), SEEDS, copyMachine(second));
     upsertPoint(first, 2);
+    // Both sides have leaders, and the reading client would otherwise ask either.
+    cluster.network.addRule(
+        (source, destination, _) -> writers.contains(source) != writers.contains(destination) ? Rule.DROP : 0,
+        SECONDS.toNanos(120));
 
     expectLostWrite(2);
   }
