@@ -55,14 +55,15 @@ nodes got 190 caches in the fluid model, against 148, and under 130 with none.
 | A cache is paused at the peak | Worst second 76 ms | Yes |
 | 80% of the queries and 5,000 writes/s jump to one cell | Copies took 0.3 s, and one 1.8 s. The p99 was 22 to 52 ms in every second, and that of writes 93 ms. | **No.** The cell was on all 8 nodes, at 91% CPU: the writes are three times the share of the cluster that they are on 24 nodes. |
 
-Runs at 12,000 queries/s were at 85% of the highest rate, and saturated all nodes once the writes began. On `towns` up to 61% of the queries then failed.
+Runs at 12,000 queries/s were at 85% of the highest rate, and saturated all nodes once the writes began. On `towns` up to 61% of the queries then failed. So did 29% on another seed of `towns` at 6,000 queries/s, where
+uniform load already took 90% of the CPU, and a hot query scored four times as many rows. The first of those runs showed the last row of the second table.
 
 `HotspotScenario` with 1,000 nodes on the tunnel, and a tenth of the uniform queries:
 
 | Load | Result |
 |---|---|
 | The first 18 s of a ramp of 60 s | No request failed. The p99 was 22 to 43 ms against 23 for uniform load, **but 0.15 to 1.1 s in the six seconds around three additions of caches**. The cause of the later two was not found. |
-| A jump | 248 caches were ordered within 2 s, but only 13 were ready after 4 s, 100 after 7 s and 191 after 9 s. One query had failed by then, and **the p99 was 8.4 s**. |
+| A jump | 248 caches were ordered within 2 s, but only 13 were ready after 4 s, 100 after 7 s and 191 after 9 s. **29,000 of the 1.1 million hot queries of the first 11 s failed, and the backlog had not ended.** With waits of half the timeout, 423,000 had failed by the sixth second. |
 
 ## Open
 

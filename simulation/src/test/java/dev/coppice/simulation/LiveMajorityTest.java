@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -143,24 +144,22 @@ final class LiveMajorityTest {
   void secondInstanceOfARunningNodeLosesNoWrite(boolean isOriginalPaused) {
     List<String> writers = List.of(first.address, "a3:1");
     List<String> readers = List.of(second.address, third.address);
+    // Both sides have leaders, so a client that reached both could write to and read from the same.
+    var sideWithoutClients = new AtomicReference<>(readers);
     cluster.network.addRule(
         (source, destination, _) ->
-            (writers.contains(source) && readers.contains(destination))
-                    || (readers.contains(source) && writers.contains(destination))
+            sideWithoutClients.get().contains(source) != sideWithoutClients.get().contains(destination)
                 ? Rule.DROP
                 : 0,
         SECONDS.toNanos(120));
-    if (isOriginalPaused) {
+if (isOriginalPaused) {
       second.process.pause(SECONDS.toNanos(10));
     }
     cluster.start(writers.getLast(), SEEDS, copyMachine(second));
     upsertPoint(first, 2);
-    // Both sides have leaders, and the reading client would otherwise ask either.
-    cluster.network.addRule(
-        (source, destination, _) -> writers.contains(source) != writers.contains(destination) ? Rule.DROP : 0,
-        SECONDS.toNanos(120));
+    sideWithoutClients.set(writers);
 
-    expectLostWrite(2);
+expectLostWrite(2);
   }
 
   @Test
