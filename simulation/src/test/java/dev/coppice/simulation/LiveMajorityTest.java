@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -24,6 +23,7 @@ import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -148,18 +148,19 @@ final class LiveMajorityTest {
     var sideWithoutClients = new AtomicReference<>(readers);
     cluster.network.addRule(
         (source, destination, _) ->
-            sideWithoutClients.get().contains(source) != sideWithoutClients.get().contains(destination)
+            sideWithoutClients.get().contains(source)
+                    != sideWithoutClients.get().contains(destination)
                 ? Rule.DROP
                 : 0,
         SECONDS.toNanos(120));
-if (isOriginalPaused) {
+    if (isOriginalPaused) {
       second.process.pause(SECONDS.toNanos(10));
     }
     cluster.start(writers.getLast(), SEEDS, copyMachine(second));
     upsertPoint(first, 2);
     sideWithoutClients.set(writers);
 
-expectLostWrite(2);
+    expectLostWrite(2);
   }
 
   @Test
