@@ -43,6 +43,18 @@ The codes gain little in that benchmark, whose centers stay in the processor's c
 bound by memory. The index already had such codes with a proof. `geometry` may not depend on it, so it loads them as a service.
 Their gain in a node was not measured by itself.
 
+## In a cluster
+
+Four one-core nodes held 1 million `grains` points, beside 580 writes/s. One run each, in succession, on a machine so busy that neither build met a p99 of 25 ms at any rate.
+The newer build also has the other changes of that time to the scan and the coordinator, but still a sample of 100,000.
+
+| | Cells | Most answers/s | us per query then |
+|---|---|---|---|
+| Before | 3.6 to 3.8 | 8,800 | 452 |
+| After | 1.7 | 13,600 | 293 |
+
+Of those 293 us, the scan took 79, the writes about 50, routing 37, the JIT compiler 28, the codec 22, the coordinator 21 and the tests of further cells 19.
+
 ## What failed
 
 | Option | Result |
@@ -54,5 +66,5 @@ Their gain in a node was not measured by itself.
 
 ## What remains
 
-The 6% of the queries in the tails of `grains` meet hundreds of leaves, and cause most of the 25 us of routing per query in a node. `drives` at 10 million
+The 6% of the queries in the tails of `grains` meet hundreds of leaves, and cause most of the 25 to 37 us of routing per query in a node. `drives` at 10 million
 points with clusters of 1,000 takes about 100 us for 100 leaves in 4 cells. One leaf per cell would do, if coverage could be checked for a whole cell at once. That was not built.

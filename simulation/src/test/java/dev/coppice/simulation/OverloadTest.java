@@ -50,13 +50,7 @@ class OverloadTest {
               assertThat(second.failedWriteCount()).isZero();
             });
     assertThat(after).allMatch(second -> second.failedQueryCount() == 0);
-    Runnable checkLatency = () -> assertThat(after).allMatch(second -> second.p99Millis() <= 50);
-    if (isFar) {
-      // It is 52 ms; see journal/read-confirmation.md.
-      KnownIssue.expectFailure(checkLatency);
-    } else {
-      checkLatency.run();
-    }
+    assertThat(after).allMatch(second -> second.p99Millis() <= 50);
   }
 
   @ParameterizedTest

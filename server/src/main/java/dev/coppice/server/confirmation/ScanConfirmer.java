@@ -87,6 +87,11 @@ public final class ScanConfirmer {
         || (states.findState(label) == null && !states.isCached(label));
   }
 
+  /** Returns whether pulls confirm the cell's reads, which takes longer than a voter's probe. */
+  public boolean isCached(long label) {
+    return barriers.getProbeStates().isCached(label);
+  }
+
   /** Confirms {@code read} by a round that starts after this call. */
   public void addRead(long label, PendingRead read) {
     CellRounds cell = cellsByLabel.computeIfAbsent(label, CellRounds::new);
@@ -104,7 +109,7 @@ public final class ScanConfirmer {
 
   /** A cache paces its pulls itself, so its rounds wait for no tick. */
   private void scheduleRound(Round round) {
-    if (barriers.getProbeStates().isCached(round.cell.label)) {
+    if (isCached(round.cell.label)) {
       context
           .scheduler()
           .defer(
