@@ -46,8 +46,8 @@ final class NodeScan {
     long targetIndex;
 
     /**
-     * The replica has stalled, or a cache has frequent rescans, so that a scan before the confirmation would
-     * probably be wasted.
+     * The replica has stalled, or a cache has frequent rescans, so that a scan before the
+     * confirmation would probably be wasted.
      */
     boolean isPostponed;
 
@@ -172,7 +172,9 @@ final class NodeScan {
     }
     var cell = new CellScan(target, cellIndex);
     cells[cellIndex] = cell;
-    cell.isPostponed = isStalled || (confirmer.isCached(label) && target.getLoad().getRescanRate().shouldPostponeScan());
+    cell.isPostponed =
+        isStalled
+            || (confirmer.isCached(label) && target.getLoad().getRescanRate().shouldPostponeScan());
     if (provisionalReply != null && provisionalReply.hasConfirmed(target)) {
       cell.onConfirmed(Long.MAX_VALUE);
     } else {
