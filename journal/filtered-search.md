@@ -23,6 +23,9 @@ matcher therefore tests codes until they would have cost as much as the list, an
 **Columns are in the file, not on the heap.** They take 16 to 20 bytes per value, against about 12 bytes of heap per row for everything else. Only the bounds and a hash of each 256 bytes are on the heap. A segment
 that predates a field builds the same structure in memory on first use, so there is one evaluator for segments, and is rewritten in the background.
 
+**Building a column has a budget.** At first it had none. A model that tested the product declared a keyword field on 4,000 strings of 60 KB, and the first search killed two nodes of three with 768 MB of heap, because a column is built on the heap.
+Now the largest columns of a segment are omitted once all exceed the budget, and their filters parse payloads. Building in the file would keep those filters fast, and is not done.
+
 **Locations are quantized to 10^-7 degrees,** which halves their size and allows 32-bit comparisons. A location within 9 mm of a circle, or in the unit on a box's edge, is decided from its payload.
 
 **Libraries.** Jackson reads and writes all JSON, and `java.time` does the calendar. No bitmap library is used: a mask covers one segment, is dense, and is read by word inside the scan. No geometry library

@@ -181,7 +181,7 @@ def test_max_cells_bounds_the_work(line: coppice.Client) -> None:
     assert (result.stats.cells_visited, len(result.ids), result.next_cursor) == (2, 0, None)
     assert len({scan["cell"] for scan in result.profile or []}) >= 2
     assert 0 < result.partial[0].exact_within_distance < 99_990
-    assert not line.search(ORIGIN, allow_partial=True, max_cells=2).partial
+    assert not line.search(ORIGIN, 1, allow_partial=True, max_cells=2).partial
 
 
 def test_new_field_works_at_once_on_every_node(cluster: LocalCluster, create_collection: CreateCollection) -> None:

@@ -1,5 +1,9 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.SegmentColumns;
+import dev.coppice.index.column.OmittedColumn;
+import dev.coppice.payload.Filter;
+import dev.coppice.payload.Payloads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.Distance;
@@ -130,6 +134,25 @@ class FilteredSearchTest {
       file.set(ValueLayout.JAVA_BYTE, offset, original);
     }
     assertThat(columnDamageCount).isGreaterThan(100);
+  }
+
+  @Test
+  void columnThatWouldFillTheHeapIsOmittedAndItsFilterStaysExact() {
+    store = new PointStore(1, true, catalog);
+    store.setFields(RandomFilters.FIELDS);
+    for (int id = 0; id < 160; id++) {
+      String values = id == 0 ? "" : id + ",0".repeat(30_000);
+      String json = "{\"boolean\":%s,\"integer\":[%s]}".formatted(id % 2 == 0, values);
+      store.insert(id, 1, new float[] {id}, 0, Payloads.normalize(json));
+    }
+    StoreFixtures.runMaintenance(store, true);
+    Snapshot snapshot = store.acquireSnapshot();
+    SegmentColumns columns = ((Segment) snapshot.getViews().getFirst().source()).getColumns();
+    assertThat(columns.getColumn(RandomFilters.FIELDS.find("integer"))).isInstanceOf(OmittedColumn.class);
+    assertThat(columns.getColumn(RandomFilters.FIELDS.find("boolean")).getEntryCount()).isEqualTo(160);
+    Filter filter = Filter.allOf(Filter.equalTo("boolean", true), Filter.anyOf(Filter.isEmpty("integer"), Filter.greaterThan("integer", 155)));
+    var query = new ScanQuery(new float[1], 9, Double.POSITIVE_INFINITY, filter.bind(RandomFilters.FIELDS), NeighborPosition.START, null);
+    assertThat(searcher.search(snapshot, List.of(query)).neighbors().getFirst().ids()).containsExactly(0, 156, 158);
   }
 
   private void createGenerators(long seed, VectorFamily family, int count) {

@@ -11,7 +11,7 @@ import java.util.List;
  * each 64 rows are on the heap. Immutable; methods that read chunks take their buffers as
  * arguments, and may throw {@link DamagedDataException}.
  */
-public abstract sealed class Column permits SortedColumn, GeoColumn {
+public abstract sealed class Column permits SortedColumn, GeoColumn, OmittedColumn {
   static final int LEAVES_PER_GROUP = 32;
 
   final Chunks chunks;
@@ -28,7 +28,7 @@ public abstract sealed class Column permits SortedColumn, GeoColumn {
     for (int chunk = 0; chunk < chunks.getCount(); ) {
       ColumnLayout layout = ColumnLayout.read(chunks, chunk, rowCount);
       columns.add(
-          layout.isGeo() ? new GeoColumn(chunks, layout) : new SortedColumn(chunks, layout));
+          layout.entryCount() == ColumnLayout.OMITTED ? new OmittedColumn(chunks, layout) : layout.isGeo() ? new GeoColumn(chunks, layout) : new SortedColumn(chunks, layout));
       chunk = layout.getEndChunk();
     }
     return columns;

@@ -1,5 +1,7 @@
 package dev.coppice.index.column;
 
+import java.util.Comparator;
+import java.util.Collections;
 import static dev.coppice.index.column.ColumnLayout.joinWords;
 import static dev.coppice.index.column.ColumnLayout.quantizeDegrees;
 
@@ -21,13 +23,22 @@ public final class ColumnBuilder {
   /** With fewer entries than one in this many rows, reading all of them beats reading codes. */
   private static final int MAX_ROWS_PER_ENTRY_WITH_CODES = 64;
 
+  /** The heap for all columns of one segment while they are built. The largest ones give way. */
+  private static final long MAX_HEAP_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  // Estimates of that heap, with the copies that growing, sorting and encoding make.
+  private static final int ENTRY_BYTES = 36;
+  private static final int KEYWORD_BYTES = 96;
+  private static final int TEXT_WORD_BYTES = 16;
+
   private final Field field;
   private final int rowCount;
-  private final LongArrayList entryKeys = new LongArrayList();
-  private final IntArrayList entryRows = new IntArrayList();
-  private final IntArrayList texts = new IntArrayList();
-  private final Object2LongOpenHashMap<String> keysByKeyword = new Object2LongOpenHashMap<>();
+  private LongArrayList entryKeys = new LongArrayList();
+  private IntArrayList entryRows = new IntArrayList();
+  private IntArrayList texts = new IntArrayList();
+  private Object2LongOpenHashMap<String> keysByKeyword = new Object2LongOpenHashMap<>();
   private boolean isMultiValued;
+  private boolean isOmitted;
 
   private ColumnBuilder(Field field, int rowCount) {
     this.field = field;
@@ -42,8 +53,13 @@ public final class ColumnBuilder {
     var reader = new FieldReader(fields);
     for (int row = 0; row < rowCount && !fields.isEmpty(); row++) {
       reader.read(readPayload.apply(row));
+      long heapBytes = 0;
       for (int index = 0; index < builders.size(); index++) {
         builders.get(index).addValues(row, reader.getValues(index));
+        heapBytes += builders.get(index).estimateHeapBytes();
+      }
+      if (heapBytes > MAX_HEAP_BYTES) {
+        Collections.max(builders, Comparator.comparingLong(ColumnBuilder::estimateHeapBytes)).omitColumn();
       }
     }
     return builders.stream().map(ColumnBuilder::encode).toList();
@@ -55,7 +71,22 @@ public final class ColumnBuilder {
     return Column.openAll(Chunks.ofArray(encoded), rowCount).getFirst();
   }
 
+  private long estimateHeapBytes() {
+    return (long) ENTRY_BYTES * entryKeys.size() + (long) KEYWORD_BYTES * keysByKeyword.size() + (long) TEXT_WORD_BYTES * texts.size();
+  }
+
+  private void omitColumn() {
+    isOmitted = true;
+    entryKeys = new LongArrayList();
+    entryRows = new IntArrayList();
+    texts = new IntArrayList();
+    keysByKeyword = new Object2LongOpenHashMap<>();
+  }
+
   private void addValues(int row, FieldValues values) {
+    if (isOmitted) {
+      return;
+    }
     int step = field.type() == FieldType.GEO ? 2 : 1;
     isMultiValued |= values.getEntryCount() > step;
     for (int index = 0; index < values.getEntryCount(); index += step) {
@@ -85,7 +116,7 @@ public final class ColumnBuilder {
     boolean hasCodes = !isMultiValued && entryCount > rowCount / MAX_ROWS_PER_ENTRY_WITH_CODES;
     var layout =
         new ColumnLayout(
-            field, rowCount, entryCount, hasCodes, Math.ceilDiv(texts.size(), Chunks.SIZE), 0);
+            field, rowCount, isOmitted ? ColumnLayout.OMITTED : entryCount, hasCodes, Math.ceilDiv(texts.size(), Chunks.SIZE), 0);
     long[] keys = entryKeys.elements();
     int[] order = new int[entryCount];
     Arrays.setAll(order, index -> index);

@@ -37,6 +37,9 @@ record ColumnLayout(
     int firstChunk) {
   static final int ABSENT = Integer.MIN_VALUE;
 
+  /** The {@code entryCount} of an {@link OmittedColumn}, which has only a header. */
+  static final int OMITTED = -1;
+
   private static final int HEADER_CHUNK_COUNT = 2;
   private static final int CHUNKS_PER_LEAF = 3;
   private static final int TYPE_INDEX = 3;
@@ -73,7 +76,7 @@ record ColumnLayout(
   }
 
   int getLeafCount() {
-    return Math.ceilDiv(entryCount, Chunks.SIZE);
+    return Math.ceilDiv(Math.max(0, entryCount), Chunks.SIZE);
   }
 
   /** Returns the chunk with the high words of a leaf. Those with the low words and rows follow. */

@@ -1,5 +1,7 @@
 package dev.coppice.index.filter;
 
+import dev.coppice.index.column.OmittedColumn;
+import java.util.function.IntPredicate;
 import dev.coppice.index.column.BufferColumn;
 import dev.coppice.index.column.Column;
 import dev.coppice.index.column.GeoColumn;
@@ -44,22 +46,22 @@ final class FieldBinder implements FilterPlan.Binder {
         yield new BufferMatcher(
             buffer.getColumn(condition.field()), valuePredicate, context.view().rowCount());
       }
-      case Segment segment -> {
-        Matcher matcher = bindColumn(context, segment.getColumns());
-        yield isEmptyTest ? Matchers.negate(matcher, context.buffers()) : matcher;
-      }
+      case Segment segment -> bindColumn(context, segment.getColumns());
     };
   }
 
-  /** For {@code IsEmpty}, returns the matcher of the rows that have any value. */
   private Matcher bindColumn(MatchContext context, SegmentColumns columns) {
-    Column column = columns.getColumn(condition.field());
-    return switch (column) {
-      case GeoColumn locations ->
-          RegionMatcher.create(
-              context, locations, getRegion(), row -> matchesPayload(columns.readPayload(row)));
-      case SortedColumn sorted -> bindRanges(context, sorted);
+    IntPredicate matchesRow = row -> matchesPayload(columns.readPayload(row));
+    return switch (columns.getColumn(condition.field())) {
+      case GeoColumn locations -> negateIfEmptyTest(context, RegionMatcher.create(context, locations, getRegion(), matchesRow));
+      case SortedColumn sorted -> negateIfEmptyTest(context, bindRanges(context, sorted));
+      case OmittedColumn _ -> new RowMatcher(matchesRow);
     };
+  }
+
+  /** For {@code IsEmpty}, a column gives the rows that have any value. */
+  private Matcher negateIfEmptyTest(MatchContext context, Matcher matcher) {
+    return condition instanceof Condition.IsEmpty ? Matchers.negate(matcher, context.buffers()) : matcher;
   }
 
   private Matcher bindRanges(MatchContext context, SortedColumn column) {

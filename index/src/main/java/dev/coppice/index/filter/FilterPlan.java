@@ -50,11 +50,12 @@ public final class FilterPlan {
         Binder child = compile(negated);
         yield context -> Matchers.negate(child.bind(context), context.buffers());
       }
+      // Only the owner thread may use the id index of a write buffer.
       case Condition.HasId(long[] ids) ->
           context ->
               context.view().source() instanceof Segment segment
                   ? RowListMatcher.findIds(context.view(), segment, ids)
-                  : new BufferedIdMatcher(context.view(), ids);
+                  : new RowMatcher(row -> Arrays.binarySearch(ids, context.view().source().getId(row)) >= 0);
       case Condition.OnField onField -> {
         conditionCount++;
         yield new FieldBinder(onField);
@@ -80,25 +81,5 @@ public final class FilterPlan {
       }
     }
     return matchers;
-  }
-
-  /** Only the owner thread may use the id index of a write buffer. */
-  private record BufferedIdMatcher(RowView view, long[] ids) implements Matcher {
-    @Override
-    public long getMaxCount() {
-      return view.rowCount();
-    }
-
-    @Override
-    public void retainMatches(long[] words, int from, int to) {
-      for (int word = from; word < to; word++) {
-        for (long bits = words[word]; bits != 0; bits &= bits - 1) {
-          int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-          if (Arrays.binarySearch(ids, view.source().getId(row)) < 0) {
-            words[word] &= ~(1L << row);
-          }
-        }
-      }
-    }
   }
 }
