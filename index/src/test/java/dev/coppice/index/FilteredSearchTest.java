@@ -1,16 +1,16 @@
 package dev.coppice.index;
 
-import dev.coppice.index.segment.SegmentColumns;
-import dev.coppice.index.column.OmittedColumn;
-import dev.coppice.payload.Filter;
-import dev.coppice.payload.Payloads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.NeighborPosition;
+import dev.coppice.index.column.OmittedColumn;
 import dev.coppice.index.segment.Segment;
+import dev.coppice.index.segment.SegmentColumns;
 import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import dev.coppice.payload.PayloadSelection;
+import dev.coppice.payload.Payloads;
 import dev.coppice.payload.RandomFilters;
 import dev.coppice.payload.RandomFilters.Case;
 import dev.coppice.payload.RandomFilters.Payload;
@@ -148,11 +148,24 @@ class FilteredSearchTest {
     StoreFixtures.runMaintenance(store, true);
     Snapshot snapshot = store.acquireSnapshot();
     SegmentColumns columns = ((Segment) snapshot.getViews().getFirst().source()).getColumns();
-    assertThat(columns.getColumn(RandomFilters.FIELDS.find("integer"))).isInstanceOf(OmittedColumn.class);
-    assertThat(columns.getColumn(RandomFilters.FIELDS.find("boolean")).getEntryCount()).isEqualTo(160);
-    Filter filter = Filter.allOf(Filter.equalTo("boolean", true), Filter.anyOf(Filter.isEmpty("integer"), Filter.greaterThan("integer", 155)));
-    var query = new ScanQuery(new float[1], 9, Double.POSITIVE_INFINITY, filter.bind(RandomFilters.FIELDS), NeighborPosition.START, null);
-    assertThat(searcher.search(snapshot, List.of(query)).neighbors().getFirst().ids()).containsExactly(0, 156, 158);
+    assertThat(columns.getColumn(RandomFilters.FIELDS.find("integer")))
+        .isInstanceOf(OmittedColumn.class);
+    assertThat(columns.getColumn(RandomFilters.FIELDS.find("boolean")).getEntryCount())
+        .isEqualTo(160);
+    Filter filter =
+        Filter.allOf(
+            Filter.equalTo("boolean", true),
+            Filter.anyOf(Filter.isEmpty("integer"), Filter.greaterThan("integer", 155)));
+    var query =
+        new ScanQuery(
+            new float[1],
+            9,
+            Double.POSITIVE_INFINITY,
+            filter.bind(RandomFilters.FIELDS),
+            NeighborPosition.START,
+            null);
+    assertThat(searcher.search(snapshot, List.of(query)).neighbors().getFirst().ids())
+        .containsExactly(0, 156, 158);
   }
 
   private void createGenerators(long seed, VectorFamily family, int count) {

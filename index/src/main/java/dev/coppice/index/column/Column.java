@@ -28,7 +28,9 @@ public abstract sealed class Column permits SortedColumn, GeoColumn, OmittedColu
     for (int chunk = 0; chunk < chunks.getCount(); ) {
       ColumnLayout layout = ColumnLayout.read(chunks, chunk, rowCount);
       columns.add(
-          layout.entryCount() == ColumnLayout.OMITTED ? new OmittedColumn(chunks, layout) : layout.isGeo() ? new GeoColumn(chunks, layout) : new SortedColumn(chunks, layout));
+          layout.entryCount() == ColumnLayout.OMITTED
+              ? new OmittedColumn(chunks, layout)
+              : layout.isGeo() ? new GeoColumn(chunks, layout) : new SortedColumn(chunks, layout));
       chunk = layout.getEndChunk();
     }
     return columns;

@@ -1,7 +1,5 @@
 package dev.coppice.index.column;
 
-import java.util.Comparator;
-import java.util.Collections;
 import static dev.coppice.index.column.ColumnLayout.joinWords;
 import static dev.coppice.index.column.ColumnLayout.quantizeDegrees;
 
@@ -15,6 +13,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -24,7 +24,8 @@ public final class ColumnBuilder {
   private static final int MAX_ROWS_PER_ENTRY_WITH_CODES = 64;
 
   /** The heap for all columns of one segment while they are built. The largest ones give way. */
-  private static final long MAX_HEAP_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final long MAX_HEAP_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   // Estimates of that heap, with the copies that growing, sorting and encoding make.
   private static final int ENTRY_BYTES = 36;
@@ -59,7 +60,8 @@ public final class ColumnBuilder {
         heapBytes += builders.get(index).estimateHeapBytes();
       }
       if (heapBytes > MAX_HEAP_BYTES) {
-        Collections.max(builders, Comparator.comparingLong(ColumnBuilder::estimateHeapBytes)).omitColumn();
+        Collections.max(builders, Comparator.comparingLong(ColumnBuilder::estimateHeapBytes))
+            .omitColumn();
       }
     }
     return builders.stream().map(ColumnBuilder::encode).toList();
@@ -72,7 +74,9 @@ public final class ColumnBuilder {
   }
 
   private long estimateHeapBytes() {
-    return (long) ENTRY_BYTES * entryKeys.size() + (long) KEYWORD_BYTES * keysByKeyword.size() + (long) TEXT_WORD_BYTES * texts.size();
+    return (long) ENTRY_BYTES * entryKeys.size()
+        + (long) KEYWORD_BYTES * keysByKeyword.size()
+        + (long) TEXT_WORD_BYTES * texts.size();
   }
 
   private void omitColumn() {
@@ -116,7 +120,12 @@ public final class ColumnBuilder {
     boolean hasCodes = !isMultiValued && entryCount > rowCount / MAX_ROWS_PER_ENTRY_WITH_CODES;
     var layout =
         new ColumnLayout(
-            field, rowCount, isOmitted ? ColumnLayout.OMITTED : entryCount, hasCodes, Math.ceilDiv(texts.size(), Chunks.SIZE), 0);
+            field,
+            rowCount,
+            isOmitted ? ColumnLayout.OMITTED : entryCount,
+            hasCodes,
+            Math.ceilDiv(texts.size(), Chunks.SIZE),
+            0);
     long[] keys = entryKeys.elements();
     int[] order = new int[entryCount];
     Arrays.setAll(order, index -> index);

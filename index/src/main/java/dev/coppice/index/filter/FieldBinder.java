@@ -1,10 +1,8 @@
 package dev.coppice.index.filter;
 
-import dev.coppice.index.column.OmittedColumn;
-import java.util.function.IntPredicate;
 import dev.coppice.index.column.BufferColumn;
-import dev.coppice.index.column.Column;
 import dev.coppice.index.column.GeoColumn;
+import dev.coppice.index.column.OmittedColumn;
 import dev.coppice.index.column.SortedColumn;
 import dev.coppice.index.column.SortedColumn.Keyword;
 import dev.coppice.index.filter.Matcher.Constant;
@@ -17,6 +15,7 @@ import dev.coppice.payload.ConditionEvaluator;
 import dev.coppice.payload.ValuePredicate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the matcher of a condition on one field. What it derives from the condition is kept. */
@@ -53,7 +52,9 @@ final class FieldBinder implements FilterPlan.Binder {
   private Matcher bindColumn(MatchContext context, SegmentColumns columns) {
     IntPredicate matchesRow = row -> matchesPayload(columns.readPayload(row));
     return switch (columns.getColumn(condition.field())) {
-      case GeoColumn locations -> negateIfEmptyTest(context, RegionMatcher.create(context, locations, getRegion(), matchesRow));
+      case GeoColumn locations ->
+          negateIfEmptyTest(
+              context, RegionMatcher.create(context, locations, getRegion(), matchesRow));
       case SortedColumn sorted -> negateIfEmptyTest(context, bindRanges(context, sorted));
       case OmittedColumn _ -> new RowMatcher(matchesRow);
     };
@@ -61,7 +62,9 @@ final class FieldBinder implements FilterPlan.Binder {
 
   /** For {@code IsEmpty}, a column gives the rows that have any value. */
   private Matcher negateIfEmptyTest(MatchContext context, Matcher matcher) {
-    return condition instanceof Condition.IsEmpty ? Matchers.negate(matcher, context.buffers()) : matcher;
+    return condition instanceof Condition.IsEmpty
+        ? Matchers.negate(matcher, context.buffers())
+        : matcher;
   }
 
   private Matcher bindRanges(MatchContext context, SortedColumn column) {

@@ -55,7 +55,8 @@ public final class FilterPlan {
           context ->
               context.view().source() instanceof Segment segment
                   ? RowListMatcher.findIds(context.view(), segment, ids)
-                  : new RowMatcher(row -> Arrays.binarySearch(ids, context.view().source().getId(row)) >= 0);
+                  : new RowMatcher(
+                      row -> Arrays.binarySearch(ids, context.view().source().getId(row)) >= 0);
       case Condition.OnField onField -> {
         conditionCount++;
         yield new FieldBinder(onField);
