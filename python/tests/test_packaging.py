@@ -8,6 +8,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import urllib3
+
 from local_cluster import LAUNCHER, REPOSITORY, LocalCluster
 
 PIP = (sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check")
