@@ -20,6 +20,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 - [Collections in one cluster](collections.md)
 - [Switching an alias without clocks](aliases.md)
+- [A partition key as three more coordinates](partition-key.md)
 
 ### Scans and segments
 
@@ -47,6 +48,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [What a cheap query costs](query-cost.md)
 - [Query loops](query-loops.md)
 - [Reporting that `k` has cut off a search](has-more.md)
+- [Exact filtered search](filtered-search.md)
 
 ### Overload
 

@@ -23,6 +23,7 @@ import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -143,10 +144,12 @@ final class LiveMajorityTest {
   void secondInstanceOfARunningNodeLosesNoWrite(boolean isOriginalPaused) {
     List<String> writers = List.of(first.address, "a3:1");
     List<String> readers = List.of(second.address, third.address);
+    // Both sides have leaders, so a client that reached both could write to and read from the same.
+    var sideWithoutClients = new AtomicReference<>(readers);
     cluster.network.addRule(
         (source, destination, _) ->
-            (writers.contains(source) && readers.contains(destination))
-                    || (readers.contains(source) && writers.contains(destination))
+            sideWithoutClients.get().contains(source)
+                    != sideWithoutClients.get().contains(destination)
                 ? Rule.DROP
                 : 0,
         SECONDS.toNanos(120));
@@ -155,6 +158,7 @@ final class LiveMajorityTest {
     }
     cluster.start(writers.getLast(), SEEDS, copyMachine(second));
     upsertPoint(first, 2);
+    sideWithoutClients.set(writers);
 
     expectLostWrite(2);
   }
