@@ -50,6 +50,18 @@ which costs the followers 6% of a core and the relays 25%. They start only where
 
 The uniform p99 of these runs is 11 ms, so the hotspot's is still 4.5 times as high. A scan at the second level needs four round trips, which are 12 ms, and the rest is waiting for event loops and for the next pull.
 
+## Real processes
+
+One cell of 60,000 points got 2,000 queries/s and 600 writes/s, on 23 nodes with 8 cores in all. Each voter had a core, and the 20 other nodes shared four. A patched build set the number of caches, and sent all queries to them. The periods of 10 s alternated, on a busy machine.
+
+| Caches | Leader: CPU (% of a core) | Leader: MB/s | Each follower: MB/s |
+|---|---|---|---|
+| 20 | 34, 26, 26 | 0.41, 0.44, 0.47 | 1.6 to 1.9 |
+| 4 | 38, 33, 37 | 0.48, 0.54, 0.64 | 0.4 to 0.9 |
+
+The leader does less with 20 caches than with 4, probably because busier caches pull less often. A cache, a relay, a follower and the leader were then paused for 3 s each, and a cache, a relay and the leader were killed. No request failed, and no checked answer was wrong.
+The worst second's p99 was 95 to 131 ms around the pauses, 67 ms around the first two kills, and 109 ms after the leader's. The shared cores alone gave 30 to 145 ms, so this run does not show whether a fault stays below 100 ms.
+
 ## Splits
 
 At first the caches of a split's new cell copied it while it was empty, and each indexed all staged points itself. That work has a low priority, and all caches did it at once on nodes that were already busy. They now wait until the new voters
