@@ -1,8 +1,8 @@
 package dev.coppice.index.filter;
 
 import dev.coppice.index.column.BufferColumn;
-import dev.coppice.index.column.Column;
 import dev.coppice.index.column.GeoColumn;
+import dev.coppice.index.column.OmittedColumn;
 import dev.coppice.index.column.SortedColumn;
 import dev.coppice.index.column.SortedColumn.Keyword;
 import dev.coppice.index.filter.Matcher.Constant;
@@ -15,6 +15,7 @@ import dev.coppice.payload.ConditionEvaluator;
 import dev.coppice.payload.ValuePredicate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the matcher of a condition on one field. What it derives from the condition is kept. */
@@ -44,22 +45,26 @@ final class FieldBinder implements FilterPlan.Binder {
         yield new BufferMatcher(
             buffer.getColumn(condition.field()), valuePredicate, context.view().rowCount());
       }
-      case Segment segment -> {
-        Matcher matcher = bindColumn(context, segment.getColumns());
-        yield isEmptyTest ? Matchers.negate(matcher, context.buffers()) : matcher;
-      }
+      case Segment segment -> bindColumn(context, segment.getColumns());
     };
   }
 
-  /** For {@code IsEmpty}, returns the matcher of the rows that have any value. */
   private Matcher bindColumn(MatchContext context, SegmentColumns columns) {
-    Column column = columns.getColumn(condition.field());
-    return switch (column) {
+    IntPredicate matchesRow = row -> matchesPayload(columns.readPayload(row));
+    return switch (columns.getColumn(condition.field())) {
       case GeoColumn locations ->
-          RegionMatcher.create(
-              context, locations, getRegion(), row -> matchesPayload(columns.readPayload(row)));
-      case SortedColumn sorted -> bindRanges(context, sorted);
+          negateIfEmptyTest(
+              context, RegionMatcher.create(context, locations, getRegion(), matchesRow));
+      case SortedColumn sorted -> negateIfEmptyTest(context, bindRanges(context, sorted));
+      case OmittedColumn _ -> new RowMatcher(matchesRow);
     };
+  }
+
+  /** For {@code IsEmpty}, a column gives the rows that have any value. */
+  private Matcher negateIfEmptyTest(MatchContext context, Matcher matcher) {
+    return condition instanceof Condition.IsEmpty
+        ? Matchers.negate(matcher, context.buffers())
+        : matcher;
   }
 
   private Matcher bindRanges(MatchContext context, SortedColumn column) {
