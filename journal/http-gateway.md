@@ -58,6 +58,14 @@ the kernel, 17% parsed JSON and 8% wrote it.
 With 1 million points on 2 cores the scans fill both cores, and neither kept change shows above the noise of 15%. A single
 search remains bound by its own read and write system calls, and by fewer queries per scan pass.
 
+Release 0.7.0 was measured against the aim of twice the cost of a Java client's search: one one-core node on a busy machine, 400,000 `towns` points, 47 s of warm-up, one run.
+It met the aim without a change. Most of the earlier 1.0 to 1.8 ms was probably the cost of a cold, nearly idle node, which any client pays.
+
+| Node CPU per search, us | 500 searches/s | 2,500 searches/s | Saturated |
+|---|---|---|---|
+| Java client | 424 | 204 | 101 |
+| HTTP single, JSON | 757 | 380 | 173 |
+
 ## Throughput in 0.3.0
 These runs precede the adaptive batch window and the credits.
 

@@ -15,13 +15,14 @@ The cell still has its own confirmation, departures and check of later writes, s
 | It examines each node once per round, and lists the needed cells again only when that can end the query | Both showed in the profile. |
 | Only one pruned scan in eight enters a cell's query sample | Pruned scans started a fan-out repair every 10 s on `grains`. |
 
-The gains of these three were not measured.
+Their gains were not measured apart.
 
 ## Cost
 
 Four one-core nodes held 300,000 `grains` points in 420 cells. Queries with a maximum distance lay between the clusters, and found nothing. The machine
 was busy, and ran other work about half as fast as usual. In one closed-loop run before the last two changes, a query took 230 us with 1.5 cells and 2,004 us with 115:
-15.5 us per further cell. Cells of 700 points are cheap to test. A cell of 90,000 `grains` points, with writes, took 17 to 28 us for the test alone.
+15.5 us per further cell. With those changes, one later run gave 16 us, so they gain nothing that this machine can show.
+Cells of 700 points are cheap to test. A cell of 90,000 `grains` points, with writes, took 17 to 28 us for the test alone.
 
 | Part | us per cell |
 |---|---|
