@@ -18,7 +18,8 @@ public final class AliasCommand {
 
   @Command(
       name = "set",
-      description = "Create or switch an alias. Every later request uses the new target.", footer = "  coppice alias set tiles tiles_v2")
+      description = "Create or switch an alias. Every later request uses the new target.",
+      footer = "  coppice alias set tiles tiles_v2")
   void setAlias(
       @Parameters(paramLabel = "ALIAS", description = "The alias's name.") String alias,
       @Parameters(paramLabel = "COLLECTION", description = "Its target.") String collectionName,
@@ -31,7 +32,10 @@ public final class AliasCommand {
         .printf("Alias %s stands for collection %s.%n", alias, collectionName);
   }
 
-  @Command(name = "delete", description = "Delete an alias, and no points.", footer = "  coppice alias delete tiles")
+  @Command(
+      name = "delete",
+      description = "Delete an alias, and no points.",
+      footer = "  coppice alias delete tiles")
   void deleteAlias(
       @Parameters(paramLabel = "ALIAS", description = "The alias's name.") String alias,
       @Mixin ConnectionOptions connection) {

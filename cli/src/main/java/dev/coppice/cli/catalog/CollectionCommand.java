@@ -58,7 +58,8 @@ public final class CollectionCommand {
 
   @Command(
       name = "create",
-      description = "Create a collection, unless it exists with these settings.", footer = "  coppice collection create tiles --dimension 128 --field location=geo")
+      description = "Create a collection, unless it exists with these settings.",
+      footer = "  coppice collection create tiles --dimension 128 --field location=geo")
   void createCollection(
       @Parameters(paramLabel = "NAME", description = "The collection's name.") String name,
       @Option(
@@ -101,7 +102,10 @@ public final class CollectionCommand {
     spec.commandLine().getOut().printf("Collection %s is ready.%n", name);
   }
 
-  @Command(name = "list", description = "Show the settings of all collections, or of one.", footer = "  coppice collection list tiles --json")
+  @Command(
+      name = "list",
+      description = "Show the settings of all collections, or of one.",
+      footer = "  coppice collection list tiles --json")
   void listCollections(
       @Parameters(paramLabel = "NAME", arity = "0..1", description = "A collection or an alias.")
           @Nullable String name,
@@ -141,7 +145,8 @@ public final class CollectionCommand {
 
   @Command(
       name = "declare",
-      description = "Declare a field, and wait until filters on it cover every point.", footer = "  coppice collection declare tiles drive_id integer")
+      description = "Declare a field, and wait until filters on it cover every point.",
+      footer = "  coppice collection declare tiles drive_id integer")
   void declareField(
       @Parameters(paramLabel = "NAME", description = "A collection or an alias.") String name,
       @Parameters(paramLabel = "KEY", description = "A top-level key of the payloads.") String key,
@@ -154,7 +159,10 @@ public final class CollectionCommand {
     spec.commandLine().getOut().println("The field is declared.");
   }
 
-  @Command(name = "delete", description = "Delete a collection and all its points.", footer = "  coppice collection delete tiles")
+  @Command(
+      name = "delete",
+      description = "Delete a collection and all its points.",
+      footer = "  coppice collection delete tiles")
   void deleteCollection(
       @Parameters(paramLabel = "NAME", description = "The collection's name.") String name,
       @Mixin ConnectionOptions connection) {
