@@ -42,6 +42,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 - [Confirming reads without a clock](read-confirmation.md)
 - [What reads without clocks cost](cost-of-reads-without-clocks.md)
+- [Measurements of 0.7.0](measurements-of-0.7.0.md)
 - [A model of the confirmation of scans](quorum-read-model.md)
 - [Departure windows without clocks](departure-cursors.md)
 - [Departure horizon](departure-horizon.md) **Removed:** timed departure windows.
