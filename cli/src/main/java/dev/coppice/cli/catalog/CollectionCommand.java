@@ -59,8 +59,7 @@ public final class CollectionCommand {
   @Command(
       name = "create",
       description = "Create a collection, unless it exists with these settings.",
-      footer =
-          "  coppice collection create tiles --dimension 128 --metric cosine --field location=geo")
+      footer = "  coppice collection create tiles --dimension 128 --field location=geo")
   void createCollection(
       @Parameters(paramLabel = "NAME", description = "The collection's name.") String name,
       @Option(
@@ -106,7 +105,7 @@ public final class CollectionCommand {
   @Command(
       name = "list",
       description = "Show the settings of all collections, or of one.",
-      footer = "  coppice collection list")
+      footer = "  coppice collection list tiles --json")
   void listCollections(
       @Parameters(paramLabel = "NAME", arity = "0..1", description = "A collection or an alias.")
           @Nullable String name,
