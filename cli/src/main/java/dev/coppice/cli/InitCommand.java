@@ -8,6 +8,7 @@ import dev.coppice.server.storage.FileDisk;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,6 +34,9 @@ import picocli.CommandLine.Spec;
       "  coppice init --data-dir /var/lib/coppice"
     })
 final class InitCommand implements Callable<Integer> {
+  /** The command often starts together with the nodes, which take 5 to 18 s to answer. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
   @Spec private CommandSpec spec;
 
   @Option(
@@ -43,7 +47,7 @@ final class InitCommand implements Callable<Integer> {
               + " machine or in its container. A reboot withdraws the permission.")
   private @Nullable Path dataDirectory;
 
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions(DEFAULT_TIMEOUT);
 
   @Override
   public Integer call() throws IOException {

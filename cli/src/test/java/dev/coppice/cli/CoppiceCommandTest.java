@@ -74,6 +74,19 @@ class CoppiceCommandTest {
     assertThat(output.toString()).contains(expectedMessage).doesNotContain("Exception");
   }
 
+  @ParameterizedTest
+  @CsvSource({"init, 30", "status, 10"})
+  void hasDocumentedDefaultTimeout(String command, double expectedSeconds) {
+    double timeoutSeconds =
+        CoppiceCommand.createCommandLine()
+            .parseArgs(command)
+            .subcommand()
+            .commandSpec()
+            .findOption("--timeout")
+            .getValue();
+    assertThat(timeoutSeconds).isEqualTo(expectedSeconds);
+  }
+
   @Test
   void fileErrorKeepsItsContext() throws IOException {
     Files.createFile(directory.resolve("absent"));

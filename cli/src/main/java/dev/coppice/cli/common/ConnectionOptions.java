@@ -49,7 +49,15 @@ public class ConnectionOptions {
       names = "--timeout",
       paramLabel = "SECONDS",
       description = "The deadline of each request, retries included (default: ${DEFAULT-VALUE}).")
-  private double timeoutSeconds = ClientOptions.DEFAULT_TIMEOUT.toSeconds();
+  private double timeoutSeconds;
+
+  public ConnectionOptions() {
+    this(ClientOptions.DEFAULT_TIMEOUT);
+  }
+
+  public ConnectionOptions(Duration defaultTimeout) {
+    timeoutSeconds = defaultTimeout.toSeconds();
+  }
 
   public ClientOptions toClientOptions() {
     Ranges.checkRange("--timeout", timeoutSeconds, 0.001, Limits.MAX_TIMEOUT_MILLIS / 1000.0);
