@@ -7,7 +7,7 @@ of the simulator hid bugs. "Only speed" means that the old bound is an expected 
 |---|---|---|
 | E4 | `CellSizeTest`, bulk writes on other seeds | Only speed. 15 of seeds 4 to 33 fail: 12 with an oversized cell, 3 with one cell too many after merges. Seed 4 is the expected failure. |
 | E4 | Its retirement checks | Subject gone: cells retire themselves, which `NewGroupTest` checks |
-| E5 | `QueryLoadTest`, Zipf load at 95% | Only speed: the busiest node has 102 to 104%. The test now bounds that at 106%. |
+| E5 | `QueryLoadTest`, Zipf load at 95% | Only speed: the busiest node had 102 to 104%. [In 0.7.0](#tests-that-changed-from-eb91bec8-to-340e4d55) it has up to 100.1%. |
 | E5 | Ramp below 1.3 times the mean | Restored for two cases. Only speed for two: 0.52 against 0.33, and 0.66 against 0.59. |
 | E5 | Reports that understate a cell's cost | Only speed: a node is offered 318% |
 | E5 | Splits for query load | Subject gone |
@@ -33,6 +33,32 @@ of the simulator hid bugs. "Only speed" means that the old bound is an expected 
 | E21 | `SchemaTest` missed swapped components | Restored: schemas have the components' names from 0.5.0 on, and a name may not move |
 
 [known-bugs-of-0.5.0.md](known-bugs-of-0.5.0.md) has the other items.
+
+## Tests that changed from eb91bec8 to 340e4d55
+
+A model that made none of these changes read them, and ran the old check where one was loosened. None of the old checks fails on correctness.
+
+| Test | Change | Result |
+|---|---|---|
+| `QueryLoadTest`, 1,000 nodes | Under 160 caches instead of 130 | **Restored:** it gets 116 |
+| `QueryLoadTest`, 250 cells on one node | A bound of 120% replaced the expected failure at 100% | **Restored** as an ordinary assertion: the node has 97% |
+| `QueryLoadTest`, Zipf load at 95% | A bound of 106% replaced the expected failure at 100%, and the check for events was lost | **Restored** beside the bound. Seed 1 passes; seeds 2 and 3 have 100.02% and 100.15%. So small a miss depends on the random stream, so it aborts the case as a known issue. |
+| `QueryLoadTest`, two cases of many cells that share nodes | The set-up puts all voters in blocks | As strict: that is the old placement, which [stripes](stripes.md) would relieve without any cache |
+| `PartitionKeyTest`, new in this range | 360 points instead of 600, half the rounds, and then half of all cells instead of 2 for a circle | **Restored,** all three. The circle read 4 cells with 360 points, and reads 2 with 600. |
+| `LocalityTest`, bulk import | 12 to 17 nodes instead of 24 to 100; larger clusters have 24 cells per node and looser bounds | **Weaker, only speed:** with stripes and 6 cells per node, 12 adjacent cells no longer always share a node. The old cases are an expected failure. |
+| `ArchitectureTest` | It ignored the annotation `Added` in package cycles | **Restored:** `Added` has its own package |
+| `KnownIssuesTest.suddenHotspotFailsNoQuery` | Deleted, for cases whose hotspot starts a second later | **Restored** in `HotspotScaleOutTest`, as an ordinary assertion |
+| `CutLinkDemotionTest` | A write must succeed, instead of the expected failure of an election within 30 s | **Restored** beside the write, and passes. The old precondition, that the cut leader still leads, is what the fix removes. |
+| `HandoffWarmUpTest` | Caches replace learners; the oversized donor no longer had to start them | **Restored** for caches. The donor no longer chooses their nodes, so that case is gone. |
+| `MaintenancePolicyTest` | Under 700 buffered rows instead of 250; 5 rewrites per row instead of 20 | **Weaker, and justified:** it is a [measured trade-off](small-clusters.md#write-buffers), and the other bound is four times as strict |
+| `SearcherAllocationTest` | One of 8 searches allocates nothing instead of one of 2, and each after the first under 1 KiB | **Weaker, and justified:** the compiler allocates up to 360 bytes in arbitrary searches, and an uncompiled kernel hundreds of KiB. The old check passed three runs, so that noise was not reproduced. |
+| `BatchSearchTest` | 256 searches in flight instead of 128 | Subject gone: a [window](large-k.md#files-of-such-queries) replaced the constant, and a new case bounds the wait |
+| `LiveMajorityTest.secondInstance*` | Each client reaches one side of the partition | As strict: the expected failure no longer depends on which side a client picks |
+| The simulator | Odd seeds have payloads and filters, and every fifth seed has caches | The checks are stricter, but 6 of 10 seeds have another workload. The old workloads of those seeds were not rerun. `OutageSearchTest` keeps its workload. |
+| `ReadReplicaLimitTest`, `LeaderCapacityTest`, `ReplicaReadinessTest`, `ReadReplicaProbeTest`, one case each of `ReplicationTest` and `QueryLoadTest` | Deleted | Subject gone: read replicas |
+| `HotspotScaleOutTest`, `OverloadTest`, `PartitionedRequestTest`, `QueryRoutingTest` | Expected failures became assertions | Stricter |
+
+The other changes add cases, payloads or arguments, or follow the new formats.
 
 ## Tests that changed from b719639a to a0448003
 

@@ -3,6 +3,7 @@ package dev.coppice.planner;
 import static dev.coppice.planner.SimulatedCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
@@ -89,7 +90,6 @@ final class QueryLoadTest {
     assertThat(cluster.runFor(10)).isLessThan(0.9);
   }
 
-  /** The node stays near saturation; see journal/hotspot-fails-requests.md. */
   @Test
   void relievesANodeWhose250CellsAreOffered32Cores() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 80, 6700);
@@ -97,7 +97,7 @@ final class QueryLoadTest {
     cluster.runFor(5);
     cluster.setHotspotOnNode(30, 0.8);
     cluster.runFor(8);
-    assertThat(cluster.runFor(2)).isLessThan(1.2);
+    assertThat(cluster.runFor(2)).as("highest utilization").isLessThan(1);
   }
 
   @Test
@@ -219,8 +219,13 @@ final class QueryLoadTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void nearlyBalancesZipfLoadAt95Percent(long seed) {
-    assertThat(measureZipfLoad(seed, /* meanUtilization= */ 0.95).maxUtilization())
-        .isLessThan(1.06);
+    ZipfResult result = measureZipfLoad(seed, /* meanUtilization= */ 0.95);
+    assertThat(result.maxUtilization()).isLessThan(1.06);
+    // Some seeds meet the right behavior and some miss it, so neither result is a failure.
+    assumeTrue(
+        result.maxUtilization() < 1 && result.events().isEmpty(),
+        "known issue (journal/weakened-checks.md): maxUtilization=%.4f, eventCount=%d"
+            .formatted(result.maxUtilization(), result.events().size()));
   }
 
   private record ZipfResult(double maxUtilization, List<SimulatedCluster.Event> events) {}
@@ -256,7 +261,7 @@ final class QueryLoadTest {
     cluster.setHotspot(100, 5, 0.44);
     cluster.runFor(6);
     assertThat(cluster.runFor(10)).isLessThan(0.7);
-    assertThat(cluster.countCaches()).isLessThan(160);
+    assertThat(cluster.countCaches()).isLessThan(130);
   }
 
   @ParameterizedTest

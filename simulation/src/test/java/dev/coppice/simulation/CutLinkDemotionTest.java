@@ -45,6 +45,8 @@ final class CutLinkDemotionTest {
     (isLeaderKilled ? leader : followers.getLast()).kill();
     cluster.runSeconds(30);
 
+    assertThat(isLeaderKilled ? followers : List.of(leader, followers.getFirst()))
+        .anyMatch(CutLinkDemotionTest::leadsCell);
     ClientCore client = cluster.connect(SEEDS);
     cluster.await(() -> client.upsert(new long[] {1}, new float[] {2}, null));
   }

@@ -22,6 +22,18 @@ class HotspotScaleOutTest {
     assertThat(seconds.subList(12, 15)).allMatch(second -> second.failedQueryCount() == 0);
   }
 
+  @Test
+  void suddenHotspotFailsNoQuery() {
+    var simulation =
+        new HotspotSimulation(/* serverCount= */ 32, /* costFactor= */ 10, /* seed= */ 1);
+    simulation.startHotQueries();
+
+    int failedCount =
+        Stream.generate(simulation::runSecond).limit(10).mapToInt(Second::failedQueryCount).sum();
+
+    assertThat(failedCount).isZero();
+  }
+
   /** Everything takes ten times as long as on the machines whose costs are modelled. */
   @ParameterizedTest
   @CsvSource({"1, 12", "2, 12", "3, 12", "1, 4", "2, 4", "3, 4"})

@@ -50,7 +50,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares the searches of a collection with a partition key to brute force. */
 final class PartitionKeyTest {
   private static final int DIMENSION = 3;
-  private static final int POINT_COUNT = 360;
+  private static final int POINT_COUNT = 600;
   private static final int KEY_COUNT = 40;
 
   /** The ids below this one only move between the keys 1 to 3. */
@@ -77,8 +77,8 @@ final class PartitionKeyTest {
   void searchesAreExactWhileKeysChangeAndCellsSplitAndMerge(long seed, FieldType type) {
     startCluster(seed, type, 5);
 
-    for (int round = 0; round < 6; round++) {
-      if (round % 3 == 1) {
+    for (int round = 0; round < 12; round++) {
+      if (round % 4 == 3) {
         cluster.waitUntilRecovered(servers);
         int index = random.nextInt(servers.size());
         Server server = servers.get(index);
@@ -106,11 +106,9 @@ final class PartitionKeyTest {
             .sorted()
             .toArray();
 
-    int totalCount = search(createVector(), 1, null).stats().cellsVisited();
-    assertThat(totalCount).isGreaterThan(8);
-    // A circle also meets a few adjacent and overlapping regions, however small the tree is.
+    assertThat(search(createVector(), 1, null).stats().cellsVisited()).isGreaterThan(15);
     assertThat(cellCounts[cellCounts.length / 2])
-        .isLessThanOrEqualTo(type == FieldType.GEO ? totalCount / 2 : 2);
+        .isLessThanOrEqualTo(2);
   }
 
   @Test

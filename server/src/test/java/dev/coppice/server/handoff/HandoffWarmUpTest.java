@@ -95,10 +95,13 @@ final class HandoffWarmUpTest {
   }
 
   @Test
-  void doesNotWaitIfDonorIsFarOversized() {
+  void notifiesCachesWithoutWaitingIfDonorIsFarOversized() {
     fixture.insertPoints(1, 3 * CellFixture.MAX_CELL_SIZE);
+    setCaches(1, new long[] {7});
 
     assertThat(createWarmUp(7).advanceWarmUp(0)).isTrue();
+    fixture.scheduler.advanceMillis(STEP_MILLIS);
+    assertThat(notifiedNodeIds).containsExactly(7L);
   }
 
   /** An expected failure, of speed only; see journal/weakened-checks.md. */
