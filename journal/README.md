@@ -79,7 +79,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 ### Replication, restarts and repair
 
 - [Raft core](raft-core.md) **Removed:** read leases.
-- [Replication to many read replicas](replication-to-learners.md)
+- [Replication to many read replicas](replication-to-learners.md) **Removed:** read replicas.
 - [A node fails at peak load](failover.md)
 - [Restarting from a disk that may be old](restart-rule.md)
 - [Recovery of lost groups](recovery.md)
@@ -94,9 +94,9 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [One allocator, and relief in one step](balancer.md)
 - [Placement by locality](placement.md)
 - [Striped voters](stripes.md)
-- [Scaling out a hotspot](scale-out.md)
+- [Scaling out a hotspot](scale-out.md) **Removed:** read replicas.
 - [Sizing and routing caches](cache-policy.md)
-- [Read replicas by water-filling](water-filling.md)
+- [Read replicas by water-filling](water-filling.md) **Removed:** read replicas.
 - [Caches outside Raft](caches.md)
 
 ### Storage and runtime
@@ -300,7 +300,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [An admitted search batch exhausted a small heap](large-k-batch-exhausts-heap.md)
 - [Open: the memory limits of a node add up to twice its heap](memory-limits-exceed-heap.md)
 - [Query samples and copies of centers exhausted the heap](query-sample-heap.md)
-- [Upserts to a cell with many read replicas halted its leader](read-replicas-halt-leader.md)
+- [Upserts to a cell with many read replicas halted its leader](read-replicas-halt-leader.md) **Removed:** read replicas.
 - [Relayed and large writes exhausted the heap](relayed-writes-exhaust-heap.md)
 - [Retried writes to a cell without a majority exhausted the heap](retried-writes-heap.md)
 - [Short-lived clients exhausted the heap](session-table-oom.md)
@@ -340,7 +340,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A hot cell made its clients refuse queries to other nodes](hot-cell-sheds-other-queries.md)
 - [A sudden large hotspot fails requests to its cells (open)](hotspot-fails-requests.md)
 - [An oversized cell of one-hot vectors did not split](one-hot-cell-does-not-split.md)
-- [The planner gave one cell 529 replicas](planner-orders-too-many-replicas.md)
+- [The planner gave one cell 529 replicas](planner-orders-too-many-replicas.md) **Removed:** read replicas.
 - [Planning a drop of balls threw if the cell's only leaf was the root](root-counts-as-unused-ball.md)
 
 ### `recover` and eviction
@@ -392,7 +392,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Overloads of far queries miss 50 ms (open)](far-query-overload-latency.md)
 - [Searches of healthy cells failed at their client](healthy-search-fails-after-split.md)
 - [An isolated node delayed searches until their timeout](isolated-coordinator-delays-searches.md)
-- [Isolated read replicas failed searches](isolated-read-replicas.md)
+- [Isolated read replicas failed searches](isolated-read-replicas.md) **Removed:** read replicas.
 - [Searches of a lost cell kept the rest of an HTTP batch from starting](lost-cell-starves-batch.md)
 - [A request that needs both sides of a partition fails (open)](partition-between-healthy-groups.md)
 - [A query of over 2,048 cells made nodes refuse its own next round](query-refuses-own-round.md)

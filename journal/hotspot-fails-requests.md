@@ -19,7 +19,7 @@
   5,000 writes/s for 12 s had 20,000 timeouts; no node was marked as down, and no other cell failed. More members were not tried. Removing members was not built,
   because it would turn the failed writes into failed queries.
 - **250 hot cells on one node** get about three read replicas each in the fluid model. That relieves the node within 4 s if they need 10 cores. At 32 and 64 cores,
-  five nodes stay saturated, at up to 1.5 and 3 times their capacity: `QueryLoadTest.relievesANodeWhose250CellsAreOffered32Cores`.
+  five nodes stay saturated, at up to 1.5 and 3 times their capacity: `QueryLoadTest.relievesANodeWhose250CellsAreOffered32Cores`, which passes with caches and stripes.
 
 16 real nodes and their generator shared three cores, so no node was isolated from the load. One run per row, of `hotspot-ending` with 200,000 points and
 90% hot queries. No node died or was marked as down, no write was lost, and no checked answer was wrong.

@@ -59,12 +59,12 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 
 | Item | Subject | Result |
 |---|---|---|
-| D1 | Large hotspots fail requests | [Open](hotspot-fails-requests.md): XFAIL `KnownIssuesTest.suddenHotspotFailsNoQuery`, `HotspotContainmentTest.scaleOutMarksNoNodeAsDownAndItsFailuresEnd` |
-| D2 | One cell got 529 replicas | [Fixed](planner-orders-too-many-replicas.md), in the simulator: `ReadReplicaLimitTest`, `LeaderCapacityTest` |
+| D1 | Large hotspots fail requests | [Open](hotspot-fails-requests.md): XFAIL `HotspotContainmentTest.scaleOutMarksNoNodeAsDownAndItsFailuresEnd`. `HotspotScaleOutTest.suddenHotspotFailsNoQuery` passes in 0.7.0. |
+| D2 | One cell got 529 replicas | [Fixed](planner-orders-too-many-replicas.md), in the simulator. In 0.7.0, [caches](caches.md) replace read replicas, and the limit is gone with its tests. |
 | D3 | Failures with 17 impaired nodes after hotspots | [Not reproduced](hotspot-fails-requests.md) on 1,000 simulated nodes, nor in `HotspotContainmentTest.faultsAfterAHotspotFailNoRequest`. The real run's generators were saturated, which the simulator does not model. |
 | D4 | A hotspot with 5,000 writes/s fails queries | Open, as D1. Excess writes are [now refused](overloaded-writes-end-unknown.md) unless a node stalls: `WriteOverloadTest`, with XFAIL `WriteOverloadTest.excessWritesAreRefusedDespiteAShortStallOfTheLeader`. The 20 s of later failures were nearly all the generator's backlog. |
 | D5 | Hotspots of three cells; one slow recovery | Open, as D1: XFAIL `HotspotContainmentTest.hotspotOfSeveralCellsMarksNoNodeAsDownAndItsFailuresEnd`, in which no node is marked as down and the failures end. The slow recovery is only speed, and was not rerun. |
-| D6 | Saturated nodes under ramps and Zipf load | Only speed: XFAIL `QueryLoadTest.balancesZipfLoadAt95Percent`, `QueryLoadTest.equalizesRampAtOtherUtilizations`. The hotspot of 250 cells is [open](hotspot-fails-requests.md): XFAIL `QueryLoadTest.relievesANodeWhose250CellsAreOffered32Cores`. |
+| D6 | Saturated nodes under ramps and Zipf load | Only speed: XFAIL `QueryLoadTest.nearlyBalancesZipfLoadAt95Percent`, `QueryLoadTest.equalizesRampAtOtherUtilizations`. The [hotspot of 250 cells](hotspot-fails-requests.md) passes in 0.7.0: `QueryLoadTest.relievesANodeWhose250CellsAreOffered32Cores`. |
 | D7 | 17 write errors in an overload | Not reproduced: no record of that run remains, and 24 simulated nodes under a query overload failed none of 1,548 writes (`HotspotContainmentTest`). Writes can still fail on saturated nodes, as in D4. |
 | D8 | Errors after a power loss of all nodes | [Rerun](power-loss-on-nine-nodes.md) with the original window. Open if a node fails again before its groups have committed: XFAIL `LiveMajorityTest.servesAfterOneFailsAndAnotherReboots`. |
 | D9 | Overload fails requests to healthy cells | [Fixed](hot-cell-sheds-other-queries.md) for cells on other nodes: `QueryRoutingTest`. Confined to the overloaded nodes in `HotspotContainmentTest.overloadedCellAffectsOnlyItsNodesAndOnlyWhileItIsOverloaded`. Otherwise open, as D1. |

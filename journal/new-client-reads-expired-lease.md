@@ -22,4 +22,4 @@ So does a new record of another node, for 10 minutes after any sender has report
 
 **Cost.** A Java client's searches take a round trip to each cell's leader for 1.1 s per new connection, also at a hotspot's new replicas.
 In one of six cases of `HotspotScaleOutTest.addsAllReplicasAtOnceAndThenServesTheWholeDemand`, the third second has 4 read replicas instead of 6. That assertion is an expected failure there.
-Seed 2 of 12 of `PartitionedRequestTest.searchSucceedsWhileReadReplicasAreIsolated` passed before the fix, and is an expected failure too: searches fail after 2.75 s. The cause was not traced.
+Seed 2 of 12 of `PartitionedRequestTest.searchSucceedsWhileCachesAreIsolated` passed before the fix, and is an expected failure too: searches fail after 2.75 s. The cause was not traced.

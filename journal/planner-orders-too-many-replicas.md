@@ -22,7 +22,7 @@ on one cell for 15 s. It charges for replicated bytes, which the simulator did n
 
 The simulator has no link bandwidth, and did not reproduce the nodes that were marked as down.
 
-**Tests.** `ReadReplicaLimitTest`, `LeaderCapacityTest`, `HotspotContainmentTest`.
+**Tests.** `HotspotContainmentTest`. The tests of the limit were deleted with it, when [caches](caches.md) replaced read replicas.
 
 **Cost.** A nearly idle node overestimates its message cost, up to 1 ms, which allows 125 members. 5,000 writes/s allow at most 82. Demand beyond them is
 refused. A leader that runs 0.5.0 reports no figure, and a directory leader that runs it ignores it.
