@@ -1,7 +1,5 @@
 package dev.coppice.cli;
 
-import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -11,7 +9,6 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
-import dev.coppice.protocol.codec.Added;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,12 +54,10 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    // Added is a marker without code, which the records of any package may carry.
     slices()
         .assignedFrom(new PackageSlices())
         .should()
         .beFreeOfCycles()
-        .ignoreDependency(alwaysTrue(), equivalentTo(Added.class))
         .check(CLASSES);
   }
 

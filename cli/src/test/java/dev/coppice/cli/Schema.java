@@ -2,7 +2,7 @@ package dev.coppice.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;

@@ -1,6 +1,6 @@
 package dev.coppice.planner.message;
 
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 
 /**
  * An order from the planner to the leader of a group. A leader runs one operation at a time,

@@ -1,7 +1,7 @@
 package dev.coppice.protocol.cluster;
 
 import dev.coppice.payload.Fields;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

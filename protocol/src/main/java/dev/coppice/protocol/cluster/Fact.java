@@ -1,7 +1,7 @@
 package dev.coppice.protocol.cluster;
 
 import dev.coppice.geometry.TreeNode;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

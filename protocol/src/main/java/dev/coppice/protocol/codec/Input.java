@@ -1,5 +1,7 @@
 package dev.coppice.protocol.codec;
 
+import dev.coppice.protocol.schema.Added;
+
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -1,5 +1,7 @@
 package dev.coppice.protocol.codec;
 
+import dev.coppice.protocol.schema.Added;
+
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,7 @@
 package dev.coppice.protocol.codec;
 
+import dev.coppice.protocol.schema.Added;
+
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Envelope;
 import io.netty.buffer.ByteBuf;

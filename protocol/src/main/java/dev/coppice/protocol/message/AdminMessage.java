@@ -1,7 +1,7 @@
 package dev.coppice.protocol.message;
 
 import dev.coppice.geometry.TreeNode;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.CollectionStatus;
 import dev.coppice.protocol.status.NodeStats;

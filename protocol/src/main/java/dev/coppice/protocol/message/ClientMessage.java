@@ -1,7 +1,7 @@
 package dev.coppice.protocol.message;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that a client may send to any node, and their replies. */

@@ -2,7 +2,7 @@ package dev.coppice.protocol.message;
 
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 
 /** The messages that address or change collections. They need {@code FeatureLevel.CLOCK_FREE}. */

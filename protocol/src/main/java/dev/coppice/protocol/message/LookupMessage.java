@@ -2,7 +2,7 @@ package dev.coppice.protocol.message;
 
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.Payloads;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.coppice.protocol.message;
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.coppice.protocol.message;
 
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.Payloads;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

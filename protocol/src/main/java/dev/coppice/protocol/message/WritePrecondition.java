@@ -1,6 +1,6 @@
 package dev.coppice.protocol.message;
 
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 
 /**
  * The conditions under which an ID shard admits the rows of a write. Above all, every admitted

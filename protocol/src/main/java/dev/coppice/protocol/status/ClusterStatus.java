@@ -2,7 +2,7 @@ package dev.coppice.protocol.status;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

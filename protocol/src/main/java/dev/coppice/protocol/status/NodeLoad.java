@@ -1,6 +1,6 @@
 package dev.coppice.protocol.status;
 
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 
 /**
  * A node's load over its last report interval. Rates are per second.

@@ -1,5 +1,7 @@
 package dev.coppice.protocol.codec;
 
+import dev.coppice.protocol.schema.Added;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -11,7 +11,7 @@ import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.CellCommand.Abort;

@@ -3,7 +3,7 @@ package dev.coppice.server.cell;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.message.HandoffAttempt;

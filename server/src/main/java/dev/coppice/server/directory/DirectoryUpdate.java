@@ -1,7 +1,7 @@
 package dev.coppice.server.directory;
 
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.coppice.index.Row;
 import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;

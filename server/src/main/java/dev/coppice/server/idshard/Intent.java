@@ -1,7 +1,7 @@
 package dev.coppice.server.idshard;
 
 import dev.coppice.index.Row;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import org.jspecify.annotations.Nullable;
 
 /**

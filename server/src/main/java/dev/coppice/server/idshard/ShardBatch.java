@@ -2,7 +2,7 @@ package dev.coppice.server.idshard;
 
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionRecord;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.server.message.RecoveryCall.Refill;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.coppice.server.message;
 
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.raft.Entry;
 import java.util.Arrays;
 import java.util.List;

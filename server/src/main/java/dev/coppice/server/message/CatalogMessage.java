@@ -2,7 +2,7 @@ package dev.coppice.server.message;
 
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 
 /** How the directory gives a collection's record to its groups. */

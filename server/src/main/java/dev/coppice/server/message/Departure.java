@@ -2,7 +2,7 @@ package dev.coppice.server.message;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.Row;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 
 /**
  * A point left a leaf because an upsert gave it a vector in another leaf.

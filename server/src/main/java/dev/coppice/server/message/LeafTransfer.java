@@ -4,7 +4,7 @@ import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.PartialNode;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.CollectionRecord;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

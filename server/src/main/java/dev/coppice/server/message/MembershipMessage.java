@@ -5,7 +5,7 @@ import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.status.ClusterHealth;

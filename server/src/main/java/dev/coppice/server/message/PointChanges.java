@@ -2,7 +2,7 @@ package dev.coppice.server.message;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

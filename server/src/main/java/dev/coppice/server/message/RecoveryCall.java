@@ -5,7 +5,7 @@ import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 
 /** A request of a recovery's coordinator. Each is safe to repeat, except {@link ReadRows}. */

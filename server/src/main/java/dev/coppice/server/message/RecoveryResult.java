@@ -4,7 +4,7 @@ import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

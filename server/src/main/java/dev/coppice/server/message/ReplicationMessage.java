@@ -2,7 +2,7 @@ package dev.coppice.server.message;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.raft.RaftMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.coppice.server.message;
 
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.Extensible;

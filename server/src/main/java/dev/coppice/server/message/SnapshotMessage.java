@@ -1,6 +1,6 @@
 package dev.coppice.server.message;
 
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.raft.SnapshotMetadata;
 
 /** The transfer of a replica's checkpoint and segment files. */

@@ -2,7 +2,7 @@ package dev.coppice.server.persistence;
 
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;

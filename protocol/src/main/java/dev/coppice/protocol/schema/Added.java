@@ -1,4 +1,4 @@
-package dev.coppice.protocol.codec;
+package dev.coppice.protocol.schema;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
