@@ -54,11 +54,7 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    slices()
-        .assignedFrom(new PackageSlices())
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES);
+    slices().assignedFrom(new PackageSlices()).should().beFreeOfCycles().check(CLASSES);
   }
 
   /** The subpackages of {@code replica} are parts of a replica set, which owns and calls them. */

@@ -2,8 +2,8 @@ package dev.coppice.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.schema.Added;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;

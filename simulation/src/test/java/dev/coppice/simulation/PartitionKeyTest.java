@@ -107,8 +107,7 @@ final class PartitionKeyTest {
             .toArray();
 
     assertThat(search(createVector(), 1, null).stats().cellsVisited()).isGreaterThan(15);
-    assertThat(cellCounts[cellCounts.length / 2])
-        .isLessThanOrEqualTo(2);
+    assertThat(cellCounts[cellCounts.length / 2]).isLessThanOrEqualTo(2);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.coppice.protocol.codec;
 
 import dev.coppice.protocol.schema.Added;
-
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

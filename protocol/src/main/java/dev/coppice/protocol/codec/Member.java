@@ -1,7 +1,6 @@
 package dev.coppice.protocol.codec;
 
 import dev.coppice.protocol.schema.Added;
-
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,8 @@
 package dev.coppice.protocol.codec;
 
-import dev.coppice.protocol.schema.Added;
-
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.schema.Added;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -1,7 +1,6 @@
 package dev.coppice.protocol.codec;
 
 import dev.coppice.protocol.schema.Added;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

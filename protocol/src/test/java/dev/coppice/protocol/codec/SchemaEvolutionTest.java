@@ -1,13 +1,12 @@
 package dev.coppice.protocol.codec;
 
-import dev.coppice.protocol.schema.Added;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.message.Extensible;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;

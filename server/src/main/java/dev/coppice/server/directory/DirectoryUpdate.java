@@ -1,8 +1,8 @@
 package dev.coppice.server.directory;
 
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

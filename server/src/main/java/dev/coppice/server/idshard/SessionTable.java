@@ -3,9 +3,9 @@ package dev.coppice.server.idshard;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.schema.Added;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;

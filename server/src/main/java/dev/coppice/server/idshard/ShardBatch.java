@@ -2,8 +2,8 @@ package dev.coppice.server.idshard;
 
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionRecord;
-import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.server.message.RecoveryCall.Refill;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.coppice.server.message;
 
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

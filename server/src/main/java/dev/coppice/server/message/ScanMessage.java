@@ -1,11 +1,11 @@
 package dev.coppice.server.message;
 
-import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.Extensible;
 import dev.coppice.protocol.message.RoutedMessage;
 import dev.coppice.protocol.message.SearchOptions;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.raft.ProbeAnswer;
 import dev.coppice.server.message.ReplicationMessage.BatchStamp;
 import java.util.List;

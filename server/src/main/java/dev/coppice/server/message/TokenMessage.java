@@ -1,7 +1,7 @@
 package dev.coppice.server.message;
 
-import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.message.WriteToken;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 
 /** The messages with which a node issues and resolves the write tokens of the HTTP API. */

@@ -2,8 +2,8 @@ package dev.coppice.server.persistence;
 
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;
 import dev.coppice.raft.PersistentState;
