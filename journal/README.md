@@ -113,6 +113,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 ### Interfaces and commands
 
 - [The HTTP gateway and the Python client](http-gateway.md)
+- [Timeouts per call and asyncio in Python](python-async-client.md)
 - [One health model](health-model.md)
 - [Launcher, packaging and input files](command-line.md)
 - [Bulk import](bulk-import.md)

@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from coppice import _binary, _collections, _lookups, _searcher
 from coppice._arguments import MAX_DIMENSION, MAX_ID, convert_ids, convert_integer, convert_vectors, parse_ids
+from coppice._call_scope import apply_timeout
 from coppice._collections import CollectionInfo
 from coppice._errors import InvalidArgumentError, NotFoundError
 from coppice._lookups import Points
@@ -45,12 +46,15 @@ class Client:
 
     It addresses the collection `default`. `get_collection` returns a client of another one.
 
+    Each method that sends requests takes its own `timeout_s`, which limits the whole call, with all of its
+    batches and retries. A write that exceeds it raises `WriteError`, and may still be applied.
+
     Args:
         urls: The HTTP address of one node, or of several. One reachable node is enough.
         token: The token for a cluster with credentials. It is only ever sent over HTTPS.
         ca_certificate: The cluster's `ca.pem`. The default is the system's certificates.
-        timeout_s: How long one request is retried. The last attempt may take 12 s more, and a
-            large call makes many requests.
+        timeout_s: How long one request is retried in a call without its own `timeout_s`. The last
+            attempt may take 12 s more, and a large call makes many requests.
         concurrency: How many requests one call has in flight.
         discover: Whether to also use the nodes that the cluster lists. Turn it off if they can
             only be reached through a proxy.
@@ -121,7 +125,10 @@ class Client:
         """Closes the idle connections."""
         self._transport.close()
 
-    def upsert(self, ids: ArrayLike, vectors: ArrayLike, payloads: Payloads = None) -> None:
+    @apply_timeout
+    def upsert(
+        self, ids: ArrayLike, vectors: ArrayLike, payloads: Payloads = None, *, timeout_s: float | None = None
+    ) -> None:
         """Inserts or replaces points, and returns when all are durable.
 
         All arguments are checked before anything is sent. If an id repeats, its last row wins.
@@ -151,7 +158,10 @@ class Client:
         sizes = None if texts is None else measure_payloads(texts)
         self._writer.write(Write("/v1/points/upsert", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch, sizes))
 
-    def update_payloads(self, ids: ArrayLike, payloads: Payloads) -> NDArray[np.uint64]:
+    @apply_timeout
+    def update_payloads(
+        self, ids: ArrayLike, payloads: Payloads, *, timeout_s: float | None = None
+    ) -> NDArray[np.uint64]:
         """Merges top-level keys, also those set to None, into the payloads of points. Returns the absent ids.
 
         Each id changes atomically, and keeps its vector. `payloads` has the same forms as in `upsert`.
@@ -176,12 +186,19 @@ class Client:
         return np.unique(parse_ids(missing_ids))
 
     @overload
-    def delete(self, ids: ArrayLike | Set[int]) -> None: ...
+    def delete(self, ids: ArrayLike | Set[int], *, timeout_s: float | None = None) -> None: ...
 
     @overload
-    def delete(self, *, filter: Mapping[str, Any]) -> int: ...
+    def delete(self, *, filter: Mapping[str, Any], timeout_s: float | None = None) -> int: ...
 
-    def delete(self, ids: ArrayLike | Set[int] | None = None, *, filter: Mapping[str, Any] | None = None) -> int | None:
+    @apply_timeout
+    def delete(
+        self,
+        ids: ArrayLike | Set[int] | None = None,
+        *,
+        filter: Mapping[str, Any] | None = None,
+        timeout_s: float | None = None,
+    ) -> int | None:
         """Deletes one id, a sequence or set of ids, or the points that match `filter`. An absent id is no error.
 
         With a filter it returns the number of deleted points, which is too low if a response was lost.
@@ -204,7 +221,8 @@ class Client:
         self._writer.write(Write("/v1/points/delete", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch))
         return None
 
-    def get(self, point_id: int | np.integer[Any]) -> NDArray[np.float32] | None:
+    @apply_timeout
+    def get(self, point_id: int | np.integer[Any], *, timeout_s: float | None = None) -> NDArray[np.float32] | None:
         """Returns the vector of a point, or None if the id is absent."""
         path = f"/v1/points/{convert_integer('point_id', point_id, 0, MAX_ID)}"
         try:
@@ -215,8 +233,14 @@ class Client:
             raise
         return np.array(fields["vector"], dtype=np.float32)
 
+    @apply_timeout
     def get_points(
-        self, ids: ArrayLike, *, with_vector: bool = True, with_payload: bool | Sequence[str] = True
+        self,
+        ids: ArrayLike,
+        *,
+        with_vector: bool = True,
+        with_payload: bool | Sequence[str] = True,
+        timeout_s: float | None = None,
     ) -> Points:
         """Returns the points that exist, in the order of `ids`, and the other ids as `missing_ids`.
 
@@ -227,10 +251,12 @@ class Client:
             self._transport, convert_ids(ids), _lookups.create_projection(with_vector, with_payload)
         )
 
-    def count_points(self, filter: Mapping[str, Any] | None = None) -> int:
+    @apply_timeout
+    def count_points(self, filter: Mapping[str, Any] | None = None, *, timeout_s: float | None = None) -> int:
         """Returns the exact number of points, or of those that match `filter`."""
         return _lookups.count_points(self._transport, {"filter": filter})
 
+    @apply_timeout
     def scroll_points(
         self,
         filter: Mapping[str, Any] | None = None,
@@ -239,6 +265,7 @@ class Client:
         cursor: str | None = None,
         with_vector: bool = True,
         with_payload: bool | Sequence[str] = True,
+        timeout_s: float | None = None,
     ) -> Points:
         """Returns one page of the points that match `filter`, in the order of their ids.
 
@@ -254,6 +281,7 @@ class Client:
         }
         return _lookups.read_points(self._transport, "/v1/points/scroll", fields)
 
+    @apply_timeout
     def search(
         self,
         queries: ArrayLike,
@@ -266,6 +294,7 @@ class Client:
         cursor: str | Sequence[str | None] | None = None,
         profile: bool = False,
         max_cells: int | None = None,
+        timeout_s: float | None = None,
     ) -> SearchResult:
         """Returns the exact `k` nearest points of one vector, or of each row of a matrix.
 
@@ -290,6 +319,7 @@ class Client:
             return results[0].to_search_result(options.has_payloads)
         return stack_results(results, options.has_payloads)
 
+    @apply_timeout
     def search_by_id(
         self,
         point_id: int | np.integer[Any],
@@ -302,6 +332,7 @@ class Client:
         cursor: str | None = None,
         profile: bool = False,
         max_cells: int | None = None,
+        timeout_s: float | None = None,
     ) -> SearchResult:
         """Searches around a stored point, which is one of its own neighbors if it matches `filter`.
 
@@ -329,6 +360,7 @@ class Client:
         client._process_state = ProcessLocal()
         return client
 
+    @apply_timeout
     def create_collection(
         self,
         name: str,
@@ -338,6 +370,7 @@ class Client:
         fields: Mapping[str, str] | None = None,
         shard_count: int | None = None,
         partition_key: str | None = None,
+        timeout_s: float | None = None,
     ) -> "Client":
         """Creates a collection, unless it exists with these settings, and returns its client once it serves.
 
@@ -361,7 +394,8 @@ class Client:
         _collections.send_change(self._transport, "PUT", _collections.format_collection_path(name), options)
         return self.get_collection(name)
 
-    def delete_collection(self, name: str) -> None:
+    @apply_timeout
+    def delete_collection(self, name: str, *, timeout_s: float | None = None) -> None:
         """Deletes a collection and its points.
 
         Raises:
@@ -370,17 +404,20 @@ class Client:
         """
         _collections.send_change(self._transport, "DELETE", _collections.format_collection_path(name))
 
-    def list_collections(self) -> list[CollectionInfo]:
+    @apply_timeout
+    def list_collections(self, *, timeout_s: float | None = None) -> list[CollectionInfo]:
         """Returns all collections, sorted by name."""
         fields = self._transport.read_json("GET", "/v1/collections", lambda _: b"")
         return [_collections.convert_info(collection) for collection in fields["collections"]]
 
-    def describe_collection(self) -> CollectionInfo:
+    @apply_timeout
+    def describe_collection(self, *, timeout_s: float | None = None) -> CollectionInfo:
         """Returns the settings of this client's collection."""
         path = _collections.format_collection_path(self._collection_name)
         return _collections.convert_info(self._transport.read_json("GET", path, lambda _: b""))
 
-    def declare_field(self, key: str, field_type: str) -> None:
+    @apply_timeout
+    def declare_field(self, key: str, field_type: str, *, timeout_s: float | None = None) -> None:
         """Declares a field of this client's collection, and returns once filters on it cover all points.
 
         Args:
@@ -392,16 +429,19 @@ class Client:
         path = _collections.format_field_path(self._collection_name, key)
         _collections.send_change(self._transport, "PUT", path, {"type": field_type})
 
-    def set_alias(self, alias: str, collection: str) -> None:
+    @apply_timeout
+    def set_alias(self, alias: str, collection: str, *, timeout_s: float | None = None) -> None:
         """Creates or switches an alias. Every request that starts afterwards uses the new target."""
         fields = {"collection": _collections.check_name(collection)}
         _collections.send_change(self._transport, "PUT", _collections.format_alias_path(alias), fields)
 
-    def delete_alias(self, alias: str) -> None:
+    @apply_timeout
+    def delete_alias(self, alias: str, *, timeout_s: float | None = None) -> None:
         """Deletes an alias, and no points."""
         _collections.send_change(self._transport, "DELETE", _collections.format_alias_path(alias))
 
-    def get_cluster(self) -> dict[str, Any]:
+    @apply_timeout
+    def get_cluster(self, *, timeout_s: float | None = None) -> dict[str, Any]:
         """Returns the nodes, cells and recent events, as `GET /v1/cluster` describes them."""
         status: dict[str, Any] = self._transport.read_json("GET", "/v1/cluster", lambda _: b"")
         self._record_nodes(status)

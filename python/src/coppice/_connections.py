@@ -1,5 +1,7 @@
 """Connection pools whose timeout for sending measures progress, not the whole body."""
 
+import http.client
+import io
 import queue
 import socket
 import time
@@ -13,6 +15,8 @@ import urllib3
 from urllib3.connection import HTTPConnection, HTTPSConnection
 from urllib3.poolmanager import PoolKey
 from urllib3.util import wait_for_read, wait_for_write
+
+from coppice._call_scope import get_scope
 
 _CONNECT_TIMEOUT_S = 2.0
 _CHUNK_BYTES = 64 << 10
@@ -35,9 +39,47 @@ LIVENESS_CHECK: ContextVar[LivenessCheck | None] = ContextVar("LIVENESS_CHECK", 
 """The check for the request that this thread is making."""
 
 
+def _limit_socket_timeout(sock: socket.socket | None) -> None:
+    """A socket's timeout restarts with each operation, so it must shrink as the call's deadline approaches."""
+    scope = get_scope()
+    if scope.has_deadline and sock is not None and (timeout_s := sock.gettimeout()) is not None:
+        if scope.get_remaining_s() <= 0:
+            raise TimeoutError("timed out")
+        sock.settimeout(scope.limit_timeout(timeout_s))
+
+
+class _DeadlineReader(io.RawIOBase):
+    def __init__(self, sock: socket.socket, original_file: io.BufferedReader) -> None:
+        self._socket = sock
+        self._original_file = original_file
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int | None:
+        _limit_socket_timeout(self._socket)
+        return self._original_file.raw.readinto(buffer)
+
+    def close(self) -> None:
+        self._original_file.close()
+        super().close()
+
+
+class _DeadlineResponse(http.client.HTTPResponse):
+    """Keeps the call's deadline while the headers and the body arrive."""
+
+    def __init__(self, sock: socket.socket, *args: Any, **kwargs: Any) -> None:
+        super().__init__(sock, *args, **kwargs)
+        if get_scope().has_deadline:
+            self.fp = io.BufferedReader(_DeadlineReader(sock, self.fp))
+
+
 class _CheckedConnection(HTTPConnection):
+    response_class = _DeadlineResponse
+
     def send(self, data: Any) -> None:
         self._wait_for_socket(wait_for_write)
+        _limit_socket_timeout(self.sock)
         super().send(data)
 
     def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
@@ -48,7 +90,7 @@ class _CheckedConnection(HTTPConnection):
         check = LIVENESS_CHECK.get()
         if check is None or self.sock is None or self.timeout is None:
             return
-        deadline = time.monotonic() + self.timeout
+        deadline = time.monotonic() + get_scope().limit_timeout(self.timeout)
         while deadline - time.monotonic() > 2 * check.interval_s:
             if wait(self.sock, check.interval_s):
                 return
@@ -85,12 +127,12 @@ class _ShortConnectTimeout(_CheckedConnection):
 
     def connect(self) -> None:
         send_timeout = self.timeout
-        self.timeout = _CONNECT_TIMEOUT_S
+        self.timeout = get_scope().limit_timeout(_CONNECT_TIMEOUT_S)
         try:
             super().connect()
         finally:
             self.timeout = send_timeout
-        self.sock.settimeout(send_timeout)
+        self.sock.settimeout(send_timeout and get_scope().limit_timeout(send_timeout))
 
 
 class _SecureShortConnectTimeout(_ShortConnectTimeout, HTTPSConnection):

@@ -90,7 +90,7 @@ def _send_read(transport: Transport, path: str, fields: Mapping[str, Any]) -> by
 def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
     """Repeats a delete by filter until no point is left, and returns the number that the nodes have reported."""
     body = encode_json("filter", fields)
-    request = ("POST", "/v1/points/delete", body, JSON_MEDIA_TYPE, transport.timeout_s)
+    request = ("POST", "/v1/points/delete", body, JSON_MEDIA_TYPE, transport.get_retry_timeout_s())
     deleted_count = 0
     renewal: TokenRenewal | None = None
     attempts = transport.generate_attempts(lambda: renewal is None, lambda: deleted_count)

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from coppice import _binary
 from coppice._arguments import convert_integer
+from coppice._call_scope import get_scope
 from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError
 from coppice._payloads import encode_json
 from coppice._results import QueryResult, parse_partial_info
@@ -108,10 +109,29 @@ def search_point(transport: Transport, point_id: int, options: SearchOptions) ->
     return _infer_end(result, options.k)
 
 
+def attempt_searches(transport: Transport, queries: NDArray[Any], options: SearchOptions) -> list[QueryResult | None]:
+    """Makes one attempt for one batch. A query that has failed, or needs a further request, gets None."""
+    outcomes = _send_queries(
+        transport, queries, options, next(transport.generate_attempts()), time.monotonic(), raises_query_errors=False
+    )
+    return [
+        _infer_end(outcome, options.k)
+        if isinstance(outcome, QueryResult) and not _needs_extra_neighbor(outcome, options)
+        else None
+        for outcome in outcomes
+    ]
+
+
+def compute_batch_size(k: int, row_fields: Sequence[bytes]) -> int:
+    """Returns the maximum number of queries per request, if each has one of `row_fields`."""
+    max_field_bytes = max(map(len, row_fields), default=1)
+    return max(
+        1, min(_MAX_QUERIES_PER_BATCH, _MAX_NEIGHBORS_PER_BATCH // k, _MAX_FIELD_BYTES_PER_BATCH // max_field_bytes)
+    )
+
+
 def _search_in_batches(transport: Transport, queries: NDArray[Any], options: SearchOptions) -> list[QueryResult]:
-    batch_size = min(_MAX_QUERIES_PER_BATCH, _MAX_NEIGHBORS_PER_BATCH // options.k)
-    if len(options.encoded_fields) > 1:
-        batch_size = max(1, min(batch_size, _MAX_FIELD_BYTES_PER_BATCH // max(map(len, options.encoded_fields))))
+    batch_size = compute_batch_size(options.k, options.encoded_fields if len(options.encoded_fields) > 1 else ())
     batches = [range(len(queries))[start : start + batch_size] for start in range(0, len(queries), batch_size)]
     tasks = [
         partial(_search_batch, transport, queries[rows.start : rows.stop], options.select_rows(rows))
@@ -207,9 +227,19 @@ def _search_batch(
 
 
 def _send_queries(
-    transport: Transport, queries: NDArray[Any], options: SearchOptions, timeout_s: float, start_time: float
+    transport: Transport,
+    queries: NDArray[Any],
+    options: SearchOptions,
+    timeout_s: float,
+    start_time: float,
+    *,
+    raises_query_errors: bool = True,
 ) -> list[QueryResult | CoppiceError]:
-    """Makes one attempt. Returns the errors that a retry may avoid, and raises the others."""
+    """Makes one attempt. Returns the errors that a retry may avoid, and raises the others.
+
+    Args:
+        raises_query_errors: If false, an error that concerns only one query is always returned.
+    """
 
     def create_body(matrix: NDArray[Any], fields: Sequence[bytes], timeout_s: float) -> bytes:
         timeout_ms = math.ceil(timeout_s * 1000)
@@ -230,7 +260,7 @@ def _send_queries(
         return [reply.error] * len(queries)
     outcomes = _binary.decode_results(reply.body)
     for outcome in outcomes:
-        if isinstance(outcome, CoppiceError) and outcome.code not in TRANSIENT_CODES:
+        if raises_query_errors and isinstance(outcome, CoppiceError) and outcome.code not in TRANSIENT_CODES:
             raise outcome
     if options.has_cell_limit:
         return outcomes
@@ -254,6 +284,7 @@ def _improve_partial_results(
     rows = [row for row, outcome in enumerate(outcomes) if isinstance(outcome, QueryResult) and outcome.partial]
     if rows and (other_url := transport.find_other_url(url) or transport.find_returned_url(url)):
         timeout_s = min(NODE_TIMEOUT_S, max(start_time + transport.timeout_s - time.monotonic(), _MIN_REPEAT_TIMEOUT_S))
+        timeout_s = get_scope().limit_node_timeout(timeout_s)
         for row, outcome in zip(rows, repeat_search(other_url, rows, timeout_s), strict=False):
             if isinstance(outcome, QueryResult) and _get_exact_distance(outcome) > _get_exact_distance(outcomes[row]):
                 improved_outcomes[row] = outcome

@@ -4,6 +4,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from contextvars import copy_context
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -48,7 +49,7 @@ def run_tasks(tasks: Sequence[Callable[[StopFlag], T]], concurrency: int) -> lis
         # No thread can start during the interpreter's shutdown. The caller then runs all tasks.
         with suppress(RuntimeError):
             for _ in range(min(concurrency, len(tasks)) - 1):
-                thread = threading.Thread(target=run_pending_tasks, name="coppice")
+                thread = threading.Thread(target=copy_context().run, args=(run_pending_tasks,), name="coppice")
                 thread.start()
                 threads.append(thread)
         run_pending_tasks()

@@ -15,6 +15,7 @@ from typing import Any
 import urllib3
 
 from coppice._binary import ACCEPTED_MEDIA_TYPES
+from coppice._call_scope import get_scope
 from coppice._connections import LIVENESS_CHECK, LivenessCheck, create_pools, split_body
 from coppice._errors import STALE_TOKEN_CODE, TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
 from coppice._tasks import StopFlag, run_tasks
@@ -133,26 +134,35 @@ class Transport:
     def get_write_token(self) -> str:
         return self._write_token
 
+    def get_retry_timeout_s(self) -> float:
+        """Returns the time until the call's deadline if it has one, and otherwise `timeout_s`."""
+        scope = get_scope()
+        return scope.get_remaining_s() if scope.has_deadline else self.timeout_s
+
     def generate_attempts(
         self, needs_backoff: Callable[[], bool] = lambda: True, count_completed: Callable[[], int] = lambda: 0
     ) -> Iterator[float]:
         """Yields the timeout for each attempt, in seconds, and backs off between attempts.
 
         `timeout_s` restarts after each attempt that has increased `count_completed()`.
+        A call with a deadline makes attempts until then instead.
         """
-        deadline = time.monotonic() + self.timeout_s
+        scope = get_scope()
+        deadline = time.monotonic() + self.get_retry_timeout_s()
         backoff_s = _FIRST_BACKOFF_S
         while True:
             completed_count = count_completed()
-            yield min(NODE_TIMEOUT_S, max(deadline - time.monotonic(), 0.001))
+            yield scope.limit_node_timeout(min(NODE_TIMEOUT_S, max(deadline - time.monotonic(), 0.001)))
             if count_completed() > completed_count:
-                deadline = time.monotonic() + self.timeout_s
+                deadline = time.monotonic() + self.get_retry_timeout_s()
                 backoff_s = min(backoff_s, self.timeout_s / 4)
-            if time.monotonic() + 2 * backoff_s >= deadline:
+            if not scope.has_deadline and time.monotonic() + 2 * backoff_s >= deadline:
                 return
             if needs_backoff():
-                time.sleep(self._random.uniform(backoff_s / 2, backoff_s))
+                time.sleep(scope.limit_timeout(self._random.uniform(backoff_s / 2, backoff_s)))
                 backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+            if scope.has_ended():
+                return
 
     def read_json(self, method: str, path: str, create_body: Callable[[float], bytes]) -> Any:
         """Returns the JSON body of `read_response`."""
@@ -166,7 +176,7 @@ class Transport:
         Args:
             is_long: Whether the node's time grows with the data, so that one attempt may need all of the timeout.
         """
-        deadline = time.monotonic() + self.timeout_s
+        deadline = time.monotonic() + self.get_retry_timeout_s()
         for attempt_timeout_s in self.generate_attempts():
             timeout_s = max(attempt_timeout_s, deadline - time.monotonic()) if is_long else attempt_timeout_s
             reply = self.send(method, path, create_body(timeout_s), JSON_MEDIA_TYPE, timeout_s)
@@ -227,10 +237,11 @@ class Transport:
         return next(filter(None, returned_urls), None)
 
     def _probe_node(self, url: str, timeout_s: float) -> urllib3.BaseHTTPResponse | Failure:
-        request = partial(self._pools.request, "GET", url + "/healthz", timeout=timeout_s, redirect=False)
+        timeout_s = get_scope().limit_timeout(timeout_s)
+        context = contextvars.copy_context()
+        context.run(LIVENESS_CHECK.set, None)
         try:
-            # The empty context has no liveness check.
-            return contextvars.Context().run(request)
+            return context.run(self._pools.request, "GET", url + "/healthz", timeout=timeout_s, redirect=False)
         except urllib3.exceptions.HTTPError as cause:
             return _describe_exception(url, cause)
 
@@ -249,6 +260,11 @@ class Transport:
     def send_to_node(
         self, url: str, method: str, path: str, body: bytes, media_type: str, timeout_s: float, write_token: str = ""
     ) -> Response | Failure:
+        scope = get_scope()
+        # `write_token` was issued before this check, so it precedes every write that starts after a cancellation.
+        if scope.has_ended():
+            return Failure(scope.create_error("before a request"), is_transient=False, is_unanswered=False, fields={})
+        remaining_s = scope.get_remaining_s()
         headers = {
             **self._headers,
             "Accept": ACCEPTED_MEDIA_TYPES,
@@ -268,12 +284,16 @@ class Transport:
                 url + path,
                 body=split_body(body),
                 headers=headers,
-                timeout=timeout_s + _RESPONSE_MARGIN_S,
+                timeout=scope.limit_timeout(timeout_s + _RESPONSE_MARGIN_S),
                 redirect=False,
             )
         except urllib3.exceptions.HTTPError as cause:
-            self.record_failure(url)
-            return _describe_exception(url, cause)
+            failure = _describe_exception(url, cause)
+            is_expired = scope.get_remaining_s() <= 0
+            # A healthy node also misses a deadline that earlier work has almost used up.
+            if not is_expired or remaining_s >= scope.timeout_s / 2:
+                self.record_failure(url)
+            return replace(failure, error=scope.create_error(f"waiting for {url}")) if is_expired else failure
         if response.status != _WRONG_CLUSTER_STATUS and self.cluster_id not in (None, _get_cluster_id(response)):
             # Another server has taken the address, or a proxy has answered and may have forwarded the request.
             self.record_failure(url)
