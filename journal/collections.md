@@ -31,3 +31,12 @@ and loses its digits for near duplicates. A vector whose norm is within rounding
 
 Cells could check the types, but points move between them during the check. ID shards hold every payload, never split, and already
 serialize all writes of an id, so one log entry divides their payloads into those that a snapshot has and those that admission checks.
+
+## Late writes across collections
+
+A model tester found that a delayed HTTP write could enter a collection that had been deleted and created again under its name. An HTTP token names no collection, and
+a new ID shard had no later write to hold against it. Outside `default`, a shard now takes a token from before its own creation as stale for every id.
+
+Reading that code showed a worse case. A node has one table of recent writes for all its ID shards, and its key was the id. A write of the same id in another collection replaced the
+entry with an index of another log, so a late write could replace a later one. Two collections with the same ids are the normal case when a model changes. The key now includes the collection.
+`WriteOrderTest` has both cases.

@@ -1,7 +1,9 @@
 package dev.coppice.server.write.order;
 
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -39,6 +41,7 @@ public final class WriteOrder {
   private static final int CLOCK_DRIFT_DIVISOR = 16;
 
   private final int shardIndex;
+  private final int collectionId;
   private final ClusterMap map;
   private final RecentWrites recentWrites;
   private final WriteCounter counter;
@@ -65,6 +68,7 @@ public final class WriteOrder {
 
   public WriteOrder(int shardIndex, ClusterMap map, RecentWrites recentWrites) {
     this.shardIndex = shardIndex;
+    collectionId = Ids.getCollectionId(Ids.getShardGroupId(shardIndex));
     this.map = map;
     this.recentWrites = recentWrites;
     counter = recentWrites.getCounter();
@@ -121,7 +125,7 @@ public final class WriteOrder {
     lastAppendCounter = append == null ? creationCounter : append.getValue();
     lastBatchEntries =
         admittedIds.stream()
-            .map(ids -> recentWrites.allWrites.recordAdmission(logIndex, lastAppendCounter, ids))
+            .map(ids -> recentWrites.allWrites.recordAdmission(collectionId, logIndex, lastAppendCounter, ids))
             .toList();
     // The node's HTTP tokens then cover this batch, whichever node its writes came through.
     recentWrites.getShardTokens().mergeToken(shardIndex, createToken(WriteToken.UNKNOWN_START));
@@ -141,8 +145,8 @@ public final class WriteOrder {
     }
     positionsByVersion.addSample(lastVersion, new Position(lastAppendCounter, logIndex));
     // Every earlier write of these ids had started by the append, also one that has been dropped.
-    recentWrites.deletes.recordAdmission(logIndex, lastAppendCounter, deletedIds);
-    recentWrites.unchangedUpserts.recordAdmission(logIndex, lastAppendCounter, unchangedIds);
+    recentWrites.deletes.recordAdmission(collectionId, logIndex, lastAppendCounter, deletedIds);
+    recentWrites.unchangedUpserts.recordAdmission(collectionId, logIndex, lastAppendCounter, unchangedIds);
   }
 
   /**
@@ -164,7 +168,7 @@ public final class WriteOrder {
 
   /** Returns a counter by which the recorded writes of {@code id} had started. */
   public long getLastStartCounter(long id) {
-    WriteTable.Entry entry = recentWrites.allWrites.findEntry(id);
+    WriteTable.Entry entry = recentWrites.allWrites.findEntry(collectionId, id);
     return entry == null ? NO_COUNTER : entry.startCounter;
   }
 
@@ -186,6 +190,11 @@ public final class WriteOrder {
     Position token = findPosition(precondition);
     if (hasLaterEntry(token, id, recentWrites.allWrites)
         || (!precondition.isFinal() && precedesHorizon(token, recentWrites.allWrites))) {
+      return true;
+    }
+    // A token from before the shard existed may be of a deleted collection with the same name.
+    if (collectionId != CollectionSpec.DEFAULT_ID
+        && token.mayPrecede(creationCounter, /* writeLogIndex= */ 0)) {
       return true;
     }
     // A rebuilt shard starts with an empty log, although its predecessor had writes.
@@ -223,8 +232,8 @@ public final class WriteOrder {
     return table.hasDroppedWrites() && token.mayPrecede(table.getHorizonCounter(), lastLogIndex);
   }
 
-  private static boolean hasLaterEntry(Position token, long id, WriteTable table) {
-    WriteTable.Entry entry = table.findEntry(id);
+  private boolean hasLaterEntry(Position token, long id, WriteTable table) {
+    WriteTable.Entry entry = table.findEntry(collectionId, id);
     return entry != null && token.mayPrecede(entry.startCounter, entry.logIndex);
   }
 

@@ -1,11 +1,14 @@
 package dev.coppice.server.write.order;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last recorded write of each id, in two generations of bounded size. When the older one is
- * dropped, the horizon replaces its entries.
+ * The last recorded write of each id of each collection, in two generations of bounded size. When
+ * the older one is dropped, the horizon replaces its entries.
  */
 final class WriteTable {
   /** The position of one admission. Its ids share the instance. */
@@ -23,6 +26,34 @@ final class WriteTable {
     }
   }
 
+  /** Collections have the same ids, but their log indexes cannot be compared. */
+  private static final class Generation {
+    private final Int2ObjectMap<Long2ObjectMap<Entry>> entriesByCollection =
+        new Int2ObjectOpenHashMap<>();
+    private long idCount;
+
+    @Nullable Entry findEntry(int collectionId, long id) {
+      Long2ObjectMap<Entry> entries = entriesByCollection.get(collectionId);
+      return entries == null ? null : entries.get(id);
+    }
+
+    void putEntry(int collectionId, long id, Entry entry) {
+      Long2ObjectMap<Entry> entries =
+          entriesByCollection.computeIfAbsent(
+              collectionId, (int _) -> new Long2ObjectOpenHashMap<>(1));
+      idCount += entries.put(id, entry) == null ? 1 : 0;
+    }
+
+    /** Keeps the capacity of a sole collection's table, which saves the pauses of its growth. */
+    void clear() {
+      if (entriesByCollection.size() > 1) {
+        entriesByCollection.clear();
+      }
+      entriesByCollection.values().forEach(Long2ObjectMap::clear);
+      idCount = 0;
+    }
+  }
+
   /** A key and a reference in a table that is at least 3/8 full. */
   private static final int ID_BYTES = 32;
 
@@ -30,8 +61,8 @@ final class WriteTable {
 
   private final WriteCounter counter;
   private final long maxGenerationBytes;
-  private Long2ObjectOpenHashMap<Entry> currentEntries = new Long2ObjectOpenHashMap<>();
-  private Long2ObjectOpenHashMap<Entry> previousEntries = new Long2ObjectOpenHashMap<>();
+  private Generation currentEntries = new Generation();
+  private Generation previousEntries = new Generation();
   private long currentEntryCount;
   private long previousEndCounter = Long.MIN_VALUE;
   private long horizonCounter = Long.MIN_VALUE;
@@ -50,29 +81,29 @@ final class WriteTable {
     return horizonCounter;
   }
 
-  @Nullable Entry findEntry(long id) {
-    Entry entry = currentEntries.get(id);
-    return entry == null ? previousEntries.get(id) : entry;
+  @Nullable Entry findEntry(int collectionId, long id) {
+    Entry entry = currentEntries.findEntry(collectionId, id);
+    return entry == null ? previousEntries.findEntry(collectionId, id) : entry;
   }
 
   /** Records that the batch at {@code logIndex} admits a write of {@code ids}. */
-  Entry recordAdmission(long logIndex, long startCounter, long[] ids) {
+  Entry recordAdmission(int collectionId, long logIndex, long startCounter, long[] ids) {
     var entry = new Entry(logIndex, startCounter);
     currentEntryCount += Math.min(1, ids.length);
     for (long id : ids) {
       // An id keeps at most one entry reachable.
-      long entryCount = Math.min(currentEntryCount, currentEntries.size());
-      if ((long) currentEntries.size() * ID_BYTES + entryCount * ENTRY_BYTES
+      long entryCount = Math.min(currentEntryCount, currentEntries.idCount);
+      if (currentEntries.idCount * ID_BYTES + entryCount * ENTRY_BYTES
           >= maxGenerationBytes) {
         startGeneration();
       }
-      currentEntries.put(id, entry);
+      currentEntries.putEntry(collectionId, id, entry);
     }
     return entry;
   }
 
   private void startGeneration() {
-    Long2ObjectOpenHashMap<Entry> reusedEntries = previousEntries;
+    Generation reusedEntries = previousEntries;
     reusedEntries.clear();
     horizonCounter = previousEndCounter;
     previousEntries = currentEntries;

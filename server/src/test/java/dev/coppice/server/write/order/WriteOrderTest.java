@@ -3,6 +3,7 @@ package dev.coppice.server.write.order;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.WritePrecondition;
@@ -31,6 +32,33 @@ final class WriteOrderTest {
 
     admit(ID);
     assertThat(List.of(leader, follower)).allMatch(order -> order.isStale(precondition, ID));
+  }
+
+  @Test
+  void writeOfTheSameIdInAnotherCollectionHidesNoLaterWrite() {
+    admit(ID + 1);
+    WritePrecondition precondition = createPrecondition(follower);
+    admit(ID);
+
+    createShardOfOtherCollection().recordBatch(/* logIndex= */ 1, List.of(new long[] {ID}));
+
+    assertThat(leader.isStale(precondition, ID)).isTrue();
+  }
+
+  @Test
+  void tokenFromBeforeACollectionIsStaleInIt() {
+    // This is what an HTTP token stands for on a node that knows nothing of the shard.
+    WriteToken earlyToken = leader.createToken(0).withLogIndex(WriteOrder.NO_LOG_INDEX);
+
+    WriteOrder created = createShardOfOtherCollection();
+
+    assertThat(created.isStale(WritePrecondition.create(earlyToken), ID)).isTrue();
+    assertThat(created.isStale(createPrecondition(created), ID)).isFalse();
+  }
+
+  private WriteOrder createShardOfOtherCollection() {
+    int shardIndex = new CollectionSpec(1, 2, CollectionSpec.Metric.EUCLIDEAN, 1, null).findShardIndex(ID);
+    return new WriteOrder(shardIndex, fixture.context.map(), recentWrites);
   }
 
   @Test
@@ -145,7 +173,7 @@ final class WriteOrderTest {
     leader.recordAppend(++logIndex);
     leader.recordBatch(logIndex, List.of(otherIds));
 
-    assertThat(recentWrites.allWrites.findEntry(ID)).isNull();
+    assertThat(recentWrites.allWrites.findEntry(CollectionSpec.DEFAULT_ID, ID)).isNull();
     assertThat(leader.isStale(precondition, ID)).isTrue();
     assertThat(leader.isStale(createPrecondition(leader), ID)).isFalse();
   }
