@@ -125,7 +125,10 @@ public final class WriteOrder {
     lastAppendCounter = append == null ? creationCounter : append.getValue();
     lastBatchEntries =
         admittedIds.stream()
-            .map(ids -> recentWrites.allWrites.recordAdmission(collectionId, logIndex, lastAppendCounter, ids))
+            .map(
+                ids ->
+                    recentWrites.allWrites.recordAdmission(
+                        collectionId, logIndex, lastAppendCounter, ids))
             .toList();
     // The node's HTTP tokens then cover this batch, whichever node its writes came through.
     recentWrites.getShardTokens().mergeToken(shardIndex, createToken(WriteToken.UNKNOWN_START));
@@ -146,7 +149,8 @@ public final class WriteOrder {
     positionsByVersion.addSample(lastVersion, new Position(lastAppendCounter, logIndex));
     // Every earlier write of these ids had started by the append, also one that has been dropped.
     recentWrites.deletes.recordAdmission(collectionId, logIndex, lastAppendCounter, deletedIds);
-    recentWrites.unchangedUpserts.recordAdmission(collectionId, logIndex, lastAppendCounter, unchangedIds);
+    recentWrites.unchangedUpserts.recordAdmission(
+        collectionId, logIndex, lastAppendCounter, unchangedIds);
   }
 
   /**

@@ -93,8 +93,7 @@ final class WriteTable {
     for (long id : ids) {
       // An id keeps at most one entry reachable.
       long entryCount = Math.min(currentEntryCount, currentEntries.idCount);
-      if (currentEntries.idCount * ID_BYTES + entryCount * ENTRY_BYTES
-          >= maxGenerationBytes) {
+      if (currentEntries.idCount * ID_BYTES + entryCount * ENTRY_BYTES >= maxGenerationBytes) {
         startGeneration();
       }
       currentEntries.putEntry(collectionId, id, entry);

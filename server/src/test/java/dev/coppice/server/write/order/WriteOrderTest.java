@@ -57,7 +57,8 @@ final class WriteOrderTest {
   }
 
   private WriteOrder createShardOfOtherCollection() {
-    int shardIndex = new CollectionSpec(1, 2, CollectionSpec.Metric.EUCLIDEAN, 1, null).findShardIndex(ID);
+    int shardIndex =
+        new CollectionSpec(1, 2, CollectionSpec.Metric.EUCLIDEAN, 1, null).findShardIndex(ID);
     return new WriteOrder(shardIndex, fixture.context.map(), recentWrites);
   }
 
