@@ -105,6 +105,32 @@ and 1 to 2 s after it on 64 simulated ones. One run each. Handshakes of all clie
 That pause also overlapped the dead voter's replacement. `PauseBesideDeadVoterTest` starts it 12 to 20 s after the kill: in 200 seeds with one client,
 every search and write that started 2 s after the resume succeeded within 1 s.
 
+## Nodes that lack CPU
+
+Two `chaos` runs of four nodes, on 18 shared cores at a load average of 100 or more, violated guarantee 5 and no other. A model read their histories and logs.
+
+- **455 violations, starting in a pause.** The cluster was saturated: after the fault had ended and the cluster had recovered, it still refused about two thirds of its requests.
+  The 20 printed reads failed after 5.1 to 5.3 s, which matches the longest wait for a credit at the client. `ReadQueue` reports such a read as `UNAVAILABLE`
+  if it has seen neither congestion nor a recent answer, so the error named a missing majority.
+- **23 violations, during a one-way fault.** Writes of one ID shard reached their timeout of 10 s. Searches took a median of 0.1 to 0.8 s in that period.
+  The same options with only one-way faults, on four cores of a less busy machine, had no violation in 31 faults; the slowest write took 2.4 s.
+
+The suspect was the leadership transfer across a cut link. It needs a responsive successor that exchanges a ping with the absent voter, which a paused
+node or one with a one-way fault cannot do. A simulation then delayed all messages, transferred an ID shard's leadership about once per second, and blocked one direction
+of its leader's links for 6.3 s. Each entry is the range of the slowest write, in seconds, over 12 seeds:
+
+| Delay per message | Build | No fault | Leader receives nothing | Leader sends nothing |
+|---|---|---|---|---|
+| None | 0.6.0 | 0.0-0.1 | 1.3-2.8 | 0.7-1.4 |
+| None | 5a1be96d | 0.0-0.1 | 1.2-2.8 | 0.4-1.5 |
+| 0-200 ms | 0.6.0 | 2.3-5.9 | 3.3-8.4 | 3.0-6.6 |
+| 0-200 ms | 5a1be96d | 2.2-5.5 | 3.3-6.9 | 2.8-6.9 |
+| 0-400 ms | 0.6.0 | 5.8-12.5 | 7.9-14.0 | 5.1-15.5 |
+| 0-400 ms | 5a1be96d | 5.4-11.6 | 7.6-13.2 | 6.5-16.8 |
+
+So delays and transfers alone can exceed the timeout, in both builds, and nothing was changed. That makes starvation the likely cause of the second run, but does not prove it:
+the logs record no elections, so why that shard failed before the others is not known.
+
 ## Detectors
 
 `PeerState` is the one judge of whether a peer answers, with one timeout from which the RPC layer derives its intervals. `FailureDetector` alone
