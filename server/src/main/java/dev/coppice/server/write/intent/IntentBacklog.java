@@ -2,10 +2,10 @@ package dev.coppice.server.write.intent;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.runtime.Scheduler;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongMap;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The unfinished tasks of all shards that this node leads. A task is recent for {@link
@@ -17,8 +17,8 @@ public final class IntentBacklog {
   /** In the order of their starts. */
   private final ObjectLinkedOpenHashSet<IntentTask> recentTasks = new ObjectLinkedOpenHashSet<>();
 
-  private final Object2LongMap<IntentTask> leafIdsByOverdueTask = new Object2LongOpenHashMap<>();
-  private final Long2IntOpenHashMap overdueCountsByLeafId = new Long2IntOpenHashMap();
+  private final Map<IntentTask, LeafKey> leavesByOverdueTask = new HashMap<>();
+  private final Object2IntOpenHashMap<LeafKey> overdueCountsByLeaf = new Object2IntOpenHashMap<>();
   private long recentBytes;
 
   public IntentBacklog(Scheduler scheduler) {
@@ -49,7 +49,7 @@ public final class IntentBacklog {
 
   public boolean hasOverdueTask(TreeNode leaf) {
     markOverdueTasks();
-    return overdueCountsByLeafId.containsKey(leaf.id());
+    return overdueCountsByLeaf.containsKey(LeafKey.create(leaf));
   }
 
   private void markOverdueTasks() {
@@ -62,17 +62,18 @@ public final class IntentBacklog {
   }
 
   private void addOverdueTask(IntentTask task) {
-    leafIdsByOverdueTask.put(task, task.getLastLeaf().id());
-    overdueCountsByLeafId.addTo(task.getLastLeaf().id(), 1);
+    LeafKey key = LeafKey.create(task.getLastLeaf());
+    leavesByOverdueTask.put(task, key);
+    overdueCountsByLeaf.addTo(key, 1);
   }
 
   private boolean removeOverdueTask(IntentTask task) {
-    if (!leafIdsByOverdueTask.containsKey(task)) {
+    LeafKey key = leavesByOverdueTask.remove(task);
+    if (key == null) {
       return false;
     }
-    long leafId = leafIdsByOverdueTask.removeLong(task);
-    if (overdueCountsByLeafId.addTo(leafId, -1) == 1) {
-      overdueCountsByLeafId.remove(leafId);
+    if (overdueCountsByLeaf.addTo(key, -1) == 1) {
+      overdueCountsByLeaf.removeInt(key);
     }
     return true;
   }

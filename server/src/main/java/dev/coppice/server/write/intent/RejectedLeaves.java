@@ -7,8 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.write.intent.CellMonitor.Health;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The leaves whose cells keep rejecting writes, as they do during a frozen handoff. Such a cell has
@@ -31,20 +31,20 @@ public final class RejectedLeaves {
   private record Rejections(long label, long firstNanos, long lastNanos) {}
 
   private final Scheduler scheduler;
-  private final Long2ObjectMap<Rejections> rejectionsByLeafId = new Long2ObjectOpenHashMap<>();
+  private final Map<LeafKey, Rejections> rejectionsByLeaf = new HashMap<>();
 
   public RejectedLeaves(Scheduler scheduler) {
     this.scheduler = scheduler;
     scheduler.scheduleRepeating(
-        MINUTES.toNanos(1), () -> rejectionsByLeafId.values().removeIf(this::isExpired));
+        MINUTES.toNanos(1), () -> rejectionsByLeaf.values().removeIf(this::isExpired));
   }
 
   /** Returns the delay before the rejected step is sent again. */
   public long recordRejection(TreeNode leaf) {
     long nowNanos = scheduler.nanoTime();
     long durationNanos = getDurationNanos(leaf);
-    rejectionsByLeafId.put(
-        leaf.id(), new Rejections(leaf.owner(), nowNanos - durationNanos, nowNanos));
+    rejectionsByLeaf.put(
+        LeafKey.create(leaf), new Rejections(leaf.owner(), nowNanos - durationNanos, nowNanos));
     return computeRetryDelayNanos(durationNanos);
   }
 
@@ -58,7 +58,7 @@ public final class RejectedLeaves {
   }
 
   public void recordAcceptance(TreeNode leaf) {
-    rejectionsByLeafId.remove(leaf.id());
+    rejectionsByLeaf.remove(LeafKey.create(leaf));
   }
 
   /** Returns whether a new intent for {@code leaf} may open, must wait, or is refused. */
@@ -71,7 +71,7 @@ public final class RejectedLeaves {
   }
 
   private long getDurationNanos(TreeNode leaf) {
-    Rejections rejections = rejectionsByLeafId.get(leaf.id());
+    Rejections rejections = rejectionsByLeaf.get(LeafKey.create(leaf));
     return rejections == null || rejections.label() != leaf.owner() || isExpired(rejections)
         ? 0
         : scheduler.nanoTime() - rejections.firstNanos();

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,14 @@ final class RejectedLeavesTest {
     assertThat(leaves.checkHealth(LEAF)).isEqualTo(Health.UNAVAILABLE);
     leaves.recordAcceptance(LEAF);
     assertThat(leaves.checkHealth(LEAF)).isEqualTo(Health.AVAILABLE);
+  }
+
+  @Test
+  void rootOfAnotherCollectionDoesNotEndTheRejections() {
+    TreeNode otherRoot = TreeNode.createLeaf(TreeNode.ROOT_ID, Ids.createLabel(1, Ids.FIRST_LABEL));
+    rejectRetries(600);
+    leaves.recordAcceptance(otherRoot);
+    assertThat(leaves.checkHealth(LEAF)).isEqualTo(Health.UNDECIDED);
   }
 
   @Test
