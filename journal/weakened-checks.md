@@ -54,7 +54,7 @@ A model that made none of these changes read them, and ran the old check where o
 | `SearcherAllocationTest` | One of 8 searches allocates nothing instead of one of 2, and each after the first under 1 KiB | **Weaker, and justified:** the compiler allocates up to 360 bytes in arbitrary searches, and an uncompiled kernel hundreds of KiB. The old check passed three runs, so that noise was not reproduced. |
 | `BatchSearchTest` | 256 searches in flight instead of 128 | Subject gone: a [window](large-k.md#files-of-such-queries) replaced the constant, and a new case bounds the wait |
 | `LiveMajorityTest.secondInstance*` | Each client reaches one side of the partition | As strict: the expected failure no longer depends on which side a client picks |
-| The simulator | Odd seeds have payloads and filters, and every fifth seed has caches | The checks are stricter, but 6 of 10 seeds have another workload. The old workloads of those seeds were not rerun. `OutageSearchTest` keeps its workload. |
+| The simulator | Odd seeds have payloads and filters, and every fifth seed has caches | The checks are stricter, but 6 of 10 seeds have another workload. `SimulationTest` also passed once with the old workloads. `OutageSearchTest` keeps its workload. |
 | `ReadReplicaLimitTest`, `LeaderCapacityTest`, `ReplicaReadinessTest`, `ReadReplicaProbeTest`, one case each of `ReplicationTest` and `QueryLoadTest` | Deleted | Subject gone: read replicas |
 | `HotspotScaleOutTest`, `OverloadTest`, `PartitionedRequestTest`, `QueryRoutingTest` | Expected failures became assertions | Stricter |
 
