@@ -5,6 +5,7 @@ import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Payloads;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.math.NumberUtils;
@@ -90,7 +91,7 @@ public final class PayloadLayout {
   }
 
   /**
-   * Returns the normalized payload of a row. Single columns replace the keys of a whole payload.
+   * Returns the normalized payload of a row.
    */
   public byte[] createPayload(RowValues row) {
     byte[] payload = payloadColumn == Columns.NONE ? Payloads.NONE : readWholePayload(row);
@@ -111,7 +112,24 @@ public final class PayloadLayout {
       }
     }
     byte[] columnValues = Payloads.normalize(json.append('}').toString());
-    return payload.length == 0 ? columnValues : Payloads.merge(payload, columnValues);
+    return combinePayloads(payload, columnValues);
+  }
+
+  /** Returns the keys of both payloads, and refuses a key whose two values differ. */
+  public static byte[] combinePayloads(byte[] first, byte[] second) {
+    if (first.length > 0 && second.length > 0) {
+      Map<String, String> firstValues = Payloads.split(first);
+      Payloads.split(second)
+          .forEach(
+              (key, value) -> {
+                if (!firstValues.getOrDefault(key, value).equals(value)) {
+                  throw new IllegalArgumentException(
+                      "two sources of a row have different values for the payload key %s; drop one with --ignore-columns"
+                          .formatted(Columns.quoteArgument(key)));
+                }
+              });
+    }
+    return Payloads.merge(first, second);
   }
 
   /** Returns {@code text} as a JSON string. */

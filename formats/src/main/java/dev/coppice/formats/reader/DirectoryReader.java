@@ -9,7 +9,6 @@ import dev.coppice.formats.input.FileFormat;
 import dev.coppice.formats.input.IdColumn;
 import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.ReadOptions;
-import dev.coppice.payload.Payloads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
@@ -140,7 +139,7 @@ final class DirectoryReader implements PointSource {
             batch.ids(),
             batch.vectors(),
             IntStream.range(0, batch.ids().length)
-                .mapToObj(row -> Payloads.merge(keys, batch.getPayload(row)))
+                .mapToObj(row -> PayloadLayout.combinePayloads(keys, batch.getPayload(row)))
                 .toList());
   }
 

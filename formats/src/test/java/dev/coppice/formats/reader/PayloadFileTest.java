@@ -116,6 +116,15 @@ class PayloadFileTest {
   }
 
   @Test
+  void aColumnThatContradictsTheWholePayloadIsRefused() throws IOException {
+    String row = "{\"id\": 1, \"vector\": [1, 2, 3], \"payload\": {\"a\": 1}, \"a\": %d}";
+    var options = parseOptions("--store-other-columns");
+    assertThat(listPayloads(read(writeFile("same.jsonl", row.formatted(1)), options)))
+        .containsExactly("{\"a\":1}");
+    assertRejected(writeFile("other.jsonl", row.formatted(2)), options, "different values");
+  }
+
+  @Test
   void aTableReplacesAFileOnlyOnRequest() throws IOException {
     Path path = writeFile("a.csv", "mine");
     assertThatIllegalArgumentException()
@@ -162,7 +171,7 @@ class PayloadFileTest {
         writeFile(
             "a.jsonl",
             """
-            {"payload": {"a": 1, "b": 2}, "b": [1e400, {"c": "}"}], "id": 1, "vector": [1, 2, 3], "lat": 1, "lon": 2}
+            {"payload": {"a": 1}, "b": [1e400, {"c": "}"}], "id": 1, "vector": [1, 2, 3], "lat": 1, "lon": 2}
             {"id": 2, "vector": [1, 2, 3], "count": 1800000000000000001, "score": NaN, "payload": null}
             {"id": 3, "vector": [1, 2, 3]}
             """);
