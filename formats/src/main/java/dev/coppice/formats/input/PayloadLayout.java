@@ -90,9 +90,7 @@ public final class PayloadLayout {
         .distinct();
   }
 
-  /**
-   * Returns the normalized payload of a row.
-   */
+  /** Returns the normalized payload of a row. */
   public byte[] createPayload(RowValues row) {
     byte[] payload = payloadColumn == Columns.NONE ? Payloads.NONE : readWholePayload(row);
     if (entries.isEmpty()) {
