@@ -34,6 +34,11 @@ public final class Snapshot {
     return countRows(views);
   }
 
+  /** Returns the size of the stored payloads, those of removed rows included. */
+  public long getPayloadBytes() {
+    return views.stream().mapToLong(view -> view.source().getPayloadBytes()).sum();
+  }
+
   /**
    * Returns min(maxCount, row count) vectors of distinct rows, row-major, in random order. Every
    * row is about equally likely.

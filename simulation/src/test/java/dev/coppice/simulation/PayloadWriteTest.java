@@ -8,6 +8,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.PointPage;
 import dev.coppice.client.Query;
+import dev.coppice.client.SearchResult;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.client.lookup.LookupCaller;
@@ -22,6 +23,7 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.Projection;
+import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -218,6 +220,26 @@ final class PayloadWriteTest {
         .hasSize(300)
         .containsOnly(payload);
     assertThat(scrollIds(null, 1000)).hasSize(300);
+  }
+
+  @Test
+  void searchesForLargePayloadsAreAdmittedByTheirSize() {
+    servers = cluster.foundCluster(ADDRESSES, 3);
+    second = cluster.connect(ADDRESSES);
+    String payload = "{\"a\":\"" + "x".repeat(65_528) + "\"}";
+    upsert(second, payload, LongStream.range(0, 4).toArray());
+    // Each may return 500 payloads of 64 KiB, so no node has the memory for more than two at once.
+    Query query = Query.create(new float[1], 500).withPayload();
+    List<CompletableFuture<SearchResult>> searches =
+        cluster.await(
+            () ->
+                CompletableFuture.completedFuture(
+                    IntStream.range(0, 12).mapToObj(_ -> second.search(query)).toList()));
+    cluster.waitUntil(() -> searches.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(searches).allSatisfy(search -> assertThat(search.join().payloads()).hasSize(4));
+    assertThat(servers)
+        .anyMatch(server -> server.node.getContext().counters().get(Counter.QUERIES_SHED) > 0);
   }
 
   @Test

@@ -19,6 +19,9 @@ public interface LocalScanner {
 
   Readiness getReadiness(long label);
 
+  /** Returns about the mean size of a cell's payloads, or 0 without a local copy of the cell. */
+  long estimatePayloadBytes(long label);
+
   /** Counts queries that were refused before their home scan, so that the planner sees them. */
   void recordDemand(long label, int demandCount);
 

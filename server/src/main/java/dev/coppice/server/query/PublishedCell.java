@@ -58,6 +58,15 @@ final class PublishedCell implements ScanTarget {
     return current.readerView;
   }
 
+  /** See {@link LocalScanner#estimatePayloadBytes}. */
+  synchronized long estimatePayloadBytes() {
+    if (current == null) {
+      return 0;
+    }
+    var snapshot = current.readerView.snapshot();
+    return snapshot.getPayloadBytes() / Math.max(1, snapshot.getRowCount());
+  }
+
   @Override
   public synchronized boolean isClosed() {
     return current == null;

@@ -59,6 +59,12 @@ public final class PublishedScanner implements LocalScanner {
   }
 
   @Override
+  public long estimatePayloadBytes(long label) {
+    PublishedCell cell = publisher.findCell(label);
+    return cell == null ? 0 : cell.estimatePayloadBytes();
+  }
+
+  @Override
   public void recordDemand(long label, int demandCount) {
     PublishedCell cell = publisher.findCell(label);
     if (cell != null) {

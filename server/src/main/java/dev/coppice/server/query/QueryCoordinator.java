@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
 import dev.coppice.payload.Condition;
+import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.QueryRegion;
@@ -23,7 +24,7 @@ public final class QueryCoordinator {
   // Estimates of the heap that an active query holds.
   private static final int QUERY_BYTES = 8 << 10;
   private static final int NEIGHBOR_BYTES = 64;
-  private static final int PAYLOAD_BYTES = 1 << 10;
+  private static final int MIN_PAYLOAD_BYTES = 1 << 10;
 
   private final NodeContext context;
   private final LocalScanner localScanner;
@@ -58,18 +59,7 @@ public final class QueryCoordinator {
     activeBytes += query.byteCount;
     if (activeBytes > maxActiveBytes
         || admission.shouldRefuseQuery(CostClass.classify(scanNanos, message), nowNanos)) {
-      CollectionSpec collection =
-          context.map().getCollections().getRecord(request.getCollectionId()).spec();
-      localScanner.recordDemand(
-          context
-              .map()
-              .getTree(request.getCollectionId())
-              .resolveLikelyLeaf(
-                  QueryRegion.create(collection, message.vector(), message.getOptions().filter())
-                      .getHomeVector(),
-                  message.likelyLeafId())
-              .owner(),
-          message.demandCount());
+      localScanner.recordDemand(findHomeLabel(message, request), message.demandCount());
       query.onReply(new BusyReply(query.createFeedback(scanNanos, 0, true).pauseMicros()));
     } else {
       QueryExecution.start(
@@ -82,6 +72,28 @@ public final class QueryCoordinator {
           query,
           nowNanos);
     }
+  }
+
+  private long findHomeLabel(SearchRequest message, Request request) {
+    CollectionSpec collection =
+        context.map().getCollections().getRecord(request.getCollectionId()).spec();
+    QueryRegion region =
+        QueryRegion.create(collection, message.vector(), message.getOptions().filter());
+    return context
+        .map()
+        .getTree(request.getCollectionId())
+        .resolveLikelyLeaf(region.getHomeVector(), message.likelyLeafId())
+        .owner();
+  }
+
+  /** Assumes that the neighbors' payloads have the mean size of those in the home cell. */
+  private long estimatePayloadBytes(SearchRequest message, Request request) {
+    if (message.getOptions().payloadSelection() == null) {
+      return 0;
+    }
+    long meanBytes = localScanner.estimatePayloadBytes(findHomeLabel(message, request));
+    return Math.min(
+        message.k() * Math.max(MIN_PAYLOAD_BYTES, meanBytes), PayloadSelection.MAX_RESULT_BYTES);
   }
 
   /** Such a node would refuse the scans, so that only some searches would work. */
@@ -104,9 +116,8 @@ public final class QueryCoordinator {
       byteCount =
           QUERY_BYTES
               + (filter == null ? 0 : filter.estimateBytes())
-              + (long) message.k()
-                  * (NEIGHBOR_BYTES
-                      + (message.getOptions().payloadSelection() == null ? 0 : PAYLOAD_BYTES))
+              + (long) message.k() * NEIGHBOR_BYTES
+              + estimatePayloadBytes(message, request)
               + (long) message.vector().length * Float.BYTES;
     }
 

@@ -92,6 +92,14 @@ public final class ScanService implements LocalScanner {
   }
 
   @Override
+  public long estimatePayloadBytes(long label) {
+    GroupCopy replica = replicas.findCopy(label);
+    return replica != null && replica.getMachine() instanceof Cell cell
+        ? cell.getPoints().getPayloadBytes() / Math.max(1, cell.getPoints().getRowCount())
+        : 0;
+  }
+
+  @Override
   public void recordDemand(long label, int demandCount) {
     GroupCopy replica = replicas.findCopy(label);
     if (replica != null && replica.getMachine() instanceof Cell cell) {

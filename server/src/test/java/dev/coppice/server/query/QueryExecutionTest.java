@@ -430,6 +430,11 @@ class QueryExecutionTest {
     }
 
     @Override
+    public long estimatePayloadBytes(long label) {
+      return 0;
+    }
+
+    @Override
     public void recordDemand(long label, int demandCount) {}
 
     @Override
