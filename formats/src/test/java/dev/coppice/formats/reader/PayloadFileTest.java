@@ -178,7 +178,7 @@ class PayloadFileTest {
     assertThat(
             listPayloads(read(path, parseOptions("--store-other-columns --geo-column at=lat,lon"))))
         .containsExactly(
-            "{\"a\":1,\"b\":[1e400,{\"c\":\"}\"}],\"at\":{\"lat\":1,\"lon\":2}}",
+            "{\"a\":1,\"at\":{\"lat\":1,\"lon\":2},\"b\":[1e400,{\"c\":\"}\"}]}",
             "{\"count\":1800000000000000001,\"score\":null}",
             "{}");
   }
