@@ -112,6 +112,7 @@ Two `chaos` runs of four nodes, on 18 shared cores at a load average of 100 or m
 - **455 violations, starting in a pause.** The cluster was saturated: after the fault had ended and the cluster had recovered, it still refused about two thirds of its requests.
   The 20 printed reads failed after 5.1 to 5.3 s, which matches the longest wait for a credit at the client. `ReadQueue` reports such a read as `UNAVAILABLE`
   if it has seen neither congestion nor a recent answer, so the error named a missing majority.
+  One repeat of that round, with the same seed on three cores of a less busy machine, had no failed request; the slowest read in the pause took 1.3 s.
 - **23 violations, during a one-way fault.** Writes of one ID shard reached their timeout of 10 s. Searches took a median of 0.1 to 0.8 s in that period.
   The same options with only one-way faults, on four cores of a less busy machine, had no violation in 31 faults; the slowest write took 2.4 s.
 
