@@ -96,8 +96,7 @@ final class ReplicaCall {
         && requestFactory.findCurrentGroupId(queue.groupId) != queue.groupId;
   }
 
-  /** The read must not be among the waiters of its queue. */
-  void sendOrWait(long nowNanos) {
+  private void rerouteIfMisrouted(long nowNanos) {
     if (isMisrouted(nowNanos)) {
       long groupId = requestFactory.findCurrentGroupId(queue.groupId);
       queue = caller.getReadQueue(new ReadQueue.Key(groupId, queue.costClass), nowNanos);
@@ -105,6 +104,11 @@ final class ReplicaCall {
       outageWait = outageWait.continueInQueue(queue);
       unavailableCount = 0;
     }
+  }
+
+  /** The read must not be among the waiters of its queue. */
+  void sendOrWait(long nowNanos) {
+    rerouteIfMisrouted(nowNanos);
     boolean isNext = target == ReadTarget.RANDOM_NODE || queue.mayOvertake(this, nowNanos);
     if (!isNext || !tryLeaveQueue(nowNanos)) {
       cancelTimer();
@@ -198,6 +202,11 @@ final class ReplicaCall {
     }
     List.copyOf(openAttempts).forEach(attempt -> attempt.releaseIdleCredits(nowNanos));
     ReadAttempt last = openAttempts.getLast();
+    // A stale map can lead to coordinators that are cut off from the actual home cell. The retry
+    // after their failure needs the current map, because the timeout may allow no further one.
+    if (2 * (nowNanos - last.sentNanos) > getMaxWaitNanos()) {
+      caller.synchronizer.refresh(null);
+    }
     boolean isLate =
         nowNanos - last.sentNanos >= ATTEMPT_TIMEOUT_NANOS && target != ReadTarget.RANDOM_NODE;
     boolean isPeerLost = isLate || last.peer.isUnresponsive(nowNanos);
@@ -234,6 +243,7 @@ final class ReplicaCall {
     } else if (openAttempts.isEmpty()) {
       sendOrWait(nowNanos);
     } else {
+      rerouteIfMisrouted(nowNanos);
       tryHedge(false, nowNanos);
     }
   }
