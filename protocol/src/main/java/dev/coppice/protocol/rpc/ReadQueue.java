@@ -44,6 +44,9 @@ final class ReadQueue {
   /** When most of the cell's caches were last seen to be still copying it. */
   long lastCacheStartNanos = Long.MIN_VALUE;
 
+  /** Whether the cache set at {@link #lastCacheStartNanos} was large enough to pause the voters. */
+  boolean isCacheSetLarge;
+
   /** Since when every reply has reported an unavailable cell; see {@link OutageWait}. */
   long outageStartNanos = Long.MAX_VALUE;
 

@@ -79,11 +79,21 @@ final class ReplicaCall {
     return (deadlineNanos - startNanos) / 2;
   }
 
-  /** A read that has waited for new caches may go on waiting, since they soon end the overload. */
+  /**
+   * A read that has waited for new caches may go on waiting, since they soon end the overload. The
+   * backlog of a large cache set would overload it for many seconds, so that wait ends a tenth of
+   * the timeout after most caches are ready.
+   */
   long getExpiryNanos() {
-    return startNanos <= queue.lastCacheStartNanos
-        ? deadlineNanos - getMaxWaitNanos() / 5
-        : startNanos + getMaxWaitNanos();
+    long defaultNanos = startNanos + getMaxWaitNanos();
+    if (startNanos > queue.lastCacheStartNanos) {
+      return defaultNanos;
+    }
+    long marginNanos = getMaxWaitNanos() / 5;
+    long latestNanos = deadlineNanos - marginNanos;
+    return queue.isCacheSetLarge
+        ? Math.max(defaultNanos, Math.min(queue.lastCacheStartNanos + marginNanos, latestNanos))
+        : latestNanos;
   }
 
   boolean isPastDeadline(long nowNanos) {
@@ -202,9 +212,11 @@ final class ReplicaCall {
     }
     List.copyOf(openAttempts).forEach(attempt -> attempt.releaseIdleCredits(nowNanos));
     ReadAttempt last = openAttempts.getLast();
-    // A stale map can lead to coordinators that are cut off from the actual home cell. The retry
-    // after their failure needs the current map, because the timeout may allow no further one.
-    if (2 * (nowNanos - last.sentNanos) > getMaxWaitNanos()) {
+    // A stale map can lead to coordinators that are cut off from the actual home cell. A short
+    // timeout allows only one retry after their failure, which therefore needs the current map.
+    if (target != ReadTarget.REPLICA
+        && getMaxWaitNanos() < ATTEMPT_TIMEOUT_NANOS
+        && 2 * (nowNanos - last.sentNanos) > getMaxWaitNanos()) {
       caller.synchronizer.refresh(null);
     }
     boolean isLate =

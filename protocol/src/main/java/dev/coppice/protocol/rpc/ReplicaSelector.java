@@ -135,6 +135,7 @@ public final class ReplicaSelector {
     Route route = cacheRoutes.getRoute(placement);
     if (route.isStarting()) {
       queue.lastCacheStartNanos = nowNanos;
+      queue.isCacheSetLarge = route.cacheCount() >= MIN_CACHE_COUNT_FOR_PAUSE;
     }
     if (triedPeers.size() < MAX_CACHE_ATTEMPT_COUNT) {
       collectCaches(queue, route, triedPeers, nowNanos);
