@@ -43,6 +43,24 @@ nodes got 190 caches in the fluid model, against 148, and under 130 with none.
 | Four connections per client give each of 10 caches 800 handshakes, or 2 s of CPU time (calculated) | One connection per 16 caches, up to four. No client dials the first ready caches unless they are its own choice. |
 | 1,000 nodes: 423,000 queries failed in the sixth second, just as their caches became ready | A query that waits for caches may use nine tenths of its timeout |
 | Caches that are cut off from the voters used up a query's attempts | The third attempt goes to a voter |
+| A client with a stale map asked three nodes that were cut off from the home cell, and then a fourth, which used up its timeout of 2 s | A search with a timeout under 6 s refreshes the map once an attempt has taken a quarter of it. The retry goes to the current home cell. |
+
+## The backlog of a large jump
+
+`HotspotScaleOutTest` offers a cell on 128 nodes ten times its capacity, and allows no failed query in seconds 13 to 15. Half of its 95 caches are ready in the sixth second. The table has seed 1.
+
+| Rule for queries that wait for caches | Failed in 15 s | Of those, in seconds 13 to 15 |
+|---|---|---|
+| Half of the timeout, as for all others | 49,376 | 0 |
+| Nine tenths | 6,824 | 391 |
+| Nine tenths, and further connections after fewer answers | 25,758 | 511 |
+| Nine tenths, and oldest first | 27,596 | 611 |
+| Nine tenths, and oldest first once a query has waited for half | 3,211 | 72 |
+| The same, and nine tenths also for the queries of the next 5 s | 768 | 10 |
+| **Until a tenth of the timeout after half of the caches are ready** | 37,464 | 0 |
+
+The last rule was chosen because it ends the overload: the p99 is under 0.21 s from second 11 on. With 768 failures it is still 5 s in second 15, and the cause of the last 10 was not found.
+The rule applies only to sets of 24 or more. On 32 nodes, with about 20 caches, it failed queries in four of six runs, and nine tenths failed none.
 
 ## Results
 
@@ -65,7 +83,10 @@ uniform load already took 90% of the CPU, and a hot query scored four times as m
 | The first 18 s of a ramp of 60 s | No request failed. The p99 was 22 to 43 ms against 23 for uniform load, **but 0.15 to 1.1 s in the six seconds around three additions of caches**. The cause of the later two was not found. |
 | A jump | 248 caches were ordered within 2 s, but only 13 were ready after 4 s, 100 after 7 s and 191 after 9 s. **29,000 of the 1.1 million hot queries of the first 11 s failed, and the backlog had not ended.** With waits of half the timeout, 423,000 had failed by the sixth second. |
 
+Both runs preceded the limit on [the backlog of a large jump](#the-backlog-of-a-large-jump), with which more queries of that jump probably fail.
+
 ## Open
 
+- Serving the oldest queries first could save most of the failed queries of a large jump, if its backlog also ended in time.
 - On the tunnel, the caches of a large jump become ready over many seconds, not together.
 - A client with one connection to the caches has no alternative while that cache pauses it, which may explain the ramp's slow seconds.
