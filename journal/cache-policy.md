@@ -43,7 +43,7 @@ nodes got 190 caches in the fluid model, against 148, and under 130 with none.
 | Four connections per client give each of 10 caches 800 handshakes, or 2 s of CPU time (calculated) | One connection per 16 caches, up to four. No client dials the first ready caches unless they are its own choice. |
 | 1,000 nodes: 423,000 queries failed in the sixth second, just as their caches became ready | A query that waits for caches may use nine tenths of its timeout |
 | Caches that are cut off from the voters used up a query's attempts | The third attempt goes to a voter |
-| A client with a stale map asked three nodes that were cut off from the home cell, and then a fourth, which used up its timeout of 2 s | A search with a timeout under 6 s refreshes the map once an attempt has taken a quarter of it. The retry goes to the current home cell. |
+| A client with a stale map asked three nodes that were cut off from the home cell, and then a fourth, which used up its timeout of 2 s | A search with a timeout under 6 s refreshes the map once an attempt has taken a quarter of it. |
 
 ## The backlog of a large jump
 
@@ -87,6 +87,8 @@ Both runs preceded the limit on [the backlog of a large jump](#the-backlog-of-a-
 
 ## Open
 
+- A hedge after an unavailable cell still goes to the home cell of the stale map. Rerouting it was tried and removed: in one seed of `PartitionedRequestTest`, two other searches then failed, because the only node
+  that reached both sides refused them as unready and was not asked again.
 - Serving the oldest queries first could save most of the failed queries of a large jump, if its backlog also ended in time.
 - On the tunnel, the caches of a large jump become ready over many seconds, not together.
 - A client with one connection to the caches has no alternative while that cache pauses it, which may explain the ramp's slow seconds.

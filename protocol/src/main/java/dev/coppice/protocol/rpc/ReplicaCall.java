@@ -106,7 +106,8 @@ final class ReplicaCall {
         && requestFactory.findCurrentGroupId(queue.groupId) != queue.groupId;
   }
 
-  private void rerouteIfMisrouted(long nowNanos) {
+  /** The read must not be among the waiters of its queue. */
+  void sendOrWait(long nowNanos) {
     if (isMisrouted(nowNanos)) {
       long groupId = requestFactory.findCurrentGroupId(queue.groupId);
       queue = caller.getReadQueue(new ReadQueue.Key(groupId, queue.costClass), nowNanos);
@@ -114,11 +115,6 @@ final class ReplicaCall {
       outageWait = outageWait.continueInQueue(queue);
       unavailableCount = 0;
     }
-  }
-
-  /** The read must not be among the waiters of its queue. */
-  void sendOrWait(long nowNanos) {
-    rerouteIfMisrouted(nowNanos);
     boolean isNext = target == ReadTarget.RANDOM_NODE || queue.mayOvertake(this, nowNanos);
     if (!isNext || !tryLeaveQueue(nowNanos)) {
       cancelTimer();
@@ -255,7 +251,6 @@ final class ReplicaCall {
     } else if (openAttempts.isEmpty()) {
       sendOrWait(nowNanos);
     } else {
-      rerouteIfMisrouted(nowNanos);
       tryHedge(false, nowNanos);
     }
   }
