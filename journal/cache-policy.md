@@ -43,7 +43,7 @@ nodes got 190 caches in the fluid model, against 148, and under 130 with none.
 | Four connections per client give each of 10 caches 800 handshakes, or 2 s of CPU time (calculated) | One connection per 16 caches, up to four. No client dials the first ready caches unless they are its own choice. |
 | 1,000 nodes: 423,000 queries failed in the sixth second, just as their caches became ready | A query that waits for caches may use nine tenths of its timeout |
 | Caches that are cut off from the voters used up a query's attempts | The third attempt goes to a voter |
-| A client with a stale map asked three nodes that were cut off from the home cell, and then a fourth, which used up its timeout of 2 s | A search with a timeout under 6 s refreshes the map once an attempt has taken a quarter of it. |
+| A client with a stale map asked three nodes that were cut off from the home cell, and then a fourth, which used up its timeout of 2 s | A search with a timeout under 6 s refreshes the map once an attempt has taken a quarter of it. Of 40 further seeds, 2 failed before and none afterwards. |
 
 ## The backlog of a large jump
 
