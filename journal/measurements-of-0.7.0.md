@@ -48,3 +48,18 @@ and `drives` with 7103. The highest rate was a wrong guess: a query cost about 4
 | Paused relay: worst p99 of a second, ms | 10,027; 239; 1,040 | 10,027; 68; 153 |
 
 The higher cost of uniform load is unexplained. A single node showed no such difference.
+
+The comparison was then repeated at 22,000 queries/s, which is 40% of an estimated highest rate of 55,000, with a jump of 45 s and seeds 7201 to 7203.
+The builds alternated, and the cell split twice in each run. [The manual](../docs/performance.md#hotspots) has the latencies and the CPU time per query.
+
+| | Read replicas (e92ed883) | Caches (442c5d6e) |
+|---|---|---|
+| Uniform load: p50, ms | 0.7; 0.8; 0.8 | 0.7; 0.9; 0.9 |
+| Uniform load: CPU utilization | 46%; 47%; 46% | 49%; 52%; 53% |
+| Jump: CPU utilization | 71%; 76%; 75% | 84%; 88%; 82% |
+| Jump: copied MB | 1,301; 1,424; 1,256 | 916; 1,253; 834 |
+| `kill-cache`: worst p99 of a second before the kill, ms | Not run | 21; 42; 129 |
+| `kill-cache`: write p99, ms | Not run | 52; 64; 197 |
+
+Uniform load still costs 6 to 14% more CPU per query. The builds differ in more than the caches, and the cause was not isolated.
+During the jump the nodes are over 80% busy, which probably explains the missed target; no profile was taken.
