@@ -1,6 +1,7 @@
 package dev.coppice.formats.input;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -20,7 +21,7 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * A temporary file that is written once and then mapped. The JDK unlinks it on opening, so a killed
- * process leaves nothing behind. Numbers are little-endian.
+ * process leaves at most an empty file. Numbers are little-endian.
  */
 public final class SpoolFile extends OutputStream {
   private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG.withOrder(LITTLE_ENDIAN);
@@ -29,13 +30,14 @@ public final class SpoolFile extends OutputStream {
   private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16).order(LITTLE_ENDIAN);
 
   public SpoolFile() throws IOException {
-    this(Path.of(System.getProperty("java.io.tmpdir")));
+    channel =
+        FileChannel.open(Files.createTempFile("coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
-  public SpoolFile(Path directory) throws IOException {
-    channel =
-        FileChannel.open(
-            Files.createTempFile(directory, "coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
+  /** Replaces the file that a killed process has left at {@code path}. */
+  public SpoolFile(Path path) throws IOException {
+    Files.deleteIfExists(path);
+    channel = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
   }
 
   static MemorySegment copyAndMap(InputStream input) throws IOException {

@@ -28,11 +28,12 @@ final class NpyArrayPair implements Closeable {
   private final PayloadLines.Writer payloads;
   private long rowCount;
 
-  NpyArrayPair(Path vectorPath, Path idPath, int dimension) throws IOException {
+  /** The caller must hold the lock of {@code finalPath}, the name that the vectors end under. */
+  NpyArrayPair(Path finalPath, Path vectorPath, Path idPath, int dimension) throws IOException {
     this.vectorPath = vectorPath;
     vectors = new NpyAppender(vectorPath, NpyType.FLOAT32, dimension);
     ids = new NpyAppender(idPath, NpyType.UINT64);
-    payloadFile = new SpoolFile(vectorPath.toAbsolutePath().resolveSibling(""));
+    payloadFile = new SpoolFile(Path.of(finalPath + ".payloads.tmp"));
     payloads = new PayloadLines.Writer(payloadFile);
   }
 

@@ -41,7 +41,11 @@ final class NpyPointWriter implements PointWriter {
       idFile = new AtomicFile(paths.getLast());
       resources.push(idFile);
       arrays =
-          new NpyArrayPair(vectorFile.getTemporaryPath(), idFile.getTemporaryPath(), dimension);
+          new NpyArrayPair(
+              vectorFile.getPath(),
+              vectorFile.getTemporaryPath(),
+              idFile.getTemporaryPath(),
+              dimension);
       resources.push(arrays);
     } catch (IOException | RuntimeException e) {
       close();

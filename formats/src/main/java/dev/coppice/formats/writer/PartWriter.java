@@ -88,7 +88,7 @@ public final class PartWriter implements Closeable {
     Path idPath = ExportTrailer.getIdPath(vectorPath);
     long pointCount;
     ExportTrailer trailer;
-    try (var arrays = new NpyArrayPair(vectorPath, idPath, manifest.dimension())) {
+    try (var arrays = new NpyArrayPair(vectorPath, vectorPath, idPath, manifest.dimension())) {
       source.accept(
           batch -> {
             try {

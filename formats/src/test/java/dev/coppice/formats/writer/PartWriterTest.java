@@ -60,6 +60,16 @@ class PartWriterTest {
   }
 
   @Test
+  void resumeRemovesTheSpoolFileOfAKilledExport() throws IOException {
+    openWriter(1, false).close();
+    Files.createFile(directory.resolve("part-00001.npy.payloads.tmp"));
+
+    completeExport();
+
+    assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
+  }
+
+  @Test
   void resumeRefusesAFinishedExport() throws IOException {
     completeExport();
     assertThatIllegalArgumentException()
