@@ -15,6 +15,7 @@ import dev.coppice.client.lookup.ShardLookups;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.write.LatestTokens;
+import dev.coppice.client.write.OverlappingWrites;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.Filter;
@@ -88,6 +89,7 @@ public final class ClientCore {
       MapSynchronizer synchronizer,
       GroupCaller caller,
       CatalogSender catalog,
+      OverlappingWrites overlaps,
       Duration timeout,
       Map<String, ClientCore> coresByName) {}
 
@@ -100,7 +102,7 @@ public final class ClientCore {
     caller = shared.caller();
     router = new CollectionRouter(scheduler, map, shared.catalog(), name, fixedRecord);
     searchSender = new SearchSender(scheduler, map, synchronizer, caller);
-    writeSender = new WriteSender(scheduler, caller);
+    writeSender = new WriteSender(scheduler, caller, shared.overlaps());
     adminSender =
         new AdminSender(shared.rpc(), map, synchronizer, caller, router, timeout.toNanos());
   }
@@ -113,7 +115,15 @@ public final class ClientCore {
     caller.setRelayWrapper(WriteRequest.class, RelayedWrite::new);
     var catalog = new CatalogSender(rpc, map, synchronizer, caller);
     var shared =
-        new Shared(rpc, map, synchronizer, caller, catalog, timeout, new ConcurrentHashMap<>());
+        new Shared(
+            rpc,
+            map,
+            synchronizer,
+            caller,
+            catalog,
+            new OverlappingWrites(),
+            timeout,
+            new ConcurrentHashMap<>());
     CollectionRecord record = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
     var core = new ClientCore(shared, record.name(), record);
     shared.coresByName().put(record.name(), core);

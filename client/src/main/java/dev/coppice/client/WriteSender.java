@@ -50,15 +50,16 @@ final class WriteSender {
   /** The sequences of this client's unfinished writes, in increasing order. */
   private final LongLinkedOpenHashSet openSequences = new LongLinkedOpenHashSet();
 
-  private final OverlappingWrites overlaps = new OverlappingWrites();
+  private final OverlappingWrites overlaps;
   private long nextSequence = 1;
 
   /** Drawn by the first write, because any thread may create this sender. */
   private @Nullable String clientId;
 
-  WriteSender(Scheduler scheduler, GroupCaller caller) {
+  WriteSender(Scheduler scheduler, GroupCaller caller, OverlappingWrites overlaps) {
     this.scheduler = scheduler;
     this.caller = caller;
+    this.overlaps = overlaps;
   }
 
   private String getClientId() {
@@ -102,7 +103,9 @@ final class WriteSender {
             writeCaller,
             deadlineNanos);
     groupRowsByShard(route.getSpec(), points)
-        .forEach((shardIndex, rows) -> write.sendShardWrite(shardIndex, points.selectRows(rows)));
+        .forEach(
+            (shardIndex, rows) ->
+                write.sendShardWrite(route.getSpec().id(), shardIndex, points.selectRows(rows)));
     return write.future;
   }
 
@@ -169,7 +172,7 @@ final class WriteSender {
       }
     }
 
-    void sendShardWrite(int shardIndex, PointBatch points) {
+    void sendShardWrite(int collectionId, int shardIndex, PointBatch points) {
       pendingShardCount++;
       rowCount += points.ids().length;
       route.openPart();
@@ -189,6 +192,7 @@ final class WriteSender {
       new OrderedShardWrite(
               createContext(this::recordResult),
               overlaps,
+              collectionId,
               callNumber,
               points.ids(),
               (pendingIds, mapPrecondition, onDone) ->

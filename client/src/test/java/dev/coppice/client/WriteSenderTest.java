@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.coppice.client.collection.CollectionRoute;
+import dev.coppice.client.write.OverlappingWrites;
 import dev.coppice.client.write.WriteFuture;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionRecord;
@@ -250,7 +251,9 @@ final class WriteSenderTest implements Transport, Connection {
             new Placement(Ids.getShardGroupId(1), 1, new long[] {1}, NO_IDS)));
     var rpc = new Rpc(loop, this, null);
     return new WriteSender(
-        loop, new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))));
+        loop,
+        new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))),
+        new OverlappingWrites());
   }
 
   /** Upserts the ids with their row indexes as vectors. */

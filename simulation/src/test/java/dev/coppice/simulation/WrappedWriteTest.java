@@ -9,6 +9,9 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
+import dev.coppice.protocol.message.CatalogOperation.SetAlias;
+import dev.coppice.protocol.message.CollectionOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +19,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The caller of a write may stop waiting undetected, as after a timeout on {@code allOf}. */
 final class WrappedWriteTest {
@@ -50,6 +55,38 @@ final class WrappedWriteTest {
 
     assertThat(getVector(7)).isEmpty();
     assertThat(getVector(8)).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"default, current", "current, default"})
+  void delayedUpsertDoesNotUndoALaterDeleteThroughAnotherName(String firstName, String laterName) {
+    cluster.await(() -> client.changeCatalog(new SetAlias("current", "default")));
+    cluster.await(() -> client.getCollection("current").upsert(IDS, new float[] {0}, null));
+    var caller = new AsyncCaller(/* forbidsOverwrite= */ false);
+    delayNextWrite(2);
+    var first =
+        startWrite(
+            () -> client.getCollection(firstName).upsert(IDS, new float[] {1}, null, caller));
+    cluster.await(() -> client.getCollection(laterName).delete(IDS, null));
+    assertThat(first).isNotDone();
+
+    cluster.await(() -> first);
+
+    assertThat(getVector(7)).isEmpty();
+  }
+
+  @Test
+  void laterWriteOfTheIdInAnotherCollectionDoesNotReplaceAnUpsert() {
+    cluster.await(
+        () -> client.changeCatalog(new CreateCollection("other", CollectionOptions.create(1))));
+    delayNextWrite(2);
+    var first = startUpsert(1, 7);
+    cluster.await(() -> client.getCollection("other").delete(IDS, null));
+    assertThat(first).isNotDone();
+
+    cluster.await(() -> first);
+
+    assertThat(getVector(7)).containsExactly(1);
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class OrderedShardWrite {
 
   private final ShardWrite.Context context;
   private final OverlappingWrites overlaps;
+  private final int collectionId;
   private final long callNumber;
   private final long[] allIds;
   private final Sender sender;
@@ -62,11 +63,13 @@ public final class OrderedShardWrite {
   public OrderedShardWrite(
       ShardWrite.Context context,
       OverlappingWrites overlaps,
+      int collectionId,
       long callNumber,
       long[] allIds,
       Sender sender) {
     this.context = context;
     this.overlaps = overlaps;
+    this.collectionId = collectionId;
     this.callNumber = callNumber;
     this.allIds = allIds;
     this.sender = sender;
@@ -74,7 +77,7 @@ public final class OrderedShardWrite {
   }
 
   public void start() {
-    overlaps.openRows(allIds, callNumber, needsOrder);
+    overlaps.openRows(collectionId, allIds, callNumber, needsOrder);
     sendRows(allIds);
   }
 
@@ -94,7 +97,8 @@ public final class OrderedShardWrite {
             .filter(
                 id ->
                     !sentIds.contains(id)
-                        || overlaps.findLaterWrite(id, callNumber) != LaterWrite.NONE_OR_REFUSED)
+                        || overlaps.findLaterWrite(collectionId, id, callNumber)
+                            != LaterWrite.NONE_OR_REFUSED)
             .sorted()
             .toArray();
     return precondition.withSkippedIds(skippedIds);
@@ -112,7 +116,7 @@ public final class OrderedShardWrite {
             : LaterWrite.ACKNOWLEDGED;
     for (long id : ids) {
       if (!unacknowledgedIds.contains(id)) {
-        overlaps.closeRow(id, callNumber, success);
+        overlaps.closeRow(collectionId, id, callNumber, success);
       } else if (result.hasShardReply() && Arrays.binarySearch(skippedIds, id) >= 0) {
         waitingIds.add(id);
       } else {
@@ -136,9 +140,9 @@ public final class OrderedShardWrite {
     waitingIds.clear();
     var retriedIds = new LongArrayList();
     for (long id : ids) {
-      LaterWrite later = overlaps.findLaterWrite(id, callNumber);
+      LaterWrite later = overlaps.findLaterWrite(collectionId, id, callNumber);
       if (later == LaterWrite.ACKNOWLEDGED && !context.hasCallerIdentity() && !isConditional()) {
-        overlaps.closeRow(id, callNumber, later);
+        overlaps.closeRow(collectionId, id, callNumber, later);
       } else if (later == LaterWrite.ACKNOWLEDGED || later == LaterWrite.UNKNOWN || !mayContinue) {
         failRow(id);
       } else {
@@ -150,7 +154,7 @@ public final class OrderedShardWrite {
       waitingIds.clear();
       sendRows(retriedIds.toLongArray());
     } else if (!waitingIds.isEmpty()) {
-      waitingIds.forEach((long id) -> overlaps.addListener(id, listener));
+      waitingIds.forEach((long id) -> overlaps.addListener(collectionId, id, listener));
       timer = context.scheduler().schedule(remainingNanos, this::checkWaitingRows);
     } else {
       reportResult();
@@ -169,6 +173,7 @@ public final class OrderedShardWrite {
   private void failRow(long id) {
     failedIds.add(id);
     overlaps.closeRow(
+        collectionId,
         id,
         callNumber,
         uncertainIds.contains(id) ? LaterWrite.UNKNOWN : LaterWrite.NONE_OR_REFUSED);

@@ -2,6 +2,8 @@ package dev.coppice.client.write;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -12,8 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a write what has become of the same client's later writes of its ids. Calls are numbered in
- * the order of their start.
+ * Tells a write what has become of the same client's later writes of its ids, through any name of
+ * the collection. Calls are numbered in the order of their start.
  */
 public final class OverlappingWrites {
   /** The first of these that applies to any later write of an id. */
@@ -33,7 +35,10 @@ public final class OverlappingWrites {
 
   private record DividedCall(long callNumber, long[] ids) {}
 
-  private final Long2ObjectMap<IdState> statesById = new Long2ObjectOpenHashMap<>();
+  /** Has no empty map. */
+  private final Int2ObjectMap<Long2ObjectMap<IdState>> statesByCollectionId =
+      new Int2ObjectOpenHashMap<>();
+
   private final IdentityHashMap<WriteCaller, DividedCall> dividedCalls = new IdentityHashMap<>();
   private final Long2IntOpenHashMap dividedRowCountsById = new Long2IntOpenHashMap();
   private long lastCallNumber;
@@ -56,24 +61,26 @@ public final class OverlappingWrites {
   }
 
   public void closeDividedCall(WriteCaller caller) {
+    int[] collectionIds = statesByCollectionId.keySet().toIntArray();
     for (long id : requireNonNull(dividedCalls.remove(caller)).ids()) {
       if (dividedRowCountsById.addTo(id, -1) == 1) {
         dividedRowCountsById.remove(id);
-        IdState state = statesById.get(id);
-        if (state != null) {
-          removeIfUnused(id, state);
+        for (int collectionId : collectionIds) {
+          removeIfUnused(collectionId, id);
         }
       }
     }
   }
 
   /** Records a write. Unless {@code needsOrder}, only an earlier one can need that. */
-  void openRows(long[] ids, long callNumber, boolean needsOrder) {
+  void openRows(int collectionId, long[] ids, long callNumber, boolean needsOrder) {
     for (long id : ids) {
       IdState state =
           needsOrder || isInDividedCall(id)
-              ? statesById.computeIfAbsent(id, (long _) -> new IdState())
-              : statesById.get(id);
+              ? statesByCollectionId
+                  .computeIfAbsent(collectionId, (int _) -> new Long2ObjectOpenHashMap<>())
+                  .computeIfAbsent(id, (long _) -> new IdState())
+              : findState(collectionId, id);
       if (state != null) {
         state.openCallNumbers.add(callNumber);
       }
@@ -81,8 +88,8 @@ public final class OverlappingWrites {
   }
 
   /** Records the {@code outcome} of a row, and runs the id's listeners. */
-  void closeRow(long id, long callNumber, LaterWrite outcome) {
-    IdState state = statesById.get(id);
+  void closeRow(int collectionId, long id, long callNumber, LaterWrite outcome) {
+    IdState state = findState(collectionId, id);
     if (state == null || !state.openCallNumbers.rem(callNumber)) {
       return;
     }
@@ -91,7 +98,7 @@ public final class OverlappingWrites {
     } else if (outcome == LaterWrite.UNKNOWN) {
       state.lastUnknownCallNumber = Math.max(state.lastUnknownCallNumber, callNumber);
     }
-    removeIfUnused(id, state);
+    removeIfUnused(collectionId, id);
     Set<Runnable> listeners = state.listeners;
     state.listeners = null;
     if (listeners != null) {
@@ -100,8 +107,8 @@ public final class OverlappingWrites {
   }
 
   /** The row of {@code callNumber} must be open. */
-  LaterWrite findLaterWrite(long id, long callNumber) {
-    IdState state = statesById.get(id);
+  LaterWrite findLaterWrite(int collectionId, long id, long callNumber) {
+    IdState state = requireNonNull(findState(collectionId, id));
     if (state.lastAcknowledgedCallNumber > callNumber) {
       return LaterWrite.ACKNOWLEDGED;
     }
@@ -116,17 +123,27 @@ public final class OverlappingWrites {
   }
 
   /** Runs {@code listener} once, when the next of the open rows of {@code id} closes. */
-  void addListener(long id, Runnable listener) {
-    IdState state = statesById.get(id);
+  void addListener(int collectionId, long id, Runnable listener) {
+    IdState state = requireNonNull(findState(collectionId, id));
     if (state.listeners == null) {
       state.listeners = new LinkedHashSet<>();
     }
     state.listeners.add(listener);
   }
 
-  private void removeIfUnused(long id, IdState state) {
-    if (state.openCallNumbers.isEmpty() && !isInDividedCall(id)) {
+  private @Nullable IdState findState(int collectionId, long id) {
+    Long2ObjectMap<IdState> statesById = statesByCollectionId.get(collectionId);
+    return statesById == null ? null : statesById.get(id);
+  }
+
+  private void removeIfUnused(int collectionId, long id) {
+    IdState state = findState(collectionId, id);
+    if (state != null && state.openCallNumbers.isEmpty() && !isInDividedCall(id)) {
+      Long2ObjectMap<IdState> statesById = statesByCollectionId.get(collectionId);
       statesById.remove(id);
+      if (statesById.isEmpty()) {
+        statesByCollectionId.remove(collectionId);
+      }
     }
   }
 

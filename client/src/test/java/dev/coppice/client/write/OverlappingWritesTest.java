@@ -1,5 +1,6 @@
 package dev.coppice.client.write;
 
+import static dev.coppice.protocol.cluster.CollectionSpec.DEFAULT_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
@@ -24,15 +25,17 @@ final class OverlappingWritesTest {
       long[] ids = LongStream.range(firstId, firstId + 200).toArray();
       overlaps.openDividedCall(caller, ids);
       long callNumber = overlaps.assignCallNumber(caller);
-      overlaps.openRows(ids, callNumber, true);
-      LongStream.of(ids).forEach(id -> overlaps.closeRow(id, callNumber, LaterWrite.ACKNOWLEDGED));
+      overlaps.openRows(DEFAULT_ID, ids, callNumber, true);
+      LongStream.of(ids)
+          .forEach(id -> overlaps.closeRow(DEFAULT_ID, id, callNumber, LaterWrite.ACKNOWLEDGED));
       callers.add(caller);
     }
 
     callers.forEach(overlaps::closeDividedCall);
 
-    overlaps.openRows(new long[] {199_999}, 1, true);
-    assertThat(overlaps.findLaterWrite(199_999, 1)).isEqualTo(LaterWrite.NONE_OR_REFUSED);
+    overlaps.openRows(DEFAULT_ID, new long[] {199_999}, 1, true);
+    assertThat(overlaps.findLaterWrite(DEFAULT_ID, 199_999, 1))
+        .isEqualTo(LaterWrite.NONE_OR_REFUSED);
   }
 
   @Test
@@ -41,17 +44,17 @@ final class OverlappingWritesTest {
     var second = new WriteFuture(new LatestTokens());
     overlaps.openDividedCall(first, IDS);
     overlaps.openDividedCall(second, new long[] {7, 7});
-    overlaps.openRows(IDS, 2, true);
-    overlaps.closeRow(7, 2, LaterWrite.ACKNOWLEDGED);
+    overlaps.openRows(DEFAULT_ID, IDS, 2, true);
+    overlaps.closeRow(DEFAULT_ID, 7, 2, LaterWrite.ACKNOWLEDGED);
     overlaps.closeDividedCall(second);
 
-    overlaps.openRows(IDS, 1, true);
-    assertThat(overlaps.findLaterWrite(7, 1)).isEqualTo(LaterWrite.ACKNOWLEDGED);
+    overlaps.openRows(DEFAULT_ID, IDS, 1, true);
+    assertThat(overlaps.findLaterWrite(DEFAULT_ID, 7, 1)).isEqualTo(LaterWrite.ACKNOWLEDGED);
 
-    overlaps.closeRow(7, 1, LaterWrite.ACKNOWLEDGED);
+    overlaps.closeRow(DEFAULT_ID, 7, 1, LaterWrite.ACKNOWLEDGED);
     overlaps.closeDividedCall(first);
-    overlaps.openRows(IDS, 1, true);
-    assertThat(overlaps.findLaterWrite(7, 1)).isEqualTo(LaterWrite.NONE_OR_REFUSED);
+    overlaps.openRows(DEFAULT_ID, IDS, 1, true);
+    assertThat(overlaps.findLaterWrite(DEFAULT_ID, 7, 1)).isEqualTo(LaterWrite.NONE_OR_REFUSED);
   }
 
   @Test
