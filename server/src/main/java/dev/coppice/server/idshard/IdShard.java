@@ -8,6 +8,7 @@ import dev.coppice.index.Row;
 import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
@@ -229,7 +230,9 @@ public final class IdShard implements StateMachine {
         new Metadata(
             lastVersion,
             List.copyOf(openByVersion.values()),
-            sessions.save(),
+            map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
+                ? sessions.save()
+                : sessions.save().withoutExpiredSessions(),
             order.getWriteEndIndex(),
             record));
   }

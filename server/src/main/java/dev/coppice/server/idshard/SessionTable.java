@@ -35,11 +35,19 @@ public final class SessionTable {
    */
   private static final int CLOSED_REQUEST_COUNT = 8;
 
-  /** Up to this many small sessions never expire, so that a fast clock alone removes none. */
+  /** Up to this many small sessions never expire, so that their retries keep a known outcome. */
   private static final int MIN_SESSION_COUNT = 32;
 
-  /** The stored form of the table. */
-  record Image(long clockMillis, List<SessionImage> sessions) {}
+  /**
+   * The stored form of the table.
+   *
+   * @param expiredSessions see {@link ExpiredSessions}; release 0.6.0 can read only none
+   */
+  record Image(long clockMillis, List<SessionImage> sessions, @Added long[] expiredSessions) {
+    Image withoutExpiredSessions() {
+      return new Image(clockMillis, sessions, new long[0]);
+    }
+  }
 
   /**
    * The stored form of a session.
@@ -61,6 +69,7 @@ public final class SessionTable {
   private final Object2ObjectLinkedOpenHashMap<String, ClientSession> sessions =
       new Object2ObjectLinkedOpenHashMap<>();
 
+  private final ExpiredSessions expiredSessions = new ExpiredSessions();
   private final long maxSessionCount;
   private long clockMillis;
   private long heapBytes;
@@ -77,6 +86,7 @@ public final class SessionTable {
 
   void load(Image image) {
     clockMillis = image.clockMillis();
+    expiredSessions.load(image.expiredSessions());
     for (SessionImage saved : image.sessions()) {
       if (saved.sequences().length == 0) {
         continue;
@@ -96,7 +106,7 @@ public final class SessionTable {
   Image save() {
     var images = new ArrayList<SessionImage>();
     sessions.forEach((clientId, session) -> images.add(saveSession(clientId, session)));
-    return new Image(clockMillis, images);
+    return new Image(clockMillis, images, expiredSessions.save());
   }
 
   /**
@@ -121,10 +131,14 @@ public final class SessionTable {
     return session == null || index < 0 ? 0 : session.getContentHash(index);
   }
 
-  /** Returns whether the client has moved past {@code sequence}, which must then change nothing. */
+  /**
+   * Returns whether the client has moved past {@code sequence}, or its expired session may have had
+   * it. The request must then change nothing.
+   */
   public boolean isAbandoned(String clientId, long sequence) {
     ClientSession session = sessions.get(clientId);
-    return session != null && sequence < session.minOpenSequence;
+    return sequence
+        < (session == null ? expiredSessions.findNextSequence(clientId) : session.minOpenSequence);
   }
 
   /** Returns whether the shard has applied a batch that is not a refill. */
@@ -158,6 +172,9 @@ public final class SessionTable {
   public void recordAdmission(ShardBatch.Admission admission) {
     ClientSession known = removeSession(admission.clientId());
     ClientSession session = known == null ? new ClientSession() : known;
+    if (known == null) {
+      session.minOpenSequence = expiredSessions.findNextSequence(admission.clientId());
+    }
     session.lastUseMillis = clockMillis;
     session.minOpenSequence = Math.max(session.minOpenSequence, admission.minOpenSequence());
     session.putRequest(admission.sequence(), admission.contentHash(), admission.refusedIds());
@@ -169,7 +186,10 @@ public final class SessionTable {
   public void advanceClock(long elapsedMillis) {
     clockMillis += elapsedMillis;
     while (isOldestExpired()) {
-      removeSession(sessions.firstKey());
+      String clientId = sessions.firstKey();
+      ClientSession session = requireNonNull(removeSession(clientId));
+      long lastSequence = session.streamIndexes().mapToLong(session::getSequence).max().orElse(0);
+      expiredSessions.addClient(clientId, Math.max(session.minOpenSequence, lastSequence + 1));
     }
   }
 

@@ -388,7 +388,8 @@ public final class PendingWrite implements IdReservations.Attempt {
       if (isAbandoned) {
         context.counters().increment(Counter.WRITES_ABANDONED);
         String reason =
-            "sequence=%d is older than a later write of its client".formatted(message.sequence());
+            "sequence=%d is older than a later write of its client, or than the expiry of its session"
+                .formatted(message.sequence());
         sendReply(new WriteReply(new long[0], message.ids(), reason));
       }
       return isAbandoned;

@@ -50,6 +50,32 @@ class SessionTableTest {
   }
 
   @Test
+  void expiredSequenceStaysAbandonedAfterARestoreAndALaterWrite() {
+    var original = new SessionTable(0);
+    for (int index = 0; index < 33 + ExpiredSessions.CAPACITY; index++) {
+      admit(original, "client-" + index, 6);
+    }
+    original.advanceClock(MINUTES.toMillis(31));
+    SessionTable table = restoreTable(original);
+
+    assertThat(table.isAbandoned("client-0", 6)).isFalse();
+    assertThat(table.isAbandoned("client-1", 6)).isTrue();
+    assertThat(table.isAbandoned("client-1", 7)).isFalse();
+    table.recordAdmission(
+        new ShardBatch.Admission(
+            "client-1",
+            7,
+            /* minOpenSequence= */ 6,
+            new long[] {1},
+            new float[0],
+            new long[0],
+            7,
+            false,
+            List.of()));
+    assertThat(table.isAbandoned("client-1", 6)).isTrue();
+  }
+
+  @Test
   void expiredSessionsReleaseAllTheirHeap() {
     var table = new SessionTable(0);
     for (int index = 0; index < 100; index++) {
@@ -83,7 +109,8 @@ class SessionTableTest {
                 new SessionTable.SessionImage(
                     "plain", 0, 5, new long[0], List.of(), new long[0], true),
                 new SessionTable.SessionImage(
-                    "token", -1, 5, new long[0], List.of(), new long[0], false))));
+                    "token", -1, 5, new long[0], List.of(), new long[0], false)),
+            new long[0]));
 
     assertThat(table.save().sessions()).isEmpty();
   }

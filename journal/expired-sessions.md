@@ -1,0 +1,23 @@
+# Retries after a session has expired
+
+## Problem
+
+An ID shard expires a client's session by its leader's clock. If that clock jumped by 30 minutes while a caller waited for a lost reply, the retry looked new.
+It was stale, got a new token and applied again, so a reader saw a value, another client's replacement, and the value again. `ExpiredSessionTest` reproduced that.
+
+Memory is bounded and a retry can take any time, so some retries must end as unknown. The question was which.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The shard keeps the highest log index of an expired session. A retry whose first token is older ends as unknown. | Needs no count, but a new or idle client has no recent token. Its first write would be unknown after each leader failure. An HTTP token is void once its node dies, so Python's retries after a node failure would be unknown too. |
+| The same, and an idle client first fetches a token | Fixes the Java client for one more round trip, but not HTTP |
+| Count at most a second per log entry | Handles a jump, but not a fast clock |
+| Expire only by count | 400 bytes for each of 20,000 clients in each of 256 shards |
+| **Keep the next sequence of the last 2,048 expired clients** | 32 KiB per shard at most. No message changes, and no new request becomes unknown. It covers HTTP and the clients of 0.6.0. |
+
+Only later expiries remove such an entry. A second application now needs the wrong clock and 2,080 other clients that write to the same shard while the caller waits.
+A program that starts again at a lower sequence under an expired `client_id` gets an unknown outcome, as it did in 0.6.0.
+
+Below feature level 4 a snapshot omits the entries, because 0.6.0 could not read them.

@@ -1,0 +1,80 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.WriteException;
+import dev.coppice.client.WriteIdentity;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The clock of an ID shard's leader jumps past the retention of sessions while a caller waits. */
+final class ExpiredSessionTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
+  private static final long[] IDS = {7};
+
+  /** More than the sessions that never expire. */
+  private static final int OTHER_CLIENT_COUNT = 40;
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+  private final ClientCore first = cluster.connect(ADDRESSES);
+  private final ClientCore second = cluster.connect(ADDRESSES);
+  private boolean isCutOff = true;
+
+  @Test
+  void retryOfAnAppliedWriteDoesNotApplyAgain() {
+    cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    cluster.network.addRule(
+        (_, destination, _) -> isCutOff && destination.equals("client0") ? Rule.DROP : 0,
+        MINUTES.toNanos(1));
+    CompletableFuture<Void> unanswered =
+        cluster
+            .await(() -> completedFuture(List.of(first.upsert(IDS, new float[] {1}, null))))
+            .getFirst();
+    cluster.events.runFor(MILLISECONDS.toNanos(300));
+    assertThat(getVector()).containsExactly(1);
+    cluster.await(() -> second.upsert(IDS, new float[] {2}, null));
+
+    expireSessions();
+    assertThat(unanswered).isNotDone();
+    isCutOff = false;
+    cluster.waitUntil(unanswered::isDone);
+
+    assertThat(getVector()).containsExactly(2);
+    assertThat(((WriteException) unanswered.exceptionNow()).getUnknownIds()).containsExactly(IDS);
+  }
+
+  @Test
+  void nextWriteOfAnExpiredClientSucceeds() {
+    cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    expireSessions();
+
+    cluster.await(() -> first.upsert(IDS, new float[] {1}, null));
+
+    assertThat(getVector()).containsExactly(1);
+  }
+
+  private void expireSessions() {
+    for (int index = 0; index < OTHER_CLIENT_COUNT; index++) {
+      var identity = new WriteIdentity("other-" + index, 1);
+      cluster.await(() -> second.upsert(new long[] {8}, new float[] {0}, identity));
+    }
+    ReplicaFinder.findLeader(servers, Ids.getShardGroupId(0))
+        .process
+        .getClock()
+        .advanceMonotonicClock(MINUTES.toNanos(31));
+    cluster.await(() -> second.upsert(new long[] {8}, new float[] {1}, null));
+  }
+
+  private float[] getVector() {
+    return cluster.await(() -> second.get(IDS[0])).orElseThrow();
+  }
+}
