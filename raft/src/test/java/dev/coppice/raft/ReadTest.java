@@ -34,6 +34,23 @@ final class ReadTest {
   }
 
   @Test
+  void soleVoterWithAFastClockLeavesNoStaleReadToALearner() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 1, 1);
+    SimulatedMember learner = group.getMember(2);
+    group.readUntilReady(2);
+    group.partition(2);
+    group.getMember(1).setClockRate(30);
+    assertThat(group.writeUntilReported(1)).isLessThan(100 * MILLISECOND);
+
+    learner.startRead();
+    group.scheduler.runFor(5 * SECOND);
+
+    assertThat(learner.hasPendingReads()).isTrue();
+    group.network.healLinks();
+    group.waitUntil("read", () -> !learner.hasPendingReads());
+  }
+
+  @Test
   void newLeaderServesNothingBeforeItsFirstCommit() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
     group.writeUntilReported(1);

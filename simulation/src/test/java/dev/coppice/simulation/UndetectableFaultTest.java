@@ -14,6 +14,8 @@ import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Known issues in which a node cannot tell a fault from a run in which it must serve. */
 final class UndetectableFaultTest {
@@ -41,6 +43,35 @@ final class UndetectableFaultTest {
     boolean isLost = isPointReportedAbsent(List.of(minority.address));
 
     expectFailure(() -> assertThat(isLost).isFalse());
+  }
+
+  /** The evicted nodes are stopped throughout, and then start within their membership lease. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 8})
+  void evictedNodesThatRestartBehindAPartitionAnswerNothingStale(double coordinatorClockRate) {
+    Server survivor = servers.getLast();
+    List<Server> evicted = servers.subList(0, 2);
+    evicted.forEach(Server::kill);
+    survivor.process.getClock().setRate(coordinatorClockRate, SECONDS.toNanos(60));
+    assertThat(cluster.runRepair(List.of(survivor.address)).state()).isEqualTo(State.SUCCEEDED);
+    isolateFromNodes(survivor, 400);
+    evicted.forEach(server -> cluster.start(server.address, ADDRESSES, server.disk));
+    cluster.waitForReadOnlyPeriod();
+    ClientCore writer = cluster.connect(List.of(survivor.address));
+    cluster.await(() -> writer.upsert(IDS, new float[] {1}, null));
+    cluster.network.addRule(
+        (_, destination, _) -> destination.equals(survivor.address) ? Rule.DROP : 0,
+        SECONDS.toNanos(100));
+
+    boolean isStale =
+        cluster.await(
+            () -> client.get(IDS[0]).thenApply(Optional::isEmpty).exceptionally(_ -> false));
+
+    if (coordinatorClockRate == 1) {
+      assertThat(isStale).isFalse();
+    } else {
+      expectFailure(() -> assertThat(isStale).isFalse());
+    }
   }
 
   @Test
