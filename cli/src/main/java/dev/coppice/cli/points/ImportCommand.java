@@ -27,8 +27,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     description = {
-      "Load an export, or vectors from .npy, .npz, .fvecs, .bvecs, .fbin, HDF5, Parquet, CSV or"
-          + " JSON Lines. Files that end in .gz are decompressed.",
+      "Load an export, or vectors from .npy, .npz, .fvecs, .bvecs, .fbin, .u8bin, .i8bin, HDF5,"
+          + " Parquet, CSV, JSON or JSON Lines. Files that end in .gz are decompressed.",
       "The whole file is validated before the first write. Rows are upserts, so an interrupted"
           + " import is safe to run again. Without ids, the id is the row index, unless that would"
           + " overwrite other points. Other columns are dropped only on request."
@@ -83,10 +83,11 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
+      arity = "1..*",
       description =
-          "The vectors, one per row; the directory of an export; or a directory of CSV, JSON Lines"
-              + " or Parquet files.")
-  private Path file;
+          "Files with one vector per row; or one glob, directory of an export, or directory of CSV,"
+              + " JSON or Parquet files.")
+  private List<Path> files = List.of();
 
   @Option(
       names = "--ids",
@@ -151,7 +152,7 @@ public final class ImportCommand implements Callable<Integer> {
     try (CoppiceClient client = connection.connect();
         PointSource source =
             PointSource.open(
-                file,
+                files,
                 fileOptions.toReadOptions(
                     client.getSettings().dimension(),
                     idsFile,

@@ -156,7 +156,7 @@ record CsvLayout(
           false);
     }
     int valueCount = firstRow.stream().mapToInt(field -> splitField(field).length).sum();
-    if (valueCount != options.dimension() + 1 || firstRow.getFirst().startsWith("[")) {
+    if (valueCount != options.dimension() + 1 || TextValues.startsList(firstRow.getFirst())) {
       return new CsvLayout(List.of(), 0, Columns.NONE, List.of(), false, false);
     }
     if (!IS_INTEGER.test(firstRow.getFirst())) {
@@ -165,7 +165,8 @@ record CsvLayout(
               .formatted(valueCount, options.dimension()));
     }
     columns.selectId("1", IdColumn.Origin.POSITION);
-    return new CsvLayout(List.of(), 0, 0, List.of(), false, !firstRow.getLast().startsWith("["));
+    return new CsvLayout(
+        List.of(), 0, 0, List.of(), false, !TextValues.startsList(firstRow.getLast()));
   }
 
   static boolean hasNumber(List<String> fields) {
@@ -205,7 +206,7 @@ record CsvLayout(
   }
 
   private static String[] splitField(String field) {
-    return field.startsWith("[") ? TextValues.splitList(field) : new String[] {field};
+    return TextValues.startsList(field) ? TextValues.splitList(field) : new String[] {field};
   }
 
   /** Names such as wavelengths are monotonic. So are the rows of some data sets, but then all. */

@@ -12,7 +12,7 @@ public final class BinaryMatrices {
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
   private static final ValueLayout.OfFloat FLOAT =
       ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(LITTLE_ENDIAN);
-  private static final int FBIN_HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int BIN_HEADER_BYTES = 2 * Integer.BYTES;
 
   private BinaryMatrices() {}
 
@@ -41,17 +41,37 @@ public final class BinaryMatrices {
 
   /** Opens a file {@code row count u32 | dimension u32 | components f32}, all little-endian. */
   public static Matrix openFbin(MemorySegment file) {
-    checkHeaderSize(file, FBIN_HEADER_BYTES);
+    int dimension = readBinDimension(file, ".fbin", Float.BYTES);
+    return openFloats(file.asSlice(BIN_HEADER_BYTES), dimension);
+  }
+
+  /** Opens a file with the header of .fbin, and one byte per component. */
+  public static Matrix openByteBin(MemorySegment file, boolean isSigned) {
+    int dimension = readBinDimension(file, isSigned ? ".i8bin" : ".u8bin", Byte.BYTES);
+    return new Matrix(
+        (file.byteSize() - BIN_HEADER_BYTES) / dimension,
+        dimension,
+        (firstRow, count, target) -> {
+          long offset = BIN_HEADER_BYTES + firstRow * dimension;
+          for (int index = 0; index < count * dimension; index++) {
+            byte component = file.get(ValueLayout.JAVA_BYTE, offset + index);
+            target[index] = isSigned ? component : Byte.toUnsignedInt(component);
+          }
+        });
+  }
+
+  private static int readBinDimension(MemorySegment file, String extension, int componentBytes) {
+    checkHeaderSize(file, BIN_HEADER_BYTES);
     long rowCount = Integer.toUnsignedLong(file.get(INT, 0));
     int dimension = file.get(INT, Integer.BYTES);
-    long rowBytes = (long) dimension * Float.BYTES;
-    long dataBytes = file.byteSize() - FBIN_HEADER_BYTES;
+    long rowBytes = (long) dimension * componentBytes;
+    long dataBytes = file.byteSize() - BIN_HEADER_BYTES;
     if (dimension < 1 || dataBytes % rowBytes != 0 || dataBytes / rowBytes != rowCount) {
       throw new IllegalArgumentException(
-          "the file is truncated or not .fbin: %d data bytes are not %d rows of dimension=%d"
-              .formatted(dataBytes, rowCount, dimension));
+          "the file is truncated or not %s: %d data bytes are not %d rows of dimension=%d"
+              .formatted(extension, dataBytes, rowCount, dimension));
     }
-    return openFloats(file.asSlice(FBIN_HEADER_BYTES), dimension);
+    return dimension;
   }
 
   /** Opens rows of little-endian float32 components without any header. */

@@ -12,16 +12,20 @@ public enum FileFormat {
   FVECS,
   BVECS,
   FBIN,
+  U8BIN,
+  I8BIN,
   HDF5,
   PARQUET,
   CSV,
+  JSON,
   JSONL;
 
   /** The values of {@code --format}. */
-  public static final String NAMES = "npy, npz, fvecs, bvecs, fbin, hdf5, parquet, csv or jsonl";
+  public static final String NAMES =
+      "npy, npz, fvecs, bvecs, fbin, u8bin, i8bin, hdf5, parquet, csv, json or jsonl";
 
   public boolean isText() {
-    return this == CSV || this == JSONL;
+    return this == CSV || this == JSON || this == JSONL;
   }
 
   public boolean hasColumns() {
@@ -47,6 +51,9 @@ public enum FileFormat {
           case "fvecs" -> FVECS;
           case "bvecs" -> BVECS;
           case "fbin" -> FBIN;
+          case "u8bin" -> U8BIN;
+          case "i8bin" -> I8BIN;
+          case "json" -> JSON;
           case "hdf5", "h5" -> HDF5;
           case "parquet" -> PARQUET;
           case "csv", "tsv", "txt" -> CSV;

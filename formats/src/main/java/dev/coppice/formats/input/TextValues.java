@@ -55,9 +55,16 @@ public final class TextValues {
     return value;
   }
 
-  /** Splits a list such as {@code [1, 2]}, {@code 1,2} or {@code [1 2]} into its elements. */
+  /** Returns whether {@code text} opens a list, as JSON, NumPy or PostgreSQL write them. */
+  public static boolean startsList(String text) {
+    return text.startsWith("[") || text.startsWith("{");
+  }
+
+  /** Splits a list such as {@code [1, 2]}, {@code {1,2}}, {@code 1,2} or {@code [1 2]}. */
   public static String[] splitList(String text) {
-    boolean hasBrackets = text.startsWith("[") && text.endsWith("]");
+    boolean hasBrackets =
+        (text.startsWith("[") && text.endsWith("]"))
+            || (text.startsWith("{") && text.endsWith("}"));
     String elements = hasBrackets ? text.substring(1, text.length() - 1) : text;
     return elements.strip().split(elements.contains(",") ? "\\s*,\\s*" : "\\s+", -1);
   }

@@ -14,6 +14,7 @@ import dev.coppice.payload.Payloads;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,14 +23,16 @@ import java.util.OptionalLong;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.ObjectReader;
 
 /**
  * Parses lines that are each {@code {"id": ..., "vector": [...], "payload": {...}}} or a bare
- * array.
+ * array, or a document that lists such rows.
  */
 public final class JsonLinesParser {
   /** Python writes NaN and Infinity, which are parsed so that the error names the value. */
@@ -68,32 +71,83 @@ public final class JsonLinesParser {
     new JsonLinesParser(columns, spool).parseLines(input);
   }
 
+  /** Parses an array of rows, or rows that follow each other. A row may span lines. */
+  public static void parseDocument(BufferedReader input, Columns columns, RowSpool spool)
+      throws IOException {
+    new JsonLinesParser(columns, spool).parseValues(input);
+  }
+
+  private void parseValues(BufferedReader input) throws IOException {
+    JsonParser parser = READER.createParser(input);
+    try (parser) {
+      while (parser.nextToken() != null) {
+        if (!parser.hasToken(JsonToken.START_ARRAY)) {
+          parseLine(copyValue(parser));
+        } else if (parser.nextToken().isScalarValue()) {
+          addBareRow(parseComponents(parser));
+        } else {
+          for (; !parser.hasToken(JsonToken.END_ARRAY); parser.nextToken()) {
+            parseLine(copyValue(parser));
+          }
+        }
+      }
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    } catch (JacksonException | IllegalArgumentException e) {
+      throw addLineNumber(parser.currentLocation().getLineNr(), e);
+    }
+    checksum.checkComplete();
+  }
+
+  private static IllegalArgumentException addLineNumber(long lineNumber, RuntimeException failure) {
+    String message =
+        failure instanceof JacksonException syntaxError
+            ? "malformed JSON: " + JsonErrors.describeError(syntaxError)
+            : failure.getMessage();
+    return TextValues.addLineNumber(lineNumber, new IllegalArgumentException(message, failure));
+  }
+
   private void parseLines(BufferedReader input) throws IOException {
     long lineNumber = 0;
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       lineNumber++;
-      try (JsonParser parser = READER.createParser(line)) {
-        while (parser.nextToken() != null) {
-          parseRow(parser, line);
-        }
-      } catch (JacksonException e) {
-        throw TextValues.addLineNumber(
-            lineNumber,
-            new IllegalArgumentException("malformed JSON: " + JsonErrors.describeError(e), e));
-      } catch (IllegalArgumentException e) {
-        throw TextValues.addLineNumber(lineNumber, e);
+      try {
+        parseLine(line);
+      } catch (JacksonException | IllegalArgumentException e) {
+        throw addLineNumber(lineNumber, e);
       }
     }
     checksum.checkComplete();
   }
 
+  private void parseLine(String line) throws IOException {
+    try (JsonParser parser = READER.createParser(line)) {
+      while (parser.nextToken() != null) {
+        parseRow(parser, line);
+      }
+    }
+  }
+
+  /** Returns the current value as one line, with every digit of its numbers. */
+  private static String copyValue(JsonParser parser) {
+    var text = new StringWriter();
+    try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
+      generator.copyCurrentEvent(parser);
+      while (!generator.streamWriteContext().inRoot()) {
+        if (parser.nextToken().isNumeric()) {
+          generator.writeNumber(parser.getString());
+        } else {
+          generator.copyCurrentEvent(parser);
+        }
+      }
+    }
+    return text.toString();
+  }
+
   private void parseRow(JsonParser parser, String line) throws IOException {
     String vectorKey = requireNonNullElse(options.vectorColumn(), "vector");
     if (parser.currentToken() != JsonToken.START_OBJECT) {
-      if (options.hasColumnNames()) {
-        throw new IllegalArgumentException("options that name columns need an object on each line");
-      }
-      spool.addRow(OptionalLong.empty(), parseVector(parser), Payloads.NONE);
+      addBareRow(parseVector(parser));
       return;
     }
     var keys = new ArrayList<String>();
@@ -155,6 +209,13 @@ public final class JsonLinesParser {
     if (isVerified && checksumIndex >= 0) {
       checksum.endExport(values.get(checksumIndex));
     }
+  }
+
+  private void addBareRow(FloatArrayList vector) throws IOException {
+    if (options.hasColumnNames()) {
+      throw new IllegalArgumentException("options that name columns need an object on each line");
+    }
+    spool.addRow(OptionalLong.empty(), vector, Payloads.NONE);
   }
 
   private boolean isStored(String key) {
@@ -241,8 +302,14 @@ public final class JsonLinesParser {
       throw new IllegalArgumentException(
           "expected an array of numbers, found " + TextValues.quote(parser.getString()));
     }
+    parser.nextToken();
+    return parseComponents(parser);
+  }
+
+  /** Parses the elements of an array, from the current token on. */
+  private FloatArrayList parseComponents(JsonParser parser) {
     var vector = new FloatArrayList();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
+    for (; !parser.hasToken(JsonToken.END_ARRAY); parser.nextToken()) {
       String text = parser.getString();
       vector.add(IntegerRounding.checkComponent(TextValues.parseComponent(text), text, options));
     }

@@ -5,15 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.csv.CsvValues;
 import dev.coppice.formats.input.Columns;
-import dev.coppice.formats.input.FileFormat;
 import dev.coppice.formats.input.IdColumn;
 import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.ReadOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
-import java.nio.file.FileVisitOption;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,14 +19,12 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /**
- * The points of all CSV, JSON Lines and Parquet files under a directory, in the order of their
- * paths. A subdirectory {@code KEY=VALUE} is a column of its files, as in the datasets of Hive,
- * Spark and Arrow.
+ * The points of several files under a directory, one file after another. A subdirectory {@code
+ * KEY=VALUE} is a column of its files, as in the datasets of Hive, Spark and Arrow.
  */
-final class DirectoryReader implements PointSource {
+final class MultiFileReader implements PointSource {
   private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
 
   /** {@code pathPayload} has the stored columns of the file's path. */
@@ -42,17 +37,27 @@ final class DirectoryReader implements PointSource {
 
   private final SourceSummary summary;
 
-  DirectoryReader(Path directory, List<Path> paths, ReadOptions options) throws IOException {
-    if (options.idsFile() != null || options.ignoresIds()) {
-      throw new IllegalArgumentException(
-          directory + ": the files of a directory need a column with their ids");
+  /** The ids are the row indexes, counted across all files. */
+  private final boolean hasRowIds;
+
+  MultiFileReader(Path directory, List<Path> paths, ReadOptions options) throws IOException {
+    if (options.idsFile() != null) {
+      throw new IllegalArgumentException(directory + ": --ids applies only to a single file");
     }
+    hasRowIds = options.ignoresIds();
     files =
         paths.stream()
             .gather(
                 Gatherers.mapConcurrent(
                     Runtime.getRuntime().availableProcessors(),
-                    path -> openFile(directory.relativize(path), path, options)))
+                    path ->
+                        openFile(
+                            directory
+                                .toAbsolutePath()
+                                .normalize()
+                                .relativize(path.toAbsolutePath().normalize()),
+                            path,
+                            options)))
             .filter(file -> file.reader().getRowCount() > 0)
             .toList();
     if (files.isEmpty()) {
@@ -64,7 +69,9 @@ final class DirectoryReader implements PointSource {
     }
     summary =
         new SourceSummary(
-            IdCounts.countIds(this::getId, getRowCount()).distinctCount(),
+            hasRowIds
+                ? getRowCount()
+                : IdCounts.countIds(this::getId, getRowCount()).distinctCount(),
             files.getFirst().reader().getSummary().idSource(),
             files.stream()
                 .flatMap(
@@ -76,28 +83,6 @@ final class DirectoryReader implements PointSource {
                 .toList(),
             files.stream().anyMatch(file -> file.reader().getSummary().isHeaderMissing()),
             null);
-  }
-
-  /**
-   * Returns the sorted files, without those under a name that starts with a dot or an underscore.
-   */
-  static List<Path> listFiles(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-      return paths
-          .filter(Files::isRegularFile)
-          .filter(
-              path ->
-                  streamNames(directory.relativize(path))
-                      .noneMatch(name -> name.matches("\\..*|_[^=]*")))
-          .sorted()
-          .toList();
-    }
-  }
-
-  static boolean isTable(Path path, ReadOptions options) {
-    FileFormat format =
-        options.format() == null ? FileFormat.findByExtension(path).orElse(null) : options.format();
-    return format != null && format.hasColumns();
   }
 
   @Override
@@ -114,10 +99,11 @@ final class DirectoryReader implements PointSource {
   public void forEachBatch(long firstRow, Consumer<PointBatch> consumer) {
     for (int index = 0; index < files.size(); index++) {
       TableFile file = files.get(index);
+      long idOffset = hasRowIds ? firstRows[index] : 0;
       file.reader()
           .forEachBatch(
               Math.max(0, firstRow - firstRows[index]),
-              batch -> consumer.accept(addKeys(batch, file.pathPayload())));
+              batch -> consumer.accept(addKeys(shiftIds(batch, idOffset), file.pathPayload())));
     }
   }
 
@@ -132,6 +118,13 @@ final class DirectoryReader implements PointSource {
     return files.get(index).reader().getId(row - firstRows[index]);
   }
 
+  private static PointBatch shiftIds(PointBatch batch, long offset) {
+    return new PointBatch(
+        Arrays.stream(batch.ids()).map(id -> id + offset).toArray(),
+        batch.vectors(),
+        batch.payloads());
+  }
+
   private static PointBatch addKeys(PointBatch batch, byte[] keys) {
     return keys.length == 0
         ? batch
@@ -144,13 +137,9 @@ final class DirectoryReader implements PointSource {
   }
 
   private static TableFile openFile(Path relativePath, Path path, ReadOptions options) {
-    if (!isTable(path, options)) {
-      throw new IllegalArgumentException(
-          path + " is not a CSV, JSON Lines or Parquet file; move it out of the directory");
-    }
     var names = new ArrayList<String>();
     var values = new ArrayList<String>();
-    streamNames(relativePath.resolveSibling(""))
+    InputPaths.streamNames(relativePath.resolveSibling(""))
         .filter(name -> name.indexOf('=') > 0)
         .forEach(
             name -> {
@@ -180,18 +169,16 @@ final class DirectoryReader implements PointSource {
   private static PointReader openReader(Path path, ReadOptions options) {
     try {
       var reader = new PointReader(path, options, /* allowsEmpty= */ true);
-      if (reader.getRowCount() > 0 && !reader.hasDeclaredIds()) {
+      if (reader.getRowCount() > 0 && !reader.hasDeclaredIds() && !options.ignoresIds()) {
         throw new IllegalArgumentException(
-            path + ": the files of a directory need ids; pass --id-column NAME");
+            path
+                + ": several files need ids; pass --id-column NAME, or list the files and pass"
+                + " --row-ids to number their rows in that order");
       }
       return reader;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static Stream<String> streamNames(Path path) {
-    return StreamSupport.stream(path.spliterator(), false).map(Path::toString);
   }
 
   /** These names have percent escapes, but a plus sign stands for itself. */

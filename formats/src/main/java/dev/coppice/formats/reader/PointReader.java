@@ -199,7 +199,7 @@ public final class PointReader implements PointSource {
       throw new IllegalArgumentException("the format has no column for --id-column; pass --ids");
     }
     if (!format.isText() && !Files.isRegularFile(path)) {
-      throw new IllegalArgumentException("only CSV and JSON Lines can be read from a pipe");
+      throw new IllegalArgumentException("only CSV, JSON and JSON Lines can be read from a pipe");
     }
     if (InputFiles.isGzip(path) && format.hasNamedArrays()) {
       throw new IllegalArgumentException(
@@ -226,11 +226,16 @@ public final class PointReader implements PointSource {
       case FVECS -> new FileContent(BinaryMatrices.openFvecs(InputFiles.mapContent(path)), null);
       case BVECS -> new FileContent(BinaryMatrices.openBvecs(InputFiles.mapContent(path)), null);
       case FBIN -> new FileContent(BinaryMatrices.openFbin(InputFiles.mapContent(path)), null);
+      case U8BIN, I8BIN ->
+          new FileContent(
+              BinaryMatrices.openByteBin(
+                  InputFiles.mapContent(path), /* isSigned= */ format == FileFormat.I8BIN),
+              null);
       case HDF5 -> {
         hdfFile = Hdf5Files.openFile(path);
         yield Hdf5Files.openContent(hdfFile, columns);
       }
-      case CSV, JSONL, PARQUET -> parseRows(format);
+      case CSV, JSON, JSONL, PARQUET -> parseRows(format);
     };
   }
 
@@ -247,6 +252,8 @@ public final class PointReader implements PointSource {
       try (BufferedReader input = TextValues.openReader(path)) {
         if (format == FileFormat.CSV) {
           CsvParser.parseRows(input, columns, spool);
+        } else if (format == FileFormat.JSON) {
+          JsonLinesParser.parseDocument(input, columns, spool);
         } else {
           JsonLinesParser.parseRows(input, columns, spool);
         }

@@ -1,7 +1,6 @@
 package dev.coppice.formats.reader;
 
 import dev.coppice.client.PointBatch;
-import dev.coppice.formats.export.ExportManifest;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.payload.Fields;
 import java.io.Closeable;
@@ -14,20 +13,30 @@ import java.util.function.Consumer;
 /** Points that can be read repeatedly, always in the same order, and in bounded memory. */
 public interface PointSource extends Closeable {
   /**
-   * Opens a vector file, the directory of an export or a directory of tables, and checks its
-   * structure.
+   * Opens a vector file, the files of a glob, the directory of an export or a directory of tables,
+   * and checks its structure.
    */
   static PointSource open(Path path, ReadOptions options) throws IOException {
-    if (!Files.isDirectory(path)) {
+    boolean isGlob = InputPaths.isGlob(path);
+    if (!isGlob && !Files.isDirectory(path)) {
       return new PointReader(path, options);
     }
-    List<Path> files =
-        Files.exists(path.resolve(ExportManifest.FILE_NAME))
-            ? List.of()
-            : DirectoryReader.listFiles(path);
-    return files.stream().anyMatch(file -> DirectoryReader.isTable(file, options))
-        ? new DirectoryReader(path, files, options)
-        : new PartReader(path, options);
+    List<Path> files = isGlob ? InputPaths.expandGlob(path) : InputPaths.listTables(path, options);
+    if (files.isEmpty()) {
+      return new PartReader(path, options);
+    }
+    if (options.ignoresIds()) {
+      throw new IllegalArgumentException(
+          path + ": --row-ids needs the files as separate arguments, which give their order");
+    }
+    return new MultiFileReader(isGlob ? InputPaths.findGlobRoot(path) : path, files, options);
+  }
+
+  /** Opens one path of any kind, or several files in the given order. */
+  static PointSource open(List<Path> paths, ReadOptions options) throws IOException {
+    return paths.size() == 1
+        ? open(paths.getFirst(), options)
+        : new MultiFileReader(InputPaths.findCommonDirectory(paths), paths, options);
   }
 
   long getRowCount();

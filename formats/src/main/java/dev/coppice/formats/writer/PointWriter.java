@@ -27,8 +27,7 @@ public interface PointWriter extends Closeable {
     return !Files.isDirectory(path)
         && (Files.exists(path)
             || FileFormat.findByExtension(path).isPresent()
-            || InputFiles.isGzip(path)
-            || path.toString().endsWith(".json"));
+            || InputFiles.isGzip(path));
   }
 
   /**
