@@ -27,6 +27,10 @@ def wait_for_text(browser: WebDriver, element_id: str, expected: str) -> None:
     )
 
 
+def get_chart_opacity(browser: WebDriver, canvas_id: str) -> str:
+    return browser.find_element(By.XPATH, f"//canvas[@id='{canvas_id}']/..").value_of_css_property("opacity")
+
+
 def open_with_status(browser: WebDriver, cluster: LocalCluster, status: dict[str, Any]) -> None:
     """Opens the real page, which then receives `status` in place of the cluster's own."""
     status = status | {"history": []}
@@ -112,14 +116,17 @@ def test_marks_charts_and_updates_details_when_the_directory_is_lost(browser: We
     wait_for_text(browser, "figures", "345 ms")
     ActionChains(browser).send_keys(Keys.TAB + Keys.TAB).perform()
     wait_for_text(browser, "tooltip", "(up)")
-    assert browser.find_element(By.ID, "charts").value_of_css_property("opacity") == "1"
+    assert get_chart_opacity(browser, "traffic-chart") == "1"
 
     nodes = [node | {"state": "UNKNOWN", "load": None} for node in status["nodes"]]
-    replace_status(browser, status | {"history": [], "nodes": nodes})
+    failures = [{"time_ms": 2000 * index, "count": 2000} for index in range(1, 11)]
+    replace_status(browser, status | {"history": [], "nodes": nodes, "failures": failures})
 
     wait_for_text(browser, "tooltip", "(unknown)")
     wait_for_text(browser, "charts-note", "not current")
-    assert browser.find_element(By.ID, "charts").value_of_css_property("opacity") != "1"
+    assert get_chart_opacity(browser, "traffic-chart") != "1"
+    wait_for_text(browser, "failure-total", "20,000 in 5 minutes")
+    assert get_chart_opacity(browser, "failure-chart") == "1"
 
 
 def test_fits_one_screen_with_1000_nodes(browser: WebDriver, cluster: LocalCluster) -> None:

@@ -90,6 +90,7 @@ public final class ClientCore {
       GroupCaller caller,
       CatalogSender catalog,
       OverlappingWrites overlaps,
+      FailureReporter failures,
       Duration timeout,
       Map<String, ClientCore> coresByName) {}
 
@@ -122,6 +123,7 @@ public final class ClientCore {
             caller,
             catalog,
             new OverlappingWrites(),
+            new FailureReporter(rpc, map),
             timeout,
             new ConcurrentHashMap<>());
     CollectionRecord record = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
@@ -249,21 +251,28 @@ public final class ClientCore {
 
   public CompletableFuture<SearchResult> search(Query query) {
     long startNanos = scheduler.nanoTime();
-    return router.route(
-        computeDeadline(startNanos, query.timeout()),
-        route -> {
-          BoundQuery bound = BoundQuery.create(query, route);
-          CompletableFuture<SearchResult> search = startSearch(route, bound, startNanos);
-          return route.isCosine() ? search.thenApply(bound::convertResult) : search;
-        });
+    return shared
+        .failures()
+        .observeRequest(
+            router.route(
+                computeDeadline(startNanos, query.timeout()),
+                route -> {
+                  BoundQuery bound = BoundQuery.create(query, route);
+                  CompletableFuture<SearchResult> search = startSearch(route, bound, startNanos);
+                  return route.isCosine() ? search.thenApply(bound::convertResult) : search;
+                }));
   }
 
   public CompletableFuture<SearchResult> searchById(
       long id, @Nullable Duration getTimeout, Function<float[], Query> createQuery) {
     long startNanos = scheduler.nanoTime();
     long deadlineNanos = computeDeadline(startNanos, getTimeout);
-    return router.route(
-        deadlineNanos, route -> startSearchById(route, id, createQuery, startNanos, deadlineNanos));
+    return shared
+        .failures()
+        .observeRequest(
+            router.route(
+                deadlineNanos,
+                route -> startSearchById(route, id, createQuery, startNanos, deadlineNanos)));
   }
 
   private CompletableFuture<SearchResult> startSearchById(
@@ -408,7 +417,10 @@ public final class ClientCore {
                             failure ->
                                 CompletableFuture.failedFuture(
                                     router.dropDeletedEffects(route, failure))));
-    return router.isFixed() ? start.get() : runDividedWrite(ids, writeCaller, start);
+    return shared
+        .failures()
+        .<@Nullable Void>observeRequest(
+            router.isFixed() ? start.get() : runDividedWrite(ids, writeCaller, start));
   }
 
   /** Runs {@code sendParts}, whose writes for {@code writeCaller} all count as starting now. */

@@ -42,7 +42,7 @@ final class Endpoints {
   /** A growing list of float32 values exists twice while it is resized, and is then copied. */
   private static final int BYTES_PER_PARSED_COMPONENT = 3 * Float.BYTES;
 
-  private static final int STATS_TIMEOUT_SECONDS = 5;
+  private static final int NODE_TIMEOUT_SECONDS = 5;
 
   /** With one of these, stopping a node can make a group unavailable. */
   private static final List<Kind> REPLICATION_PROBLEMS =
@@ -142,8 +142,12 @@ final class Endpoints {
       case METRICS ->
           node.getStats()
               .copy()
-              .orTimeout(STATS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .orTimeout(NODE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
               .thenApplyAsync(metrics::createResponse, workers);
+      case STOP_PERMIT ->
+          node.requestStopPermit()
+              .orTimeout(NODE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .thenApply(_ -> Response.createOk());
       case HEALTH -> completedFuture(Response.createOk());
       case READINESS -> checkReadiness(false);
       case CLUSTER_READINESS -> checkReadiness(true);

@@ -131,6 +131,11 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
+  public CompletableFuture<Void> requestStopPermit() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<NodeStats> getStats() {
     return completedFuture(
         new NodeStats(

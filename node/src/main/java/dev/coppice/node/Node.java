@@ -35,6 +35,7 @@ import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.health.ProcessHealth;
+import dev.coppice.server.health.StopGate;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeAnnouncer;
@@ -53,6 +54,7 @@ import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -217,9 +219,20 @@ public final class Node {
     return services != null && services.replicas.getMembershipLease().isHeld();
   }
 
+  /** See {@link StopGate#requestPermit}. */
+  public CompletableFuture<@Nullable Void> requestStopPermit() {
+    return services == null
+        ? CompletableFuture.failedFuture(createNotReadyError().toException())
+        : services.stopGate.requestPermit();
+  }
+
   /** Stops serving reads and gives leadership away. Call it again until it returns true. */
   public boolean handOverLeadership() {
-    return services == null || services.replicas.handOverLeadership();
+    if (services == null) {
+      return true;
+    }
+    services.stopGate.recordStop();
+    return services.replicas.handOverLeadership();
   }
 
   private void joinCluster() {

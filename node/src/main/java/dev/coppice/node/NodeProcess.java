@@ -46,6 +46,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -279,9 +280,20 @@ public final class NodeProcess implements AutoCloseable {
 
     @Override
     public CompletableFuture<NodeStats> getStats() {
+      return callNode(node -> CompletableFuture.completedFuture(node.getStats()));
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> requestStopPermit() {
+      return this.<@Nullable Void>callNode(Node::requestStopPermit);
+    }
+
+    private <T extends @Nullable Object> CompletableFuture<T> callNode(
+        Function<Node, CompletableFuture<T>> call) {
       Run current = run;
       try {
-        return CompletableFuture.supplyAsync(current.node()::getStats, current.loop());
+        return CompletableFuture.supplyAsync(current::node, current.loop())
+            .<T>thenComposeAsync(call, current.loop());
       } catch (RejectedExecutionException _) {
         return CompletableFuture.failedFuture(
             new CoppiceException(ErrorCode.UNAVAILABLE, "the node is stopping or rejoining"));

@@ -12,6 +12,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
+import dev.coppice.protocol.message.AdminMessage.FailureReport;
 import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.message.AdminMessage.StatsReply;
@@ -52,6 +53,7 @@ import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.health.MeasuredWrite;
 import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.health.StatusSurvey;
+import dev.coppice.server.health.StopGate;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.lookup.ShardReader;
 import dev.coppice.server.loop.OwnerServices;
@@ -68,6 +70,7 @@ import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
 import dev.coppice.server.message.MembershipMessage.JoinReply;
 import dev.coppice.server.message.MembershipMessage.JoinRequest;
 import dev.coppice.server.message.NodeMessage.RelayRequest;
+import dev.coppice.server.message.ReplicationMessage.AvailabilityInquiry;
 import dev.coppice.server.message.ReplicationMessage.CreateGroup;
 import dev.coppice.server.message.ReplicationMessage.DiskStallNotice;
 import dev.coppice.server.message.ReplicationMessage.GroupInquiry;
@@ -120,6 +123,7 @@ final class NodeServices implements GroupFactory {
   final CollectionFence fence;
   final RecoveryMonitor recoveryMonitor;
   final HealthMonitor health;
+  final StopGate stopGate;
   final HttpTokenIssuer tokenIssuer;
   private final StatusSurvey statusSurvey;
   private final LoadReporter reporter;
@@ -165,6 +169,7 @@ final class NodeServices implements GroupFactory {
     replicas.getErasureRule().setLocalSocketId(config.socketId());
     recoveryMonitor = new RecoveryMonitor(replicas, self);
     health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
+    stopGate = new StopGate(context, replicas, recoveryMonitor);
     statusSurvey = new StatusSurvey(context);
     tokenIssuer =
         new HttpTokenIssuer(
@@ -348,6 +353,11 @@ final class NodeServices implements GroupFactory {
           request.reply(new JoinReply(self, MapServer.createJoinDelta(context.map())));
       case MapPageRequest page -> request.reply(mapServer.getPage(page));
       case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
+      case AvailabilityInquiry _ -> request.reply(stopGate.answerInquiry());
+      case FailureReport report -> {
+        health.recordFailures(report);
+        request.reply(new OkReply());
+      }
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));
       case StatusRequest status -> getStatus(status, request);
       case PurgeRequest purge ->

@@ -5,6 +5,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
+import dev.coppice.protocol.message.AdminMessage.FailureReport;
 import dev.coppice.protocol.message.AdminMessage.InitRequest;
 import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
@@ -97,6 +98,9 @@ final class RequestValidator {
       case ShardLookup lookup when !collection.hasShard(lookup.shardIndex()) ->
           throw Limits.createInvalidArgument(
               "shardIndex=%d does not exist".formatted(lookup.shardIndex()));
+      case FailureReport report when report.count() < 0 || report.count() > Integer.MAX_VALUE ->
+          throw Limits.createInvalidArgument(
+              "count=%d is outside the range 0 to %d".formatted(report.count(), Integer.MAX_VALUE));
       case CatalogRequest catalog -> catalog.operation().checkArguments();
       case RecordRequest read when !collection.hasShard(read.shardIndex()) ->
           throw Limits.createInvalidArgument(

@@ -31,6 +31,9 @@ public interface NodeAccess {
 
   CompletableFuture<NodeStats> getStats();
 
+  /** Fails with the cause unless every group keeps a majority if the node stops now. */
+  CompletableFuture<@Nullable Void> requestStopPermit();
+
   /** Returns the help text of a counter in {@link #getStats}. */
   String describeCounter(String name);
 

@@ -9,6 +9,7 @@ import dev.coppice.protocol.status.ClusterStatus.Event;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
 import dev.coppice.protocol.status.CollectionStatus;
+import dev.coppice.protocol.status.FailureCount;
 import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import java.nio.charset.StandardCharsets;
@@ -53,6 +54,7 @@ public final class ClusterStatusJson {
     Json.writeArray(json, "nodes", status.nodes(), node -> writeNode(json, node, hasDirectory));
     if (isSummary) {
       Json.writeArray(json, "history", status.history(), sample -> writeSample(json, sample));
+      Json.writeArray(json, "failures", status.failures(), failure -> writeFailure(json, failure));
     } else {
       Json.writeArray(json, "cells", status.cells(), cell -> writeGroup(json, cell, names));
       Json.writeArray(
@@ -68,6 +70,13 @@ public final class ClusterStatusJson {
     writeIfKnown(json, "move_count", totals.moveCount(), hasDirectory);
     writeIfKnown(json, "read_replica_change_count", totals.readReplicaChangeCount(), hasDirectory);
     json.writeEndObject();
+    json.writeEndObject();
+  }
+
+  private static void writeFailure(JsonGenerator json, FailureCount failure) {
+    json.writeStartObject();
+    json.writeNumberProperty("time_ms", failure.timeMillis());
+    json.writeNumberProperty("count", failure.count());
     json.writeEndObject();
   }
 

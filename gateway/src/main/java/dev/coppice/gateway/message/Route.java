@@ -36,6 +36,7 @@ public enum Route {
   DELETE_ALIAS(HttpMethod.DELETE, "/v1/aliases/{alias}", Role.READ_WRITE),
   CLUSTER(GET, "/v1/cluster", Role.READ_ONLY),
   CLUSTER_SUMMARY(GET, "/v1/cluster/summary", Role.READ_ONLY),
+  STOP_PERMIT(POST, "/v1/node/stop-permit", Role.ADMIN),
   METRICS(GET, "/metrics", Role.READ_ONLY),
   OPENAPI(GET, "/openapi.json", Role.READ_ONLY),
   HEALTH(GET, "/healthz", null),

@@ -41,6 +41,16 @@ export const createLogarithmicAxis = (minAxisMaximum) => (largestValue) => {
   };
 };
 
+function drawGap(context, left, right, bottom) {
+  context.fillStyle = getThemeColor("red");
+  context.globalAlpha = 0.12;
+  context.fillRect(left, MARGIN.top, right - left, bottom - MARGIN.top);
+  context.globalAlpha = 1;
+  const label = ["directory unavailable", "no data"].find((text) => context.measureText(text).width < right - left);
+  context.textAlign = "center";
+  context.fillText(label ?? "", (left + right) / 2, MARGIN.top + 14);
+}
+
 export class Chart {
   #canvas;
   #series;
@@ -66,22 +76,26 @@ export class Chart {
     });
   }
 
-  render(samples) {
+  render(samples, { startTime, endTime }) {
     const { context, width, height } = prepareCanvas(this.#canvas);
     if (samples.length === 0) {
       return;
     }
-    const endTime = samples.at(-1).time;
-    const span = Math.max(MIN_SPAN_MILLIS, endTime - samples[0].time);
+    const span = Math.max(MIN_SPAN_MILLIS, endTime - startTime);
     const largestValue = computeMaximum(this.#series, ({ key }) => computeMaximum(samples, (sample) => sample[key]));
     const axis = this.#createAxis(largestValue);
     const right = width - MARGIN.right;
     const bottom = height - MARGIN.bottom;
     const computeY = (value) => bottom - axis.computeShare(value) * (bottom - MARGIN.top);
-    this.#points = samples.map((sample) => ({
-      sample,
-      x: right - ((endTime - sample.time) / span) * (right - MARGIN.left),
-    }));
+    const computeX = (time) => right - ((endTime - time) / span) * (right - MARGIN.left);
+    this.#points = samples.map((sample) => ({ sample, x: computeX(sample.time) }));
+
+    const times = [startTime, ...samples.map(({ time }) => time), endTime];
+    times.slice(1).forEach((time, index) => {
+      if (time - times[index] > MAX_GAP_MILLIS) {
+        drawGap(context, computeX(times[index]), computeX(time), bottom);
+      }
+    });
 
     context.textAlign = "right";
     for (const value of axis.ticks) {
@@ -108,7 +122,7 @@ export class Chart {
       context.stroke();
       context.fillStyle = context.strokeStyle;
       context.beginPath();
-      context.arc(right, computeY(samples.at(-1)[key]), 2.5, 0, 2 * Math.PI);
+      context.arc(this.#points.at(-1).x, computeY(samples.at(-1)[key]), 2.5, 0, 2 * Math.PI);
       context.fill();
     }
   }

@@ -12,6 +12,7 @@ const REQUEST_TIMEOUT_MILLIS = 15_000;
 // A summary takes up to 2.5 s without the directory.
 const MAX_STATUS_AGE_MILLIS = 4000;
 const HISTORY_MILLIS = 5 * 60_000;
+const FAILURE_INTERVAL_MILLIS = 2000;
 const MAX_EVENT_COUNT = 200;
 const TOKEN_KEY = "coppice.token";
 const EVENT_COLORS = {
@@ -33,13 +34,15 @@ const charts = [
     { key: "query_rate", name: "queries", color: "blue" },
     { key: "write_rate", name: "writes", color: "green" },
     { key: "shed_rate", name: "shed", color: "orange" },
-    { key: "failed_rate", name: "failed", color: "red" },
   ]),
   new Chart("cpu-chart", createLinearAxis(100), [
     { key: "maxCpu", name: "busiest node", color: "orange" },
     { key: "meanCpu", name: "mean", color: "blue" },
   ]),
 ];
+const failureChart = new Chart("failure-chart", createLinearAxis(10), [
+  { key: "rate", name: "per second", color: "red" },
+]);
 let samples = [];
 let clusterId = null;
 let cluster = null;
@@ -162,10 +165,26 @@ function renderEvents() {
   ].join(", ");
 }
 
+/** Returns a sample for every interval of the range, also for those without failures. */
+function listFailureRates(failures, { startTime, endTime }) {
+  const countsByTime = new Map(failures.map(({ time_ms: time, count }) => [time, count]));
+  const rates = [];
+  for (let time = endTime - (endTime % FAILURE_INTERVAL_MILLIS); time >= startTime; time -= FAILURE_INTERVAL_MILLIS) {
+    rates.unshift({ time, rate: (1000 * (countsByTime.get(time) ?? 0)) / FAILURE_INTERVAL_MILLIS });
+  }
+  return rates;
+}
+
 function renderCanvases() {
   if (cluster) {
     renderTreemap(cells);
-    charts.forEach((chart) => chart.render(samples));
+    const failures = cluster.failures ?? [];
+    const times = [...samples.map(({ time }) => time), ...failures.map((failure) => failure.time_ms)];
+    const timeRange = { startTime: Math.min(...times), endTime: Math.max(...times) };
+    charts.forEach((chart) => chart.render(samples, timeRange));
+    failureChart.render(listFailureRates(failures, timeRange), timeRange);
+    const total = failures.reduce((sum, { count }) => sum + count, 0);
+    getElement("failure-total").textContent = `${formatNumber(total)} in 5 minutes`;
     refreshDetails();
   }
 }
@@ -173,7 +192,9 @@ function renderCanvases() {
 function renderSummary(summary) {
   cluster = summary;
   mergeHistory(summary.history);
-  getElement("charts").classList.toggle("stale", summary.history.length === 0);
+  for (const card of document.querySelectorAll("#charts > :not(#failures)")) {
+    card.classList.toggle("stale", summary.history.length === 0);
+  }
   getElement("charts-note").hidden = summary.history.length > 0;
   const { settings } = cluster;
   getElement("settings").textContent = [

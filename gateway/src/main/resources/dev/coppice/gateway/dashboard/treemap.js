@@ -20,6 +20,7 @@ const MIN_AREA_SHARE = 0.05;
 const MAX_LISTED_ADDRESSES = 8;
 
 // These take the place of the load's color, and are not on its scale.
+const BORDER_COLORS = { UNAVAILABLE: "#ff4d61", UNDER_REPLICATED: "#1d6fe8" };
 const STATE_COLORS = { UNAVAILABLE: "#14141c", UNKNOWN: "#9aa1ad" };
 
 const canvas = getElement("treemap");
@@ -70,8 +71,8 @@ function drawTile(context, { cell, left, top, right, bottom }, heat) {
   const height = bottom - top - gap;
   context.fillStyle = STATE_COLORS[cell.state] ?? getHeatColor(heat);
   context.fillRect(left, top, width, height);
-  if (cell.state === "UNAVAILABLE") {
-    context.strokeStyle = "#ff4d61";
+  if (cell.state in BORDER_COLORS) {
+    context.strokeStyle = BORDER_COLORS[cell.state];
     context.lineWidth = 2;
     context.strokeRect(left + 1, top + 1, width - 2, height - 2);
   }

@@ -178,7 +178,9 @@ class StatusBuilderTest {
   @Test
   void reportsDivergedData() {
     createObservation(
-        2, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, true, List.of()));
+        2,
+        new NodeHealth(
+            FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, true, List.of(), List.of()));
 
     assertThat(StatusReplies.decode(StatusReplies.encode(buildStatus(true))).health().problems())
         .singleElement()
@@ -205,7 +207,18 @@ class StatusBuilderTest {
     createObservation(
         2,
         new NodeHealth(
-            FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, false, List.of("db9")));
+            FREE_BYTES,
+            0,
+            1000,
+            1000,
+            0,
+            0,
+            0,
+            List.of(),
+            false,
+            false,
+            List.of("db9"),
+            List.of()));
 
     StatusReply reply = StatusReplies.encode(buildStatus(true));
 

@@ -4,6 +4,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.CollectionStatus;
+import dev.coppice.protocol.status.FailureCount;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
 import java.util.List;
@@ -36,8 +37,15 @@ public sealed interface AdminMessage extends ClientMessage {
       byte[] encodedStatus,
       @Added List<Problem> addedProblems,
       @Added List<CollectionStatus> collections,
-      @Added int collectionCount)
+      @Added int collectionCount,
+      @Added List<FailureCount> failures)
       implements AdminMessage {}
+
+  /**
+   * Reports searches and writes that failed for their callers, on average {@code ageMillis} ago.
+   */
+  @Added
+  record FailureReport(long count, long ageMillis) implements AdminMessage {}
 
   /** Asks for the counters of the receiving node. */
   record StatsRequest() implements AdminMessage {}

@@ -32,10 +32,11 @@ public final class StatusReplies {
             new ClusterHealth(knownProblems, status.health().isComplete()),
             status.nodes().stream().map(NodeStatus::withoutAddedComponents).toList());
     return new StatusReply(
-        CODEC.encode(knownStatus.withCollections(List.of(), 0)),
+        CODEC.encode(knownStatus.withAddedComponents(List.of(), 0, List.of())),
         addedProblems,
         status.collections(),
-        status.collectionCount());
+        status.collectionCount(),
+        status.failures());
   }
 
   public static ClusterStatus decode(StatusReply reply) {
@@ -44,6 +45,6 @@ public final class StatusReplies {
         Stream.concat(status.health().problems().stream(), reply.addedProblems().stream()).toList();
     return status
         .withHealth(new ClusterHealth(problems, status.health().isComplete()), status.nodes())
-        .withCollections(reply.collections(), reply.collectionCount());
+        .withAddedComponents(reply.collections(), reply.collectionCount(), reply.failures());
   }
 }

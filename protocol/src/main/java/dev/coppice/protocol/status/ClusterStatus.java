@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param events the most recent decisions, oldest first
  * @param history in a summary, up to five minutes, oldest first
  * @param collections unavailable and busiest first; a summary has only the first few
+ * @param failures in a summary, what clients have reported for the last five minutes, oldest first
  */
 public record ClusterStatus(
     ClusterSettings settings,
@@ -31,7 +32,8 @@ public record ClusterStatus(
     Totals totals,
     List<Sample> history,
     @Added List<CollectionStatus> collections,
-    @Added int collectionCount) {
+    @Added int collectionCount,
+    @Added List<FailureCount> failures) {
   /** The most collections that a summary lists. */
   public static final int MAX_SUMMARY_COLLECTION_COUNT = 20;
 
@@ -63,10 +65,12 @@ public record ClusterStatus(
         totals,
         history,
         List.of(),
-        0);
+        0,
+        List.of());
   }
 
-  public ClusterStatus withCollections(List<CollectionStatus> newCollections, int newCount) {
+  public ClusterStatus withAddedComponents(
+      List<CollectionStatus> newCollections, int newCount, List<FailureCount> newFailures) {
     return new ClusterStatus(
         settings,
         health,
@@ -81,7 +85,8 @@ public record ClusterStatus(
         totals,
         history,
         newCollections,
-        newCount);
+        newCount,
+        newFailures);
   }
 
   /** Returns the names of the listed collections, by id. */
@@ -110,7 +115,8 @@ public record ClusterStatus(
         totals,
         history,
         collections,
-        collectionCount);
+        collectionCount,
+        failures);
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.List;
  * @param isDiskStalled the disk hangs, fails, is full or is too slow, so the node stores no writes
  * @param hasDivergedData the node has set aside data that may hold writes which the cluster lacks
  * @param siblingAddresses the nodes that it refuses, because two repairs have evicted each other
+ * @param failures what clients have reported to the node in the last five minutes
  */
 public record NodeHealth(
     long freeDiskBytes,
@@ -28,7 +29,8 @@ public record NodeHealth(
     List<Outage> outages,
     @Added boolean isDiskStalled,
     @Added boolean hasDivergedData,
-    @Added List<String> siblingAddresses) {
+    @Added List<String> siblingAddresses,
+    @Added List<FailureCount> failures) {
   /** Describes a node with none of the added conditions. */
   public NodeHealth(
       long freeDiskBytes,
@@ -50,6 +52,7 @@ public record NodeHealth(
         outages,
         false,
         false,
+        List.of(),
         List.of());
   }
 
@@ -66,6 +69,7 @@ public record NodeHealth(
         outages,
         isDiskStalled,
         hasDivergedData,
+        List.of(),
         List.of());
   }
 

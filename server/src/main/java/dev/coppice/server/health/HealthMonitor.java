@@ -2,6 +2,7 @@ package dev.coppice.server.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.message.AdminMessage.FailureReport;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
@@ -43,6 +44,7 @@ public final class HealthMonitor {
   private final ReplicaSet replicas;
   private final RecoveryMonitor recoveryMonitor;
   private final ClusterHealth healthWithoutDirectory;
+  private final FailureHistory failureHistory = new FailureHistory();
   private final Deque<Counts> window = new ArrayDeque<>();
   private final Set<Kind> loggedKinds = EnumSet.noneOf(Kind.class);
   private NodeHealth nodeHealth;
@@ -97,6 +99,12 @@ public final class HealthMonitor {
   public void updateClusterHealth(ClusterHealth health) {
     lastUpdateNanos = context.nanoTime();
     setClusterHealth(health);
+  }
+
+  public void recordFailures(FailureReport report) {
+    context.counters().add(Counter.CLIENT_FAILURES, report.count());
+    failureHistory.addFailures(
+        report.count(), report.ageMillis(), context.scheduler().currentTimeMillis());
   }
 
   public void tick() {
@@ -181,6 +189,7 @@ public final class HealthMonitor {
         recoveryMonitor.describeOutages(),
         replicas.isDiskStalled(),
         process.hasDivergedData.getAsBoolean(),
-        siblingAddressSupplier.get());
+        siblingAddressSupplier.get(),
+        failureHistory.listCounts(context.scheduler().currentTimeMillis()));
   }
 }

@@ -21,6 +21,7 @@ import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
 import dev.coppice.protocol.status.ClusterStatus.Sample;
 import dev.coppice.protocol.status.CollectionStatus;
+import dev.coppice.protocol.status.FailureCount;
 import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -182,7 +184,18 @@ final class StatusBuilder {
         isSummary
             ? collections.stream().limit(ClusterStatus.MAX_SUMMARY_COLLECTION_COUNT).toList()
             : collections,
-        collections.size());
+        collections.size(),
+        isSummary ? sumFailures() : List.of());
+  }
+
+  private List<FailureCount> sumFailures() {
+    var countsByTimeMillis = new TreeMap<Long, Long>();
+    for (Observation observation : observations.byNodeId().values()) {
+      for (FailureCount failure : observation.health().failures()) {
+        countsByTimeMillis.merge(failure.timeMillis(), failure.count(), Long::sum);
+      }
+    }
+    return FailureCount.createList(countsByTimeMillis);
   }
 
   /** A node that answers is up, although the directory may not yet have published that. */

@@ -197,7 +197,7 @@ final class LoadSampler {
             rates.update(context.workers(), context.workers().getProcessCpuNanos())
                 / 1e9
                 / coreCount,
-            measureRate(Counter.QUERIES),
+            measureRate(Counter.QUERIES_ANSWERED),
             rates.update(
                 Counter.QUERIES_SHED,
                 counters.get(Counter.QUERIES_SHED) + counters.get(Counter.SCANS_SHED)),

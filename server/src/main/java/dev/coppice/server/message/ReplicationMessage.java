@@ -40,6 +40,14 @@ public sealed interface ReplicationMessage extends NodeMessage {
   @Added
   record LinkReply(boolean isUp) implements ReplicationMessage {}
 
+  /** Asks whether the recipient counts in its groups, and is not about to stop. */
+  @Added
+  record AvailabilityInquiry() implements ReplicationMessage {}
+
+  /** The reply to an {@link AvailabilityInquiry}. */
+  @Added
+  record AvailabilityReply(long nodeId, boolean isAvailable) implements ReplicationMessage {}
+
   /** One Raft message between two members. */
   record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}
 

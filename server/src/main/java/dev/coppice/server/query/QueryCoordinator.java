@@ -15,9 +15,13 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.departure.PeerCursors;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Admits queries and measures their latency. */
 public final class QueryCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryCoordinator.class);
+
   /** Bounds the heap of queries that wait for other nodes, which no local queue shows. */
   private static final long MAX_ACTIVE_BYTES_PER_CORE = 64 << 20;
 
@@ -30,6 +34,7 @@ public final class QueryCoordinator {
   private final LocalScanner localScanner;
   private final Admission admission;
   private final PeerCursors peerCursors = new PeerCursors();
+  private final SlowQueryLog slowQueryLog;
   private final long maxActiveBytes;
   private long activeBytes;
 
@@ -37,6 +42,7 @@ public final class QueryCoordinator {
     this.context = context;
     this.localScanner = localScanner;
     this.admission = admission;
+    slowQueryLog = new SlowQueryLog(LOGGER::info, context.nanoTime());
     maxActiveBytes = MAX_ACTIVE_BYTES_PER_CORE * context.workers().getCoreCount();
   }
 
@@ -133,7 +139,12 @@ public final class QueryCoordinator {
       if (reply instanceof BusyReply) {
         context.counters().increment(Counter.QUERIES_SHED);
       } else {
-        context.counters().getQueryLatency().recordDuration(context.nanoTime() - startNanos);
+        long nowNanos = context.nanoTime();
+        context.counters().getQueryLatency().recordDuration(nowNanos - startNanos);
+        slowQueryLog.recordSearch(request.getCollectionId(), message, reply, startNanos, nowNanos);
+      }
+      if (reply instanceof SearchReply) {
+        context.counters().increment(Counter.QUERIES_ANSWERED);
       }
       if (reply instanceof BusyReply
           || (reply instanceof SearchReply answer && answer.isCongested())) {

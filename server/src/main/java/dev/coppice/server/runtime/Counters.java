@@ -12,6 +12,10 @@ public final class Counters {
   /** What is counted. */
   public enum Counter {
     QUERIES("Searches that this node has coordinated, retries included."),
+    QUERIES_ANSWERED("Searches that this node has answered with a result."),
+    CLIENT_FAILURES(
+        "Searches and writes that failed for their callers, as Java clients and gateways report"
+            + " them."),
     QUERIES_OFFERED(
         "Searches that clients had for this node, including those that they held back or shed."),
     QUERIES_CONGESTED("Searches that met a long queue or were refused."),
