@@ -14,5 +14,6 @@ was down too. Nodes also count attempts: a retry looked like a query, and a requ
 | Replicate the history in the directory | It cannot commit during the outage |
 | **Clients report failures once a second; nodes keep five minutes and send them with each load report** | Chosen. Without failures it sends nothing. |
 
-In `FailureHistoryTest` the status has exactly the client's count, during the outage and after it. A report whose acknowledgment is lost can count twice, and a client that
+In `FailureHistoryTest` the status has exactly the client's count, during the outage and after it. With real processes, `bench` and the dashboard both counted 7,865 (one run).
+A report whose acknowledgment is lost can count twice, and a client that
 exits within a second of a failure does not report it. Identifying each report would cost up to 600,000 entries for 2,000 clients.

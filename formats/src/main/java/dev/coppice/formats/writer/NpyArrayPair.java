@@ -33,7 +33,8 @@ final class NpyArrayPair implements Closeable {
     this.vectorPath = vectorPath;
     vectors = new NpyAppender(vectorPath, NpyType.FLOAT32, dimension);
     ids = new NpyAppender(idPath, NpyType.UINT64);
-    payloadFile = new SpoolFile(Path.of(finalPath + ".payloads.tmp"));
+    payloadFile =
+        new SpoolFile(finalPath.resolveSibling("." + finalPath.getFileName() + ".payloads.tmp"));
     payloads = new PayloadLines.Writer(payloadFile);
   }
 

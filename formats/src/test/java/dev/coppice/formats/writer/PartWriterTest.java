@@ -62,7 +62,7 @@ class PartWriterTest {
   @Test
   void resumeRemovesTheSpoolFileOfAKilledExport() throws IOException {
     openWriter(1, false).close();
-    Files.createFile(directory.resolve("part-00001.npy.payloads.tmp"));
+    Files.createFile(directory.resolve(".part-00001.npy.payloads.tmp"));
 
     completeExport();
 
