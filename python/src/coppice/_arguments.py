@@ -8,11 +8,12 @@ import numpy as np
 from numpy.ma import is_masked
 from numpy.typing import ArrayLike, NDArray
 
+from coppice._call_scope import get_scope
 from coppice._errors import InvalidArgumentError
 
 MAX_DIMENSION = 4096
 MAX_ID = 2**64 - 1
-_COMPONENTS_PER_CHECK = 1 << 20
+_COMPONENTS_PER_CHECK = 1 << 18
 
 
 def convert_integer(name: str, value: object, minimum: int, maximum: int) -> int:
@@ -66,6 +67,8 @@ def convert_vectors(name: str, vectors: ArrayLike, dimension: int | None) -> NDA
     matrix = np.atleast_2d(array)
     rows_per_check = _COMPONENTS_PER_CHECK // dimension
     for start in range(0, len(matrix), rows_per_check):
+        if start:
+            get_scope().check_deadline()
         with np.errstate(over="ignore"):
             rows = matrix[start : start + rows_per_check].astype(np.float32, copy=False)
         is_finite = np.isfinite(rows)

@@ -44,6 +44,11 @@ class CallScope:
     def has_ended(self) -> bool:
         return self.is_cancelled or self.get_remaining_s() <= 0
 
+    def check_deadline(self) -> None:
+        """Ends a call whose preparation, which grows with its arguments, has used up its time."""
+        if self.has_ended():
+            raise self.create_error("before a request")
+
     def limit_timeout(self, timeout_s: float) -> float:
         """Returns `timeout_s`, or the time until the deadline if that is less."""
         return min(timeout_s, max(self.get_remaining_s(), _MIN_TIMEOUT_S))

@@ -27,7 +27,7 @@ from coppice._process_local import ProcessLocal
 from coppice._results import SearchResult, stack_results
 from coppice._seeds import find_cluster_id
 from coppice._transport import JSON_MEDIA_TYPE, Response, Transport
-from coppice._writer import Write, Writer
+from coppice._writer import Write, Writer, refuse_at_deadline
 
 _MAX_CONCURRENCY = 256
 _MAX_POINTS_PER_BATCH = 10_000
@@ -144,11 +144,11 @@ class Client:
             WriteError: Some ids are not acknowledged. Repeating the call is safe.
         """
         id_array = convert_ids(ids)
-        matrix = np.atleast_2d(convert_vectors("vectors", vectors, self._dimension))
-        if len(id_array) != len(matrix):
-            raise InvalidArgumentError(f"ids has {len(id_array)} elements, but vectors has {len(matrix)} rows")
-
-        texts = None if payloads is None else encode_payloads(payloads, len(id_array))
+        with refuse_at_deadline(id_array):
+            matrix = np.atleast_2d(convert_vectors("vectors", vectors, self._dimension))
+            if len(id_array) != len(matrix):
+                raise InvalidArgumentError(f"ids has {len(id_array)} elements, but vectors has {len(matrix)} rows")
+            texts = None if payloads is None else encode_payloads(payloads, len(id_array))
 
         def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
             batch_texts = None if texts is None else [texts[row] for row in rows.tolist()]
@@ -170,7 +170,8 @@ class Client:
             WriteError: Some ids are not acknowledged. Repeating the call is safe.
         """
         id_array = convert_ids(ids)
-        texts = merge_repeated_ids(id_array, encode_payloads(payloads, len(id_array)))
+        with refuse_at_deadline(id_array):
+            texts = merge_repeated_ids(id_array, encode_payloads(payloads, len(id_array)))
 
         def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
             points = b",".join(b'{"id":%d,"payload":%b}' % (id_array[row], texts[row]) for row in rows.tolist())

@@ -1,6 +1,7 @@
 """The exceptions that the client raises."""
 
 from collections.abc import Mapping
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -40,12 +41,7 @@ class ConflictError(CoppiceError):
 
 
 class WriteError(CoppiceError):
-    """A write is not acknowledged for every id. Ids in neither array are acknowledged.
-
-    Attributes:
-        refused_ids: The ids that were certainly not written.
-        unknown_ids: The ids that may have been written, or may still be.
-    """
+    """A write is not acknowledged for every id. Ids in neither array are acknowledged."""
 
     def __init__(
         self,
@@ -57,8 +53,19 @@ class WriteError(CoppiceError):
         super().__init__(message, code)
         # Unpickling calls the constructor with `args`.
         self.args = (message, code, refused_ids, unknown_ids)
-        self.refused_ids = refused_ids
-        self.unknown_ids = unknown_ids
+        self._refused_ids = refused_ids
+        self._unknown_ids = unknown_ids
+
+    # Sorting millions of ids would delay the error past the call's deadline, so it waits for their first use.
+    @cached_property
+    def refused_ids(self) -> NDArray[np.uint64]:
+        """The ids that were certainly not written, ascending."""
+        return np.unique(self._refused_ids)
+
+    @cached_property
+    def unknown_ids(self) -> NDArray[np.uint64]:
+        """The ids that may have been written, or may still be, ascending."""
+        return np.unique(self._unknown_ids)
 
 
 def create_error(fields: Mapping[str, Any]) -> CoppiceError:

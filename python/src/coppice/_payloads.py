@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import itertools
 import json
 import math
 import uuid
@@ -11,9 +12,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from coppice._call_scope import get_scope
 from coppice._errors import InvalidArgumentError
 
 MAX_PAYLOAD_BYTES = 64 * 1024
+_ROWS_PER_CHECK = 64
+_ROWS_PER_SLICE = 1024
 
 # pandas and Arrow are optional, so their tables and columns count as `Any`.
 Payloads = Mapping[str, Any] | Iterable[Mapping[str, Any] | None] | Any
@@ -21,11 +25,13 @@ Payloads = Mapping[str, Any] | Iterable[Mapping[str, Any] | None] | Any
 
 def encode_payloads(payloads: Payloads, row_count: int) -> list[bytes]:
     """Returns one JSON object per row, from a mapping, a sequence of mappings, a data frame or an Arrow table."""
-    rows = _list_rows(payloads)
-    if len(rows) != row_count:
-        raise InvalidArgumentError(f"ids has {row_count} elements, but payloads has {len(rows)}")
+    actual_count, rows = _iterate_rows(payloads)
+    if actual_count != row_count:
+        raise InvalidArgumentError(f"ids has {row_count} elements, but payloads has {actual_count}")
     encoded = []
     for index, row in enumerate(rows):
+        if index % _ROWS_PER_CHECK == _ROWS_PER_CHECK - 1:
+            get_scope().check_deadline()
         if not (isinstance(row, dict | Mapping) or is_missing(row)):
             raise InvalidArgumentError(f"payloads[{index}] has type {type(row).__name__}; expected a mapping or None")
         text = encode_json(f"payloads[{index}]", row) if isinstance(row, dict | Mapping) else b"{}"
@@ -59,20 +65,28 @@ def measure_payloads(payloads: list[bytes]) -> NDArray[np.int64]:
     return np.fromiter(map(len, payloads), np.int64, len(payloads))
 
 
-def _list_rows(payloads: Any) -> list[Any]:
+def _iterate_rows(payloads: Any) -> tuple[int, Iterable[Any]]:
+    """Returns the number of rows, and the rows. A table is converted in slices, between which a deadline can pass."""
     if isinstance(payloads, Mapping):
-        return [payloads]
-    if hasattr(payloads, "column_names"):
-        return _join_columns(payloads.column_names, [column.to_pylist() for column in payloads.columns], len(payloads))
-    if hasattr(payloads, "iloc") and hasattr(payloads, "columns"):
-        # By column, because a row of a frame with a float column would round its integers.
-        columns = [payloads.iloc[:, index].tolist() for index in range(len(payloads.columns))]
-        return _join_columns(list(payloads.columns), columns, len(payloads))
-    if hasattr(payloads, "to_pylist"):
-        return list(payloads.to_pylist())
+        return 1, [payloads]
+    is_frame = hasattr(payloads, "iloc") and hasattr(payloads, "columns")
+    if is_frame or hasattr(payloads, "to_pylist"):
+        source = payloads.iloc if is_frame else payloads
+        slices = (source[start : start + _ROWS_PER_SLICE] for start in range(0, len(payloads), _ROWS_PER_SLICE))
+        return len(payloads), itertools.chain.from_iterable(map(_list_rows, slices))
     if isinstance(payloads, str | bytes) or not isinstance(payloads, Iterable):
         raise InvalidArgumentError(f"payloads has type {type(payloads).__name__}; expected mappings or a table")
-    return list(payloads)
+    rows = payloads if isinstance(payloads, list) else list(payloads)
+    return len(rows), rows
+
+
+def _list_rows(table: Any) -> list[Any]:
+    if hasattr(table, "column_names"):
+        return _join_columns(table.column_names, [column.to_pylist() for column in table.columns], len(table))
+    if hasattr(table, "iloc"):
+        # By column, because a row of a frame with a float column would round its integers.
+        return _join_columns(list(table.columns), [column.tolist() for _, column in table.items()], len(table))
+    return list(table.to_pylist())
 
 
 def _join_columns(names: list[Any], columns: list[list[Any]], row_count: int) -> list[dict[str, Any]]:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coppice._arguments import parse_ids
+from coppice._call_scope import get_scope
 from coppice._errors import TRANSIENT_CODES, CoppiceError, WriteError
 from coppice._memory_waiters import MemoryWaiters
 from coppice._tasks import StopFlag, run_tasks
@@ -25,6 +26,7 @@ _NO_IDS = np.empty(0, dtype=np.uint64)
 # An ID shard first reserves a stale id for this long, and only for a retry with the same sequence.
 _RESERVATION_S = 0.3
 _MAX_PAYLOAD_BYTES_PER_BATCH = 4 << 20
+_ROWS_PER_CHECK = 1 << 16
 
 
 @dataclass(frozen=True, eq=False)
@@ -102,18 +104,18 @@ class Writer:
         self._pools = [_StreamPool() for _ in range(transport.concurrency)]
 
     def write(self, write: Write) -> None:
-        hashes = (write.ids * _HASH_MULTIPLIER) >> np.uint64(32)
-        pool_indexes = hashes % np.uint64(len(self._pools))
         tasks = []
         outcomes: list[_Incomplete] = []
         waiters = MemoryWaiters()
-        for index, pool in enumerate(self._pools):
-            rows = _select_last_rows(write.ids, np.flatnonzero(pool_indexes == index))
+        with refuse_at_deadline(write.ids):
+            distinct_rows = _select_last_rows(write.ids)
+            rows_by_pool = _divide_rows(write.ids, distinct_rows, len(self._pools))
+        for pool, rows in zip(self._pools, rows_by_pool, strict=True):
             if len(rows):
                 tasks.append(partial(self._write_rows, write, pool, rows, outcomes, waiters))
         run_tasks(tasks, len(self._pools))
         if outcomes:
-            raise _combine_outcomes(write.ids, outcomes)
+            raise _combine_outcomes(len(distinct_rows), outcomes)
 
     def _write_rows(
         self,
@@ -230,10 +232,36 @@ class Writer:
         return self._transport.send_to_node(renewal.url, *request, renewal.write_token)
 
 
-def _select_last_rows(ids: NDArray[np.uint64], rows: NDArray[np.intp]) -> NDArray[np.intp]:
-    """Keeps the last of each id's `rows`, so that an id has one batch and one outcome."""
-    _, reversed_indexes = np.unique(ids[rows[::-1]], return_index=True)
-    return np.sort(rows[::-1][reversed_indexes])
+@contextmanager
+def refuse_at_deadline(ids: NDArray[np.uint64]) -> Iterator[None]:
+    """Reports a deadline that passes before anything is sent as the refusal of all `ids`."""
+    try:
+        yield
+    except CoppiceError as error:
+        if error.code != "DEADLINE_EXCEEDED":
+            raise
+        raise WriteError(f"all ids were refused; {error.message}", error.code, ids.copy(), _NO_IDS) from None
+
+
+def _select_last_rows(ids: NDArray[np.uint64]) -> NDArray[np.intp]:
+    """Returns the last row of each id, so that an id has one batch and one outcome."""
+    sorted_ids = ids if (ids[1:] > ids[:-1]).all() else np.sort(ids)
+    if (sorted_ids[1:] != sorted_ids[:-1]).all():
+        return np.arange(len(ids))
+    _, reversed_indexes = np.unique(ids[::-1], return_index=True)
+    return np.sort(len(ids) - 1 - reversed_indexes)
+
+
+def _divide_rows(ids: NDArray[np.uint64], rows: NDArray[np.intp], pool_count: int) -> list[NDArray[np.intp]]:
+    """Returns the rows of each pool, by the hashes of their ids."""
+    pieces_by_pool: list[list[NDArray[np.intp]]] = [[rows[:0]] for _ in range(pool_count)]
+    for start in range(0, len(rows), _ROWS_PER_CHECK):
+        get_scope().check_deadline()
+        piece = rows[start : start + _ROWS_PER_CHECK]
+        pool_indexes = ((ids[piece] * _HASH_MULTIPLIER) >> np.uint64(32)) % np.uint64(pool_count)
+        for index, pieces in enumerate(pieces_by_pool):
+            pieces.append(piece[pool_indexes == index])
+    return [np.concatenate(pieces) for pieces in pieces_by_pool]
 
 
 def _split_rows(write: Write, rows: NDArray[np.intp]) -> Iterator[tuple[int, int]]:
@@ -248,13 +276,14 @@ def _split_rows(write: Write, rows: NDArray[np.intp]) -> Iterator[tuple[int, int
         start = end
 
 
-def _combine_outcomes(ids: NDArray[np.uint64], outcomes: list[_Incomplete]) -> CoppiceError:
+def _combine_outcomes(id_count: int, outcomes: list[_Incomplete]) -> CoppiceError:
     # The failure that has ended the call comes first.
     outcomes = sorted(outcomes, key=lambda outcome: outcome.allows_further_batches)
     error = next(outcome.error for outcome in outcomes if outcome.error)
-    unknown_ids = np.unique(np.concatenate([outcome.unknown_ids for outcome in outcomes]))
-    refused_ids = np.setdiff1d(np.concatenate([outcome.refused_ids for outcome in outcomes]), unknown_ids)
-    if error.code not in TRANSIENT_CODES and np.isin(ids, refused_ids).all():
+    # No id has two outcomes.
+    unknown_ids = np.concatenate([outcome.unknown_ids for outcome in outcomes])
+    refused_ids = np.concatenate([outcome.refused_ids for outcome in outcomes])
+    if error.code not in TRANSIENT_CODES and len(refused_ids) == id_count:
         return error
     return WriteError(
         f"{len(refused_ids)} ids were refused and {len(unknown_ids)} have an unknown outcome; "
