@@ -46,6 +46,9 @@ Each checked upsert repeats its id and vector in its payload, so any read shows 
 checker follows like a register. Three mutants test the checker. The simulator caught a handoff that drops payloads after 2 seeds, an unchanged-row check that ignores
 them after 6, and a repair that drops them after 104.
 
-## Not done
+## Large payloads
 
-Cells split by their number of points. With payloads of many kilobytes a cell is therefore large, and slow to copy.
+A cell's size is the larger of its points and its payload bytes divided by 2 KiB, so the default limit allows 254 MiB of payloads. A sum of both terms would have changed the
+cells of every collection with small payloads. The bytes of removed rows are estimated by the mean of their segment, which can cause one split too many until it is rewritten.
+
+The lookups of a repair end their reply after a chunk of payloads, and the coordinator asks for the rest. [Searches](search-payload-memory.md) reserve their memory.

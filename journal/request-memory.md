@@ -14,6 +14,7 @@
 | Unsent replies (direct) | *H*/8; once for nodes, once for clients | The largest queue's connection is closed |
 | Export pages | A third of the above for new exports; 64 cursors | `OVERLOADED` |
 | HTTP bodies, results and responses | *H*/2, at most 512 MiB | 429 or 413 |
+| [Payloads of searches](search-payload-memory.md) | *H*/8, at most 192 MiB; once for queries, once for scans | Queries wait at their clients, scans on the node |
 | Sockets | 15/16 of the descriptor limit | Idle HTTP connections are replaced, others refused |
 
 ## Open: the bounds together exceed the heap

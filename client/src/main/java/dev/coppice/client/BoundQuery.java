@@ -90,7 +90,8 @@ record BoundQuery(
             cursor.after(),
             options.payloadSelection(),
             options.isProfiled(),
-            options.maxCellCount()),
+            options.maxCellCount(),
+            /* maxPayloadBytes= */ 0),
         maxCosineDistance);
   }
 }

@@ -7,8 +7,9 @@ import java.util.List;
  * unsigned id.
  *
  * @param squaredRadius the k-th squared distance, or the query's radius if there are fewer than k
- * @param payloads those of the rows that gave the distances. Empty unless the query asks for them,
- *     or if they exceed {@link dev.coppice.payload.PayloadSelection#MAX_RESULT_BYTES}.
+ * @param payloads those of the rows that gave the distances; empty unless the query asks for them.
+ *     Each access reads the snapshot, so that the caller bounds their memory. It must precede the
+ *     release of the snapshot, and may throw a {@link CorruptSegmentException}.
  */
 public record Neighbors(
     long[] ids, double[] squaredDistances, double squaredRadius, List<byte[]> payloads) {}

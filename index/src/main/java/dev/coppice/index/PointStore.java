@@ -220,6 +220,17 @@ public final class PointStore {
     return byteCount;
   }
 
+  /** Returns the size of the rows' payloads, if those of removed rows had the mean size. */
+  public long estimateLivePayloadBytes() {
+    long byteCount = 0;
+    for (StoreMember member : members) {
+      RowSource source = member.source;
+      byteCount +=
+          source.getPayloadBytes() * member.getLiveRowCount() / Math.max(1, source.getRowCount());
+    }
+    return byteCount;
+  }
+
   /** Returns the size of the stored payloads, those of removed rows included. */
   public long getPayloadBytes() {
     return members.stream().mapToLong(member -> member.source.getPayloadBytes()).sum();

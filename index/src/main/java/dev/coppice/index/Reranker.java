@@ -11,7 +11,8 @@ import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
 import dev.coppice.payload.PayloadSelection;
-import java.util.ArrayList;
+import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -139,17 +140,21 @@ final class Reranker {
     if (selection == null) {
       return found;
     }
-    var payloads = new ArrayList<byte[]>(found.ids().length);
-    long byteCount = 0;
-    for (long id : found.ids()) {
-      long origin = scan.getCollector().getOrigin(id);
-      RowSource source = views.get((int) (origin >>> Integer.SIZE)).source();
-      payloads.add(selection.apply(RowVerifier.readPayload(source, (int) origin)));
-      byteCount += payloads.getLast().length;
-      if (byteCount > PayloadSelection.MAX_RESULT_BYTES) {
-        return found;
-      }
-    }
+    long[] origins = Arrays.stream(found.ids()).map(scan.getCollector()::getOrigin).toArray();
+    List<RowView> scannedViews = views;
+    var payloads =
+        new AbstractList<byte[]>() {
+          @Override
+          public byte[] get(int index) {
+            RowSource source = scannedViews.get((int) (origins[index] >>> Integer.SIZE)).source();
+            return selection.apply(RowVerifier.readPayload(source, (int) origins[index]));
+          }
+
+          @Override
+          public int size() {
+            return origins.length;
+          }
+        };
     return new Neighbors(found.ids(), found.squaredDistances(), found.squaredRadius(), payloads);
   }
 

@@ -109,8 +109,7 @@ final class ChurnPolicy {
 
   private boolean tryMerge(GroupModel donor, RoutingTree tree) {
     for (GroupModel recipient : mergePolicy.findNeighbors(donor, tree)) {
-      if (recipient.isReady()
-          && donor.pointCount + recipient.pointCount <= model.settings.maxCellSize()) {
+      if (recipient.isReady() && donor.size + recipient.size <= model.settings.maxCellSize()) {
         mergePolicy.startMerge(donor, recipient, REASON);
         return true;
       }

@@ -244,7 +244,7 @@ final class ClusterModel {
 
   /** Returns the size of {@code group} in units of maxCellSize. */
   double getRelativeSize(GroupModel group) {
-    return (double) group.pointCount / settings.maxCellSize();
+    return (double) group.size / settings.maxCellSize();
   }
 
   /** Returns whether a bulk import planned the cell and has yet to fill it. */

@@ -47,6 +47,10 @@ final class GroupModel {
   @Nullable NodeModel leader;
   @Nullable LeaderReport leaderReport;
   long pointCount;
+
+  /** What counts against {@code maxCellSize}: the points, or more if their payloads are large. */
+  long size;
+
   long byteCount;
   int leafCount;
   double scanRate;
@@ -296,6 +300,7 @@ final class GroupModel {
     }
     if (sizeReport != null) {
       pointCount = sizeReport.pointCount();
+      size = sizeReport.computeCellSize();
       byteCount = sizeReport.byteCount();
       peakPointCount = Math.max(peakPointCount, pointCount);
     }

@@ -177,7 +177,10 @@ final class SplitPolicy {
     return model.getRelativeSize(cell) > 1
         ? "The cell holds "
             + cell.pointCount
-            + " points; the limit is "
+            + (cell.size > cell.pointCount
+                ? " points, whose payloads count as " + cell.size
+                : " points")
+            + "; the limit is "
             + model.settings.maxCellSize()
             + "."
         : String.format(

@@ -243,7 +243,7 @@ final class TreePolicy {
       candidates
           .updateCandidates(
               tree,
-              label -> getRelativeCount(label, cell -> cell.pointCount),
+              label -> getRelativeCount(label, cell -> cell.size),
               label -> getRelativeCount(label, cell -> cell.treeHistory.unsearchedWriteCount))
           .forEach(candidate -> tryRebuild(candidates, candidate, tree));
     }

@@ -471,7 +471,8 @@ final class SimulatedCluster implements ClusterView {
               replica.isServing(nowNanos),
               leaderReport,
               scanRate > 0 && random.nextInt(4) == 0 ? group.coVisits : null,
-              isCache));
+              isCache,
+              /* payloadBytes= */ 0));
     }
     double cpuUtilization =
         Math.min(1, scanCores + writeRate / WRITES_PER_CORE + random.nextDouble(0.02));

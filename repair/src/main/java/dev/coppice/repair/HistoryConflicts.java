@@ -80,15 +80,17 @@ final class HistoryConflicts {
           List<Insertion> rows =
               page.rows().stream().filter(row -> row.version() <= getLastVersion(behind)).toList();
           return RowReader.findRows(
-                  caller, behind.toSource(), rows.stream().mapToLong(Insertion::id).toArray())
-              .thenAccept(
-                  found -> {
-                    if (!containsAll(found, rows)) {
-                      addressesByGroupId
-                          .computeIfAbsent(other.getGroupId(), _ -> new TreeSet<>())
-                          .add(other.address());
-                    }
-                  });
+              caller,
+              behind.toSource(),
+              rows,
+              Insertion::id,
+              (answeredRows, found) -> {
+                if (!containsAll(found, answeredRows)) {
+                  addressesByGroupId
+                      .computeIfAbsent(other.getGroupId(), _ -> new TreeSet<>())
+                      .add(other.address());
+                }
+              });
         });
   }
 

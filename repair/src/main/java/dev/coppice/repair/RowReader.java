@@ -32,8 +32,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,10 @@ final class RowReader {
 
   private long cursorId;
   private int attemptCount = 1;
+  private int answeredIdCount;
+
+  /** The replica prefetches the rows of all ids of a request, also those that it then omits. */
+  private int maxIdCount = Integer.MAX_VALUE;
 
   private RowReader(RepairCaller caller, RowSource source) {
     this.caller = caller;
@@ -120,10 +126,36 @@ final class RowReader {
     return PointChanges.getMaxCount(caller.context.tuning().chunkBytes(), collection.dimension());
   }
 
-  static CompletableFuture<FoundRows> findRows(RepairCaller caller, RowSource source, long[] ids) {
-    return new RowReader(caller, source)
-        .callIntactReplica(new FindRows(source.getMemberId(), ids))
-        .thenApply(reply -> RepairCaller.getResult(reply, FoundRows.class, source.formatName()));
+  /**
+   * Looks up the ids of {@code items}. Large payloads take several replies, each of which {@code
+   * onFound} receives with the items that it answers.
+   */
+  static <T> CompletableFuture<Void> findRows(
+      RepairCaller caller,
+      RowSource source,
+      List<T> items,
+      ToLongFunction<T> getId,
+      BiConsumer<List<T>, FoundRows> onFound) {
+    var reader = new RowReader(caller, source);
+    return Futures.repeat(
+        caller.scheduler,
+        () -> {
+          int from = reader.answeredIdCount;
+          List<T> asked =
+              items.subList(from, from + Math.min(items.size() - from, reader.maxIdCount));
+          return reader
+              .callIntactReplica(
+                  new FindRows(source.getMemberId(), asked.stream().mapToLong(getId).toArray()))
+              .thenApply(
+                  reply -> {
+                    var found = RepairCaller.getResult(reply, FoundRows.class, source.formatName());
+                    int count = asked.size() - found.omittedIdCount();
+                    onFound.accept(asked.subList(0, count), found);
+                    reader.answeredIdCount += count;
+                    reader.maxIdCount = 2 * count;
+                    return reader.answeredIdCount < items.size();
+                  });
+        });
   }
 
   /**

@@ -36,7 +36,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -155,15 +154,24 @@ final class RowServer {
             });
   }
 
-  private static FoundRows lookUpRows(StateMachine machine, long[] ids, boolean isHalted) {
-    List<Row> rows =
-        getStores(machine, isHalted).stream()
-            .flatMap(store -> Arrays.stream(ids).mapToObj(store::find))
-            .filter(Objects::nonNull)
-            .toList();
+  private FoundRows lookUpRows(StateMachine machine, long[] ids, boolean isHalted) {
+    List<PointStore> stores = getStores(machine, isHalted);
+    var rows = new ArrayList<Row>();
+    int count = 0;
+    for (long payloadBytes = 0;
+        count < ids.length && payloadBytes < context.tuning().chunkBytes();
+        count++) {
+      for (PointStore store : stores) {
+        Row row = store.find(ids[count]);
+        if (row != null) {
+          rows.add(row);
+          payloadBytes += row.payload().length;
+        }
+      }
+    }
     return !isHalted && machine instanceof Cell cell
-        ? new FoundRows(rows, cell.getWatermarks(), cell.getRegions().leafIds())
-        : new FoundRows(rows, List.of(), new long[0]);
+        ? new FoundRows(rows, cell.getWatermarks(), cell.getRegions().leafIds(), ids.length - count)
+        : new FoundRows(rows, List.of(), new long[0], ids.length - count);
   }
 
   /** The points of a halted cell's open handoff may be their only copy. */

@@ -122,16 +122,21 @@ final class ShardComparison {
 
   private CompletableFuture<?> findInCell(
       History history, long label, List<Insertion> rows, List<Insertion> misroutedRows) {
-    return RowReader.findRows(caller, RowSource.createAvailable(label), getIds(rows))
-        .thenApply(
-            found -> {
+    var unownedRows = new ArrayList<Insertion>();
+    return RowReader.findRows(
+            caller,
+            RowSource.createAvailable(label),
+            rows,
+            Insertion::id,
+            (answeredRows, found) -> {
               var leafIds = LongArrayList.wrap(found.leafIds());
               Map<Boolean, List<Insertion>> rowsByIsOwned =
-                  rows.stream()
+                  answeredRows.stream()
                       .collect(Collectors.partitioningBy(row -> leafIds.contains(row.leafId())));
               recordDifferences(history, rowsByIsOwned.getOrDefault(true, List.of()), found);
-              return rowsByIsOwned.getOrDefault(false, List.of());
+              unownedRows.addAll(rowsByIsOwned.getOrDefault(false, List.of()));
             })
+        .<List<Insertion>>thenApply(_ -> unownedRows)
         .exceptionallyCompose(
             failure ->
                 isActive(label) ? CompletableFuture.failedFuture(failure) : completedFuture(rows))
@@ -191,8 +196,12 @@ final class ShardComparison {
             caller.forEach(
                 historiesByGroupId.getOrDefault(entry.getKey(), List.of()),
                 history ->
-                    RowReader.findRows(caller, history.source(), getIds(entry.getValue()))
-                        .thenAccept(found -> recordDifferences(history, entry.getValue(), found))));
+                    RowReader.findRows(
+                        caller,
+                        history.source(),
+                        entry.getValue(),
+                        Insertion::id,
+                        (rows, found) -> recordDifferences(history, rows, found))));
   }
 
   private void recordDifferences(History history, List<Insertion> rows, FoundRows found) {
@@ -215,9 +224,5 @@ final class ShardComparison {
   private boolean isActive(long label) {
     Placement placement = map.getPlacement(label);
     return placement != null && !placement.isRetired();
-  }
-
-  private static long[] getIds(List<Insertion> rows) {
-    return rows.stream().mapToLong(Insertion::id).toArray();
   }
 }

@@ -17,6 +17,7 @@ import dev.coppice.server.message.RecoveryResult.FoundRows;
 import dev.coppice.server.message.RecoveryResult.OpenWrite;
 import dev.coppice.server.message.RecoveryResult.ShardSurvivor;
 import dev.coppice.server.message.Watermark;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,7 +185,8 @@ final class SurvivorMerge {
         .forEach(
             idsByHolder.entrySet(),
             entry ->
-                observeHolder(entry.getKey(), entry.getValue().toLongArray(), observationsById))
+                observeHolder(
+                    entry.getKey(), new LongArrayList(entry.getValue()), observationsById))
         .thenCompose(
             _ ->
                 onRows.apply(
@@ -207,7 +209,6 @@ final class SurvivorMerge {
 
   /** These ids are few, and every cell may have a row that decides about them. */
   private CompletableFuture<?> mergeOpenWrites(List<Long> pageIds) {
-    long[] ids = pageIds.stream().mapToLong(Long::longValue).toArray();
     var observationsById = new HashMap<Long, List<Observation>>();
     List<RowHolder> holders =
         ranksByHolder.keySet().stream()
@@ -219,10 +220,11 @@ final class SurvivorMerge {
             .map(Map.Entry::getKey)
             .toList();
     return caller
-        .forEach(holders, holder -> observeHolder(holder, ids, observationsById))
+        .forEach(holders, holder -> observeHolder(holder, pageIds, observationsById))
         .thenCompose(
             _ ->
-                caller.forEach(availableLabels, label -> observeCell(label, ids, observationsById)))
+                caller.forEach(
+                    availableLabels, label -> observeCell(label, pageIds, observationsById)))
         .thenCompose(
             _ ->
                 onRows.apply(
@@ -239,30 +241,37 @@ final class SurvivorMerge {
   }
 
   private CompletableFuture<?> observeHolder(
-      RowHolder holder, long[] ids, Map<Long, List<Observation>> observationsById) {
-    return RowReader.findRows(caller, holder.source, ids)
-        .thenAccept(found -> addObservations(holder, ids, found, observationsById));
+      RowHolder holder, List<Long> ids, Map<Long, List<Observation>> observationsById) {
+    return RowReader.findRows(
+        caller,
+        holder.source,
+        ids,
+        Long::longValue,
+        (answeredIds, found) -> addObservations(holder, answeredIds, found, observationsById));
   }
 
   private CompletableFuture<?> observeCell(
-      long label, long[] ids, Map<Long, List<Observation>> observationsById) {
+      long label, List<Long> ids, Map<Long, List<Observation>> observationsById) {
     RowSource source = RowSource.createAvailable(label);
-    return RowReader.findRows(caller, source, ids)
-        .thenAccept(
-            found -> {
-              var region =
-                  new Region(
-                      vector -> ownership.getTree(collection).findLeaf(vector).owner() == label,
-                      found.watermarks());
-              var holder =
-                  new RowHolder(source, Kind.AVAILABLE, collection, List.of(region), NO_CHANGES);
-              addObservations(holder, ids, found, observationsById);
-            });
+    return RowReader.findRows(
+        caller,
+        source,
+        ids,
+        Long::longValue,
+        (answeredIds, found) -> {
+          var region =
+              new Region(
+                  vector -> ownership.getTree(collection).findLeaf(vector).owner() == label,
+                  found.watermarks());
+          var holder =
+              new RowHolder(source, Kind.AVAILABLE, collection, List.of(region), NO_CHANGES);
+          addObservations(holder, answeredIds, found, observationsById);
+        });
   }
 
   private static void addObservations(
       RowHolder holder,
-      long[] ids,
+      List<Long> ids,
       FoundRows found,
       Map<Long, List<Observation>> observationsById) {
     Map<Long, List<Row>> rowsById = found.rows().stream().collect(Collectors.groupingBy(Row::id));

@@ -1,5 +1,6 @@
 package dev.coppice.planner.message;
 
+import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader present if the replica leads its group
  * @param coVisits present in the first report after the replica has examined a sample of queries
  * @param isCache whether the report is that of a cache, which is no member of the group
+ * @param payloadBytes an estimate for the payloads of the points
  */
 public record ReplicaReport(
     long groupId,
@@ -28,7 +30,8 @@ public record ReplicaReport(
     boolean isServing,
     @Nullable LeaderReport leader,
     @Nullable List<CoVisit> coVisits,
-    @Added boolean isCache) {
+    @Added boolean isCache,
+    @Added long payloadBytes) {
   /** Creates the report of a member of the group. */
   public ReplicaReport(
       long groupId,
@@ -52,7 +55,12 @@ public record ReplicaReport(
         isServing,
         leader,
         coVisits,
-        false);
+        false,
+        0);
+  }
+
+  public long computeCellSize() {
+    return ClusterSettings.computeCellSize(pointCount, payloadBytes);
   }
 
   /** The share of the sampled scans whose queries also need the cell {@code label}. */

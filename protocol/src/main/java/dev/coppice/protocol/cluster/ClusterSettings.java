@@ -3,7 +3,7 @@ package dev.coppice.protocol.cluster;
 /**
  * Settings that are fixed when a cluster is created.
  *
- * @param maxCellSize the point count above which a cell splits
+ * @param maxCellSize the {@linkplain #computeCellSize size} above which a cell splits
  * @param isBalancerEnabled whether the cluster reacts to query load. {@code --no-balancer} saves
  *     the copies for caches and moves, but a hotspot then saturates the nodes of its cell. Use it
  *     as the baseline of a benchmark. See journal/balancer.md.
@@ -23,6 +23,9 @@ public record ClusterSettings(
 
   public static final int DEFAULT_MAX_CELL_SIZE = 130_000;
 
+  /** With the default {@code maxCellSize}, a cell has up to 254 MiB of payloads. */
+  private static final int PAYLOAD_BYTES_PER_POINT = 2048;
+
   /** The voters of a cell, in a cluster with at least as many nodes. */
   public static final int CELL_VOTER_COUNT = 3;
 
@@ -36,5 +39,16 @@ public record ClusterSettings(
 
   public CollectionSpec getDefaultCollection() {
     return CollectionSpec.createDefault(dimension, shardCount);
+  }
+
+  /** Returns the number of a cell's points, or more if their payloads are large. */
+  public static long computeCellSize(long pointCount, long payloadBytes) {
+    return Math.max(pointCount, payloadBytes / PAYLOAD_BYTES_PER_POINT);
+  }
+
+  /** Returns how many points fit into a cell, if their payloads are like those of these points. */
+  public int getMaxPointCount(long pointCount, long payloadBytes) {
+    long size = computeCellSize(pointCount, payloadBytes);
+    return size == pointCount ? maxCellSize : (int) Math.max(1, maxCellSize * pointCount / size);
   }
 }

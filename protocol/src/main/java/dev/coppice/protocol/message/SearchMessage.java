@@ -76,6 +76,24 @@ public sealed interface SearchMessage extends ClientMessage {
     public SearchOptions getOptions() {
       return options == null ? SearchOptions.NONE : options;
     }
+
+    public SearchRequest withLimits(int newTimeoutMillis, int maxPayloadBytes) {
+      return new SearchRequest(
+          vector,
+          k,
+          allowPartial,
+          newTimeoutMillis,
+          isWide,
+          demandCount,
+          isLastCredit,
+          maxDistance,
+          costClass,
+          isLeaseForbidden,
+          cellTimeoutMillis,
+          willRetry,
+          getOptions().withMaxPayloadBytes(maxPayloadBytes),
+          likelyLeafId);
+    }
   }
 
   /**

@@ -71,7 +71,8 @@ public final class HandoffWarmUp {
   boolean isNeeded() {
     return (context.map().getCacheNodeIds(donor.getLabel()).length > 0
             || context.counters().get(Counter.SCAN_NANOS) > startScanNanos)
-        && donor.getPoints().getRowCount() < MAX_DONOR_SIZE * context.getSettings().maxCellSize();
+        && donor.getPoints().getRowCount()
+            < MAX_DONOR_SIZE * LeafCollector.getMaxPointCount(context, donor);
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.geometry.partition.CollapsePlanner;
 import dev.coppice.geometry.partition.SubtreeSampler;
+import dev.coppice.index.PointStore;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.cell.Cell;
@@ -57,7 +58,7 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
   /** Plans the cells that this one splits into, and then runs {@code next} in any case. */
   void repartitionSubtree(Runnable next) {
     CellRegions regions = cell.getRegions();
-    int maxCellSize = context.getSettings().maxCellSize();
+    int maxCellSize = getMaxPointCount(context, cell);
     new CellSampler(context, cell)
         .<BulkPlan>submitTask(
             Workers.Lane.PLANNING,
@@ -84,11 +85,19 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
         .orElse(List.of());
   }
 
+  /** Returns how many points with payloads like those of {@code cell} fit into a cell. */
+  static int getMaxPointCount(NodeContext context, Cell cell) {
+    PointStore points = cell.getPoints();
+    return context
+        .getSettings()
+        .getMaxPointCount(points.getRowCount(), points.estimateLivePayloadBytes());
+  }
+
   static int getSampleSize(NodeContext context, Cell cell) {
     return SubtreeSampler.getSampleSize(
         cell.getCollection().getRoutingDimension(),
         cell.getPoints().getRowCount(),
-        context.getSettings().maxCellSize());
+        getMaxPointCount(context, cell));
   }
 
   /** Proposes {@code command}, and runs {@code next} whether or not it takes effect. */

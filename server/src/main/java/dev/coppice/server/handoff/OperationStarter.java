@@ -142,7 +142,7 @@ final class OperationStarter {
         && regions.plannedGroups().size() < 2
         && unsplittablePointCount == 0
         && cell.getPoints().getRowCount()
-            >= (long) MIN_REPARTITION_SIZE * context.getSettings().maxCellSize();
+            >= (long) MIN_REPARTITION_SIZE * LeafCollector.getMaxPointCount(context, cell);
   }
 
   private void startSplit(Split split, CellRegions regions) {
@@ -157,7 +157,7 @@ final class OperationStarter {
               .toArray();
       beginToNewCell(regions, new SplitPlan(List.of(), movedLeafIds), split);
     } else {
-      int maxCellSize = context.getSettings().maxCellSize();
+      int maxCellSize = LeafCollector.getMaxPointCount(context, cell);
       long pointCount = cell.getPoints().getRowCount();
       planInBackground(
           Workers.Lane.PLANNING,
@@ -174,7 +174,7 @@ final class OperationStarter {
 
   private void startFanOutRepair(CellRegions regions) {
     Supplier<RoutingTree> createTree = new CellSampler(context, cell).captureTree();
-    int maxCellSize = context.getSettings().maxCellSize();
+    int maxCellSize = LeafCollector.getMaxPointCount(context, cell);
     planInBackground(
         Workers.Lane.BACKGROUND,
         (sample, random) ->

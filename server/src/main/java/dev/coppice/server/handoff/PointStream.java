@@ -1,13 +1,12 @@
 package dev.coppice.server.handoff;
 
-import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.RowCursor;
 import dev.coppice.index.RowPredicate;
 import dev.coppice.index.Snapshot;
-import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.SnapshotReads;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -44,30 +43,24 @@ final class PointStream {
       int maxPayloadBytes,
       Consumer<List<PointChanges>> onChunks) {
     isReading = true;
-    context
-        .workers()
-        .<Runnable>submit(
-            Workers.Lane.COPY,
-            () -> {
-              try {
-                List<PointChanges> chunks =
-                    Stream.generate(() -> readRows(maxRowCount, maxPayloadBytes))
-                        .limit(maxChunkCount)
-                        .takeWhile(chunk -> chunk.getCount() > 0)
-                        .toList();
-                return () -> onChunks.accept(chunks);
-              } catch (CorruptSegmentException e) {
-                return () -> onCorruptFile.accept(e.getFileId());
-              }
-            },
-            continuation -> {
-              isReading = false;
-              if (isClosed) {
-                snapshot.release();
-              } else {
-                continuation.run();
-              }
-            });
+    SnapshotReads.submitRead(
+        context.workers(),
+        () ->
+            Stream.generate(() -> readRows(maxRowCount, maxPayloadBytes))
+                .limit(maxChunkCount)
+                .takeWhile(chunk -> chunk.getCount() > 0)
+                .toList(),
+        chunks -> endRead(() -> onChunks.accept(chunks)),
+        corruption -> endRead(() -> onCorruptFile.accept(corruption.getFileId())));
+  }
+
+  private void endRead(Runnable continuation) {
+    isReading = false;
+    if (isClosed) {
+      snapshot.release();
+    } else {
+      continuation.run();
+    }
   }
 
   private PointChanges readRows(int maxCount, int maxPayloadBytes) {

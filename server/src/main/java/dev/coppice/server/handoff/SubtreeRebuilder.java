@@ -62,7 +62,7 @@ final class SubtreeRebuilder {
 
   /** Replies to a collector with the sample of {@code cell} below {@code subtreeId}. */
   static void sendSample(NodeContext context, Cell cell, long subtreeId, Request request) {
-    int maxCellSize = context.getSettings().maxCellSize();
+    int maxCellSize = LeafCollector.getMaxPointCount(context, cell);
     // The ball of a query for one key is negligible beside the distances of keys.
     boolean hasKey = cell.getCollection().partitionKey() != null;
     new CellSampler(context, cell)
@@ -121,7 +121,7 @@ final class SubtreeRebuilder {
     }
     Supplier<RoutingTree> createTree = sampler.captureTree();
     var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
-    int maxCellSize = context.getSettings().maxCellSize();
+    int maxCellSize = LeafCollector.getMaxPointCount(context, cell);
     context
         .workers()
         .submit(
@@ -159,7 +159,7 @@ final class SubtreeRebuilder {
     if (donorLabels.length == 0
         || remainingRequestCount == 0
         || cell.getPoints().getRowCount()
-            > RebuildEstimate.MAX_SIZE * context.getSettings().maxCellSize()) {
+            > RebuildEstimate.MAX_SIZE * LeafCollector.getMaxPointCount(context, cell)) {
       context.counters().increment(Counter.SUBTREE_COLLECTIONS);
       collector.repartitionSubtree(onEnded);
       return;

@@ -2,7 +2,6 @@ package dev.coppice.server.lookup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.RowCursor;
 import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
@@ -11,10 +10,10 @@ import dev.coppice.protocol.message.LookupMessage.CursorAction;
 import dev.coppice.protocol.message.LookupMessage.ExportReply;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.SnapshotReads;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -99,25 +98,18 @@ final class ShardExporter {
     int maxCount = PointChanges.getMaxCount(4 * context.tuning().chunkBytes(), dimension);
     long nextCursorId = context.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
     openPageCount++;
-    context
-        .workers()
-        .<Runnable>submit(
-            Workers.Lane.COPY,
-            () -> {
-              try {
-                ExportReply page = copyRows(cursor, dimension, maxCount, nextCursorId);
-                return () -> sendPage(page, snapshot, cursor, request);
-              } catch (CorruptSegmentException corruption) {
-                return () -> {
-                  snapshot.release();
-                  access.reportCorruption(corruption, request);
-                };
-              }
-            },
-            onRead -> {
-              openPageCount--;
-              onRead.run();
-            });
+    SnapshotReads.submitRead(
+        context.workers(),
+        () -> copyRows(cursor, dimension, maxCount, nextCursorId),
+        page -> {
+          openPageCount--;
+          sendPage(page, snapshot, cursor, request);
+        },
+        corruption -> {
+          openPageCount--;
+          snapshot.release();
+          access.reportCorruption(corruption, request);
+        });
   }
 
   private ExportReply copyRows(RowCursor cursor, int dimension, int maxCount, long nextCursorId) {

@@ -1,6 +1,5 @@
 package dev.coppice.server.lookup;
 
-import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.IdOrderCursor;
 import dev.coppice.index.Row;
 import dev.coppice.index.Snapshot;
@@ -15,6 +14,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.SnapshotReads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Function;
@@ -88,25 +88,19 @@ final class ShardScroller {
   }
 
   private void runPage(Snapshot snapshot, Function<Snapshot, Message> read, Request request) {
-    context
-        .workers()
-        .<Runnable>submit(
-            Workers.Lane.COPY,
-            () -> {
-              try {
-                Message reply = read.apply(snapshot);
-                return () -> request.reply(reply);
-              } catch (CorruptSegmentException corruption) {
-                return () -> access.reportCorruption(corruption, request);
-              }
-            },
-            sendReply -> {
-              snapshot.release();
-              openPageCount--;
-              runningPageCount--;
-              sendReply.run();
-              startQueuedPages();
-            });
+    SnapshotReads.submitRead(
+        context.workers(),
+        () -> read.apply(snapshot),
+        reply -> closePage(snapshot, () -> request.reply(reply)),
+        corruption -> closePage(snapshot, () -> access.reportCorruption(corruption, request)));
+  }
+
+  private void closePage(Snapshot snapshot, Runnable sendReply) {
+    snapshot.release();
+    openPageCount--;
+    runningPageCount--;
+    sendReply.run();
+    startQueuedPages();
   }
 
   private ScrollReply listRows(Snapshot snapshot, ScrollRequest message) {

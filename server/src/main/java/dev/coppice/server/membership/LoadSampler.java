@@ -134,7 +134,8 @@ final class LoadSampler {
             replicas.getCopies().stream().map(this::describeReplica),
             streamPendingCacheLabels()
                 .mapToObj(
-                    label -> new ReplicaReport(label, 0, 0, 0, 0, 0, 0, false, null, null, true)))
+                    label ->
+                        new ReplicaReport(label, 0, 0, 0, 0, 0, 0, false, null, null, true, 0)))
         .toList();
   }
 
@@ -315,7 +316,8 @@ final class LoadSampler {
         copy.isServing(),
         replica == null ? null : describeLeader(replica),
         coVisitSampler.getUnreported(copy.getGroupId()),
-        replica == null);
+        replica == null,
+        stores.isEmpty() ? 0 : stores.getFirst().estimateLivePayloadBytes());
   }
 
   private @Nullable LeaderReport describeLeader(Replica replica) {

@@ -96,7 +96,7 @@ final class ReportFilter {
         || previous.isCache() != current.isCache()
         || !Objects.equals(getStructure(previous), getStructure(current))
         || Math.abs(previous.scanCores() - current.scanCores()) > marginCores
-        || current.pointCount() > Math.max(previous.pointCount(), maxCellSize);
+        || current.computeCellSize() > Math.max(previous.computeCellSize(), maxCellSize);
   }
 
   /** Returns the leader's part of {@code report} without the figures that vary with the load. */

@@ -112,9 +112,12 @@ public sealed interface RecoveryResult {
    * cell.
    *
    * @param rows the highest version of each id in each store
+   * @param omittedIdCount so many of the last ids were not looked up, because the payloads of
+   *     {@code rows} fill the reply
    */
   @Added
-  record FoundRows(List<Row> rows, List<Watermark> watermarks, long[] leafIds)
+  record FoundRows(
+      List<Row> rows, List<Watermark> watermarks, long[] leafIds, @Added int omittedIdCount)
       implements RecoveryResult {}
 
   /** The stored rows that kept insertions of a {@link RecoveryCall.Refill} from applying. */

@@ -1,15 +1,11 @@
 package dev.coppice.server.query;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.coppice.index.NeighborCollector;
-import dev.coppice.payload.PayloadSelection;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +21,21 @@ final class NeighborMerger {
   private LongSet firstIdSet = LongSet.of();
   private @Nullable NeighborCollector collector;
 
-  /** The collector's origins are indexes of this list. Those of dropped neighbors hold null. */
-  private final List<byte @Nullable []> payloads = new ArrayList<>(0);
-
-  private boolean lacksPayloads;
+  /** Null if the query selects no payloads. The collector's origins are indexes of it. */
+  private final @Nullable NeighborPayloads payloads;
 
   NeighborMerger(int k, double maxSquaredRadius) {
+    this(k, maxSquaredRadius, null);
+  }
+
+  /** Takes {@code payloads} over from any earlier merger. */
+  NeighborMerger(int k, double maxSquaredRadius, @Nullable NeighborPayloads payloads) {
     this.k = k;
     this.maxSquaredRadius = maxSquaredRadius;
+    this.payloads = payloads;
+    if (payloads != null) {
+      payloads.clear();
+    }
   }
 
   /** Adds at most k neighbors with distinct ids, nearest first. The arrays are not copied. */
@@ -40,7 +43,7 @@ final class NeighborMerger {
     addNeighbors(ids, squaredDistances, List.of());
   }
 
-  /** Does the same with a payload for each neighbor, unless {@code newPayloads} is empty. */
+  /** Does the same with the payloads of the nearest of those neighbors, or of all. */
   void addNeighbors(long[] ids, double[] squaredDistances, List<byte[]> newPayloads) {
     if (firstIds.length == 0) {
       addPayloads(ids, newPayloads);
@@ -52,45 +55,27 @@ final class NeighborMerger {
         collector.limitRadius(maxSquaredRadius);
         offerAll(collector, firstIds, firstSquaredDistances, 0);
       }
-      offerAll(collector, ids, squaredDistances, payloads.size());
-      addPayloads(ids, newPayloads);
-    }
-  }
-
-  private void addPayloads(long[] ids, List<byte[]> newPayloads) {
-    lacksPayloads |= newPayloads.size() < ids.length;
-    if (lacksPayloads) {
-      payloads.clear();
-      return;
-    }
-    payloads.addAll(newPayloads);
-    if (collector != null) {
-      var retained = new BitSet();
-      for (long id : collector.getIds()) {
-        retained.set((int) collector.getOrigin(id));
-      }
-      for (int index = retained.nextClearBit(0);
-          index < payloads.size();
-          index = retained.nextClearBit(index + 1)) {
-        payloads.set(index, null);
+      offerAll(collector, ids, squaredDistances, addPayloads(ids, newPayloads));
+      if (payloads != null) {
+        payloads.retainPrefix(getOrigins());
       }
     }
   }
 
-  /** Returns a payload for each neighbor, or none if some are missing or they are too large. */
+  private int addPayloads(long[] ids, List<byte[]> newPayloads) {
+    return payloads == null ? 0 : payloads.addAll(ids.length, newPayloads);
+  }
+
+  /** Returns the payloads of the nearest neighbors, as many as their limit allows. */
   List<byte[]> getPayloads() {
-    if (payloads.isEmpty()) {
-      return List.of();
-    }
+    return payloads == null ? List.of() : payloads.getPrefix(getOrigins());
+  }
+
+  private int[] getOrigins() {
     long[] ids = getIds();
-    var result = new ArrayList<byte[]>(ids.length);
-    long byteCount = 0;
-    for (int index = 0; index < ids.length; index++) {
-      int origin = collector == null ? index : (int) collector.getOrigin(ids[index]);
-      result.add(requireNonNull(payloads.get(origin)));
-      byteCount += result.getLast().length;
-    }
-    return byteCount > PayloadSelection.MAX_RESULT_BYTES ? List.of() : result;
+    int[] origins = new int[ids.length];
+    Arrays.setAll(origins, rank -> collector == null ? rank : (int) collector.getOrigin(ids[rank]));
+    return origins;
   }
 
   private static void offerAll(

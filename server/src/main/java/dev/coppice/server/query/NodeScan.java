@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Neighbors;
 import dev.coppice.index.ScanQuery;
@@ -37,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 final class NodeScan {
   private static final ErrorReply EXPIRED_REPLY =
       new ErrorReply(ErrorCode.DEADLINE_EXCEEDED, "the query's timeout passed in a scan queue");
+  private static final ErrorReply NO_MEMORY_REPLY =
+      new ErrorReply(ErrorCode.OVERLOADED, "other scans hold the node's memory for payloads");
+
+  private static final long MEMORY_POLL_NANOS = MILLISECONDS.toNanos(2);
+  private static final long MAX_MEMORY_WAIT_NANOS = MILLISECONDS.toNanos(300);
 
   /** The scan of one cell. */
   private final class CellScan implements PendingRead {
@@ -91,7 +97,21 @@ final class NodeScan {
     }
 
     void enqueueScan(long nowNanos) {
-      target.enqueueScan(scheduler, new QueuedScan(NodeScan.this, cellIndex, nowNanos));
+      if (tryReservePayloads()) {
+        target.enqueueScan(scheduler, new QueuedScan(NodeScan.this, cellIndex, nowNanos));
+      } else if (!isCancelled) {
+        context.scheduler().schedule(MEMORY_POLL_NANOS, this::retryEnqueue);
+      }
+    }
+
+    /** A refusal would waste the query's scans on other nodes, and these scans end soon. */
+    private void retryEnqueue() {
+      long nowNanos = context.nanoTime();
+      if (nowNanos - arrivalNanos < MAX_MEMORY_WAIT_NANOS) {
+        enqueueScan(nowNanos);
+      } else {
+        failCell(cellIndex, NO_MEMORY_REPLY);
+      }
     }
 
     private void endConfirmation() {
@@ -119,6 +139,10 @@ final class NodeScan {
   private final List<CellOutcome> outcomes;
   private final List<CellProfile> profiles = new ArrayList<>(0);
   private final PointQualifier qualifier;
+
+  /** Null if the request selects no payloads. */
+  private final @Nullable NeighborPayloads payloads;
+
   private NeighborMerger neighbors;
   private ReplyDepartures departures;
 
@@ -157,7 +181,12 @@ final class NodeScan {
     cells = new CellScan[remainingCount];
     outcomes = new ArrayList<>(remainingCount);
     qualifier = new PointQualifier(request.query(), request.getOptions());
-    neighbors = new NeighborMerger(request.k(), request.squaredRadius());
+    payloads =
+        request.getOptions().payloadSelection() == null
+            ? null
+            : new NeighborPayloads(
+                context.caches().scanPayloads(), request.getOptions().maxPayloadBytes());
+    neighbors = new NeighborMerger(request.k(), request.squaredRadius(), payloads);
     departures = ReplyDepartures.create(context, request, arrivalNanos);
   }
 
@@ -244,6 +273,22 @@ final class NodeScan {
   /** Drops the scans that have not started. There will be no reply. */
   void cancel() {
     isCancelled = true;
+    releasePayloads();
+  }
+
+  private boolean tryReservePayloads() {
+    if (payloads == null) {
+      return true;
+    }
+    synchronized (this) {
+      return !isCancelled && payloads.tryReserve();
+    }
+  }
+
+  private synchronized void releasePayloads() {
+    if (payloads != null) {
+      payloads.release();
+    }
   }
 
   /** Ends {@code scan} and returns true if it is not worth starting. */
@@ -382,7 +427,7 @@ final class NodeScan {
   /** The cells that had a result are confirmed or have failed by now, so each causes this once. */
   private void scanAgain() {
     outcomes.removeIf(outcome -> outcome.failure() == null);
-    neighbors = new NeighborMerger(request.k(), request.squaredRadius());
+    neighbors = new NeighborMerger(request.k(), request.squaredRadius(), payloads);
     departures = ReplyDepartures.create(context, request, arrivalNanos);
     long nowNanos = context.nanoTime();
     for (CellScan cell : cells) {
@@ -410,5 +455,6 @@ final class NodeScan {
             departures.isComplete(),
             neighbors.getPayloads(),
             profiles));
+    releasePayloads();
   }
 }

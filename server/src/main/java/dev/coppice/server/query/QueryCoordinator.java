@@ -1,7 +1,10 @@
 package dev.coppice.server.query;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.coppice.payload.Condition;
-import dev.coppice.payload.PayloadSelection;
+import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.QueryRegion;
@@ -15,6 +18,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.departure.PeerCursors;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +32,12 @@ public final class QueryCoordinator {
   // Estimates of the heap that an active query holds.
   private static final int QUERY_BYTES = 8 << 10;
   private static final int NEIGHBOR_BYTES = 64;
+
+  /** The lowest first limit on a query's payloads, per neighbor. */
   private static final int MIN_PAYLOAD_BYTES = 1 << 10;
+
+  /** The third attempt then has room for the largest payloads. */
+  private static final int PAYLOAD_LIMIT_GROWTH = 8;
 
   private final NodeContext context;
   private final LocalScanner localScanner;
@@ -61,22 +70,19 @@ public final class QueryCoordinator {
     long nowNanos = context.nanoTime();
     admission.recordDemand(message, nowNanos);
     var query = new ActiveQuery(message, request, nowNanos);
-    long scanNanos = CostClass.estimateFirstScanNanos(message.k());
     activeBytes += query.byteCount;
     if (activeBytes > maxActiveBytes
-        || admission.shouldRefuseQuery(CostClass.classify(scanNanos, message), nowNanos)) {
+        || admission.shouldRefuseQuery(
+            CostClass.classify(query.getScanNanos(), message), nowNanos)) {
       localScanner.recordDemand(findHomeLabel(message, request), message.demandCount());
-      query.onReply(new BusyReply(query.createFeedback(scanNanos, 0, true).pauseMicros()));
+      query.replyAsBusy();
+    } else if (message.getOptions().payloadSelection() == null) {
+      query.startAttempt(message, nowNanos);
     } else {
-      QueryExecution.start(
-          context,
-          localScanner,
-          peerCursors,
-          request.getCollectionId(),
-          request.getRouteVersion(),
-          message,
-          query,
-          nowNanos);
+      // The limit is a guess, which costs another attempt if it is too low.
+      long meanBytes = localScanner.estimatePayloadBytes(findHomeLabel(message, request));
+      query.startAttemptWithPayloads(
+          message.k() * Math.max(MIN_PAYLOAD_BYTES, 2 * meanBytes), nowNanos);
     }
   }
 
@@ -92,16 +98,6 @@ public final class QueryCoordinator {
         .owner();
   }
 
-  /** Assumes that the neighbors' payloads have the mean size of those in the home cell. */
-  private long estimatePayloadBytes(SearchRequest message, Request request) {
-    if (message.getOptions().payloadSelection() == null) {
-      return 0;
-    }
-    long meanBytes = localScanner.estimatePayloadBytes(findHomeLabel(message, request));
-    return Math.min(
-        message.k() * Math.max(MIN_PAYLOAD_BYTES, meanBytes), PayloadSelection.MAX_RESULT_BYTES);
-  }
-
   /** Such a node would refuse the scans, so that only some searches would work. */
   private boolean hasOlderNode() {
     return context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
@@ -113,6 +109,7 @@ public final class QueryCoordinator {
     private final Request request;
     private final SearchRequest message;
     private final long startNanos;
+    private @Nullable NeighborPayloads payloads;
 
     ActiveQuery(SearchRequest message, Request request, long startNanos) {
       this.request = request;
@@ -123,8 +120,63 @@ public final class QueryCoordinator {
           QUERY_BYTES
               + (filter == null ? 0 : filter.estimateBytes())
               + (long) message.k() * NEIGHBOR_BYTES
-              + estimatePayloadBytes(message, request)
               + (long) message.vector().length * Float.BYTES;
+    }
+
+    long getScanNanos() {
+      return CostClass.estimateFirstScanNanos(message.k());
+    }
+
+    void startAttempt(SearchRequest attempt, long nowNanos) {
+      QueryExecution.start(
+          context,
+          localScanner,
+          peerCursors,
+          request.getCollectionId(),
+          request.getRouteVersion(),
+          attempt,
+          this,
+          nowNanos);
+    }
+
+    void startAttemptWithPayloads(long desiredBytes, long nowNanos) {
+      long maxBytes = (long) message.k() * Payloads.MAX_BYTES;
+      payloads =
+          new NeighborPayloads(context.caches().queryPayloads(), Math.min(desiredBytes, maxBytes));
+      int limitBytes = payloads.getLimitBytes();
+      long timeoutMillis = message.timeoutMillis() - NANOSECONDS.toMillis(nowNanos - startNanos);
+      if (!payloads.tryReserve()) {
+        replyAsBusy();
+      } else {
+        startAttempt(message.withLimits((int) Math.max(1, timeoutMillis), limitBytes), nowNanos);
+      }
+    }
+
+    void replyAsBusy() {
+      onReply(new BusyReply(createFeedback(getScanNanos(), 0, true).pauseMicros()));
+    }
+
+    @Override
+    public @Nullable NeighborPayloads getPayloads() {
+      return payloads;
+    }
+
+    @Override
+    public void onPayloadsDropped() {
+      int limitBytes = requireNonNull(payloads).getLimitBytes();
+      payloads.release();
+      if (limitBytes < context.caches().queryPayloads().getMaxLimitBytes()
+          && limitBytes < (long) message.k() * Payloads.MAX_BYTES) {
+        context.counters().increment(Counter.QUERY_RESTARTS);
+        startAttemptWithPayloads((long) PAYLOAD_LIMIT_GROWTH * limitBytes, context.nanoTime());
+      } else {
+        context.counters().increment(Counter.QUERIES_FAILED);
+        onReply(
+            new ErrorReply(
+                ErrorCode.TOO_LARGE,
+                "the payloads of the neighbors exceed the limit of %d bytes; lower k, or list fewer keys in with_payload"
+                    .formatted(limitBytes)));
+      }
     }
 
     @Override
@@ -151,6 +203,9 @@ public final class QueryCoordinator {
         context.counters().increment(Counter.QUERIES_CONGESTED);
       }
       request.reply(reply);
+      if (payloads != null) {
+        payloads.release();
+      }
     }
   }
 

@@ -3,7 +3,6 @@ package dev.coppice.server.query;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
-import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.QueryRegion;
@@ -33,6 +32,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to answer one query.
@@ -80,6 +80,12 @@ final class QueryExecution implements ScanDispatcher.Owner {
   interface Listener {
     /** Returns the feedback for the reply to a query with this cost and queueing delay. */
     Admission.Feedback createFeedback(long queryNanos, long delayNanos, boolean isRefused);
+
+    /** Returns the memory for the payloads of the result, or null if the query selects none. */
+    @Nullable NeighborPayloads getPayloads();
+
+    /** Receives the end of an attempt whose payloads have exceeded their limit. */
+    void onPayloadsDropped();
 
     void onReply(Message reply);
   }
@@ -150,7 +156,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
     isPartialPossible = message.allowPartial();
     startNanos = nowNanos;
     startBallChangeCount = context.map().getTree(collectionId).getBallChangeCount();
-    neighbors = new NeighborMerger(message.k(), computeSquaredRadius(message.maxDistance()));
+    neighbors =
+        new NeighborMerger(
+            message.k(), computeSquaredRadius(message.maxDistance()), listener.getPayloads());
     CollectionSpec collection = context.map().getCollections().getRecord(collectionId).spec();
     region = QueryRegion.create(collection, message.vector(), message.getOptions().filter());
     coverage = new LeafCoverage(context.map(), collectionId, message.vector(), region);
@@ -594,11 +602,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     long[] ids = neighbors.getIds();
     List<byte[]> payloads = neighbors.getPayloads();
     if (message.getOptions().payloadSelection() != null && payloads.size() < ids.length) {
-      failQuery(
-          new ErrorReply(
-              ErrorCode.TOO_LARGE,
-              "the payloads of the neighbors exceed the limit of %d bytes; lower k, or list fewer keys in with_payload"
-                  .formatted(PayloadSelection.MAX_RESULT_BYTES)));
+      listener.onPayloadsDropped();
       return;
     }
     var addresses = new ObjectOpenHashSet<String>(4);

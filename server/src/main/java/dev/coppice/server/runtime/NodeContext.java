@@ -26,12 +26,17 @@ public record NodeContext(
     NodeTuning tuning,
     Counters counters,
     Caches caches) {
-  /** The budgets and tables that all replicas of the node share. */
+  /**
+   * The budgets and tables that all replicas of the node share. Queries and scans have separate
+   * budgets for payloads, so that the queries cannot take the memory that their scans need.
+   */
   public record Caches(
       DepartureCounter departureCounter,
       CacheBudget departures,
       CacheBudget querySamples,
-      RecentWrites recentWrites) {}
+      RecentWrites recentWrites,
+      PayloadBudget queryPayloads,
+      PayloadBudget scanPayloads) {}
 
   /** Creates the context of the owner thread, with new caches. */
   public NodeContext(
@@ -60,8 +65,9 @@ public record NodeContext(
             new DepartureCounter(scheduler),
             new CacheBudget(tuning.writeMemoryBytes() / 2),
             new CacheBudget(tuning.writeMemoryBytes() / 2),
-            new RecentWrites(
-                scheduler, tuning.writeMemoryBytes(), map.getSettings().shardCount())));
+            new RecentWrites(scheduler, tuning.writeMemoryBytes(), map.getSettings().shardCount()),
+            new PayloadBudget(Runtime.getRuntime().maxMemory()),
+            new PayloadBudget(Runtime.getRuntime().maxMemory())));
   }
 
   public ClusterSettings getSettings() {

@@ -395,6 +395,16 @@ class QueryExecutionTest {
     var listener =
         new QueryExecution.Listener() {
           @Override
+          public NeighborPayloads getPayloads() {
+            return null;
+          }
+
+          @Override
+          public void onPayloadsDropped() {
+            throw new AssertionError("the query selects no payloads");
+          }
+
+          @Override
           public Admission.Feedback createFeedback(
               long queryNanos, long delayNanos, boolean isRefused) {
             return new Admission.Feedback(isRefused ? 1 : 0, 0, false, 0);
