@@ -67,7 +67,8 @@ class TileFilter:
         width = height / math.cos(math.radians(self.center[0]))
         return self.center[0] - height, self.center[0] + height, self.center[1] - width, self.center[1] + width
 
-    def find_rows(self, columns: dict[str, NDArray[Any]]) -> NDArray[np.intp]:
+    def compute_mask(self, columns: dict[str, NDArray[Any]]) -> NDArray[np.bool_]:
+        """Tests all conditions, but only the bounds of a circle."""
         mask = np.ones(len(columns["lat"]), np.bool_)
         if bounds := self.get_bounds():
             for name, low, high in (("lat", *bounds[:2]), ("lon", *bounds[2:])):
@@ -76,7 +77,10 @@ class TileFilter:
             mask &= (columns["time_s"] >= self.time_range_s[0]) & (columns["time_s"] <= self.time_range_s[1])
         if self.other_than_drive is not None:
             mask &= columns["drive_id"] != self.other_than_drive
-        rows = np.flatnonzero(mask)
+        return mask
+
+    def find_rows(self, columns: dict[str, NDArray[Any]]) -> NDArray[np.intp]:
+        rows = np.flatnonzero(self.compute_mask(columns))
         if self.center:
             lat, lon = np.radians(columns["lat"][rows]), np.radians(columns["lon"][rows])
             center_lat, center_lon = np.radians(self.center)

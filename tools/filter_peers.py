@@ -7,12 +7,14 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import faiss
 import numpy as np
 import psycopg
+from numpy.typing import NDArray
 
 from filter_data import EARTH_RADIUS_M, LAYOUTS, RADIUS_M, Case, Dataset, K, TileFilter, format_time
 
@@ -44,23 +46,24 @@ class SettingSearch:
         self.best_seconds = float(MAX_PASS_SECONDS)
         self.best: tuple[str, float, Callable[[], Search]] | None = None
 
-    def try_ladder(self, settings: list[tuple[str, Callable[[], Search]]]) -> None:
-        """Tries settings of rising cost until one has enough recall, or is slower than the best so far."""
-        for name, create_search in settings:
+    def try_ladder(self, settings: list[tuple[str, Callable[[], Search]]]) -> int:
+        """Tries settings of rising cost until one has enough recall or is slower than the best; returns its index."""
+        for setting_index, (name, create_search) in enumerate(settings):
             search = create_search()
             results = []
             start_seconds = self.read_clock()
             for index in range(len(self.case.filters)):
                 results.append(search(index))
                 if index % 16 == 15 and self.read_clock() - start_seconds > 1.5 * self.best_seconds:
-                    return
+                    return setting_index
             seconds = self.read_clock() - start_seconds
             recall = self.dataset.measure_recall(self.case, results)
             self.max_recall = max(self.max_recall, recall)
             if recall >= RECALL_TARGET:
                 if self.best is None or seconds < self.best_seconds:
                     self.best_seconds, self.best = seconds, (name, recall, create_search)
-                return
+                return setting_index
+        return len(settings)
 
     def measure_best(self, duration_seconds: float) -> Result:
         if self.best is None:
@@ -77,6 +80,45 @@ class SettingSearch:
         return {"setting": name, "recall": round(recall, 4), "qps_runs": rates}
 
 
+class AttributeIndex:
+    """What a user of FAISS needs to turn a filter into a selector: columns that are sorted by latitude and by time."""
+
+    def __init__(self, columns: dict[str, NDArray[Any]]) -> None:
+        self.columns = columns
+        self.lat_order, self.time_order = np.argsort(columns["lat"]), np.argsort(columns["time_s"])
+        self.columns_by_lat = {name: column[self.lat_order] for name, column in columns.items()}
+        self.sorted_times_s = columns["time_s"][self.time_order]
+
+    def find_rows(self, tile_filter: TileFilter) -> NDArray[np.intp]:
+        if bounds := tile_filter.get_bounds():
+            latitudes = self.columns_by_lat["lat"]
+            rows = slice(latitudes.searchsorted(bounds[0]), latitudes.searchsorted(bounds[1], "right"))
+            return self.lat_order[rows][tile_filter.find_rows({n: c[rows] for n, c in self.columns_by_lat.items()})]
+        if tile_filter.time_range_s and tile_filter.other_than_drive is None:
+            start_s, end_s = tile_filter.time_range_s
+            return self.time_order[
+                self.sorted_times_s.searchsorted(start_s) : self.sorted_times_s.searchsorted(end_s + 1)
+            ]
+        return tile_filter.find_rows(self.columns)
+
+    def create_list_selector(self, tile_filter: TileFilter, *, is_sorted: bool = False) -> Any:
+        rows = np.sort(self.find_rows(tile_filter)) if is_sorted else self.find_rows(tile_filter)
+        selector = faiss.IDSelectorArray(len(rows), faiss.swig_ptr(rows))
+        selector.referenced_objects = [rows]
+        return selector
+
+    def create_bitmap_selector(self, tile_filter: TileFilter) -> Any:
+        if tile_filter.get_bounds():
+            mask = np.zeros(len(self.lat_order), np.bool_)
+            mask[self.find_rows(tile_filter)] = True
+        else:
+            mask = tile_filter.compute_mask(self.columns)
+        bitmap = np.packbits(mask, bitorder="little")
+        selector = faiss.IDSelectorBitmap(len(bitmap), faiss.swig_ptr(bitmap))
+        selector.referenced_objects = [bitmap]
+        return selector
+
+
 def build_faiss(dataset: Dataset) -> None:
     base = np.array(dataset.base)
     for factory in FAISS_FACTORIES:
@@ -89,51 +131,64 @@ def build_faiss(dataset: Dataset) -> None:
 
 
 def measure_faiss(dataset: Dataset, cases: list[Case], duration_seconds: float) -> Iterator[Result]:
-    """The selectors are built beforehand, so FAISS pays nothing for evaluating the filters."""
+    """In `qps_runs` the selectors are built beforehand, and in `with_filter` each query builds its own."""
     faiss.omp_set_num_threads(1)
     indexes = {name: faiss.read_index(str(dataset.directory / f"{name}.faiss")) for name in FAISS_FACTORIES}
     flat = faiss.IndexFlatL2(dataset.base.shape[1])
     flat.add(np.array(dataset.base))
+    attributes = {layout: AttributeIndex(columns) for layout, columns in dataset.columns.items()}
     for case in cases:
-        yield measure_faiss_case(dataset, case, flat, indexes, duration_seconds)
+        yield measure_faiss_case(dataset, case, flat, indexes, attributes[case.layout], duration_seconds)
 
 
 def measure_faiss_case(
-    dataset: Dataset, case: Case, flat: Any, indexes: dict[str, Any], duration_seconds: float
+    dataset: Dataset,
+    case: Case,
+    flat: Any,
+    indexes: dict[str, Any],
+    attributes: AttributeIndex,
+    duration_seconds: float,
 ) -> Result:
-    is_selective = max(case.match_counts) < len(dataset.base) / 10
-    row_lists, bitmaps = [], []
-    for tile_filter in case.filters:
-        rows = tile_filter.find_rows(dataset.columns[case.layout])
-        mask = np.zeros(len(dataset.base), np.bool_)
-        mask[rows] = True
-        bitmaps.append(np.packbits(mask, bitorder="little"))
-        if is_selective:
-            row_lists.append(rows)
-    by_bitmap = [faiss.IDSelectorBitmap(len(bitmap), faiss.swig_ptr(bitmap)) for bitmap in bitmaps]
-    by_list = [faiss.IDSelectorArray(len(rows), faiss.swig_ptr(rows)) for rows in row_lists]
+    queries = dataset.queries[:, np.newaxis]
+    prebuilt, evaluated = (SettingSearch(dataset, case, time.thread_time) for _ in range(2))
 
-    def create_setting(name: str, index: Any, selectors: list[Any], kind: Any, **options: int) -> Any:
-        def create_search() -> Search:
+    def try_index(name: str, index: Any, kind: Any, ladder: list[dict[str, int]], selectors: list[Any]) -> None:
+        create_selector = attributes.create_list_selector if index is flat else attributes.create_bitmap_selector
+
+        def create_search(options: dict[str, int], is_prebuilt: bool) -> Search:
             parameters = [kind(sel=selector, **options) for selector in selectors]
             if "efSearch" in options:  # FAISS 1.7.4 sizes the candidate queue by the index's own value.
                 index.hnsw.efSearch = options["efSearch"]
-            queries = dataset.queries[:, np.newaxis]
-            return lambda row: index.search(queries[row], K, params=parameters[row])[1][0].tolist()
 
-        return f"{name} {options or ''}".strip(), create_search
+            def search(row: int) -> list[int]:
+                if not is_prebuilt:
+                    selector = create_selector(case.filters[row])
+                    parameters[row].sel = selector
+                ids: list[int] = index.search(queries[row], K, params=parameters[row])[1][0].tolist()
+                return ids
 
-    search = SettingSearch(dataset, case, time.thread_time)
-    if is_selective:
-        search.try_ladder([create_setting("Flat with a list of ids", flat, by_list, faiss.SearchParameters)])
-    ladder = sorted({math.ceil(PARAMETER_STEP**step) for step in range(26)})
+            return search
+
+        def list_settings(is_prebuilt: bool) -> list[tuple[str, Callable[[], Search]]]:
+            return [(f"{name} {o or ''}".strip(), partial(create_search, o, is_prebuilt)) for o in ladder]
+
+        # A setting that lacks recall with one selector lacks it with an equal one.
+        first_index = prebuilt.try_ladder(list_settings(is_prebuilt=True))
+        evaluated.try_ladder(list_settings(is_prebuilt=False)[first_index:])
+
+    if max(case.match_counts) < len(dataset.base) / 10:
+        lists = [attributes.create_list_selector(tile_filter, is_sorted=True) for tile_filter in case.filters]
+        try_index("Flat with a list of ids", flat, faiss.SearchParameters, [{}], lists)
+    bitmaps = [attributes.create_bitmap_selector(tile_filter) for tile_filter in case.filters]
+    steps = sorted({math.ceil(PARAMETER_STEP**step) for step in range(26)})
     for name, index in indexes.items():
         if name.startswith("IVF"):
-            kind, options = faiss.SearchParametersIVF, [{"nprobe": n} for n in ladder if n <= index.nlist]
+            try_index(
+                name, index, faiss.SearchParametersIVF, [{"nprobe": n} for n in steps if n <= index.nlist], bitmaps
+            )
         else:
-            kind, options = faiss.SearchParametersHNSW, [{"efSearch": n} for n in ladder if n >= K]
-        search.try_ladder([create_setting(name, index, by_bitmap, kind, **option) for option in options])
-    return search.measure_best(duration_seconds)
+            try_index(name, index, faiss.SearchParametersHNSW, [{"efSearch": n} for n in steps if n >= K], bitmaps)
+    return prebuilt.measure_best(duration_seconds) | {"with_filter": evaluated.measure_best(duration_seconds)}
 
 
 @contextmanager
