@@ -1,11 +1,8 @@
 package dev.coppice.geometry;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,20 +21,11 @@ final class BallChain {
   /** A shorter block is scanned by row, which saves the entry and exit of a loop per column. */
   static final int MIN_TABLE_SIZE = DistanceEstimator.IS_VECTORIZED ? 64 : 24;
 
-  private static final CenterFilter.@Nullable Factory FILTER_FACTORY =
-      DistanceEstimator.IS_VECTORIZED
-          ? ServiceLoader.load(CenterFilter.Factory.class, BallChain.class.getClassLoader())
-              .findFirst()
-              .orElse(null)
-          : null;
-
-  static final boolean HAS_FILTERS = FILTER_FACTORY != null;
-
   /** The structures of one block of balls. Each is built when a scan first needs it. */
   private static final class Block {
     double maxRadius;
     @Nullable DistanceEstimator table;
-    @Nullable CenterFilter filter;
+    @Nullable BallCodes codes;
   }
 
   private final int dimension;
@@ -165,13 +153,13 @@ final class BallChain {
     return state.table;
   }
 
-  /** Requires {@link #HAS_FILTERS}. */
-  CenterFilter getFilter(int block) {
+  /** Requires {@link DistanceEstimator#IS_VECTORIZED}. */
+  BallCodes getCodes(int block) {
     Block state = blocks.get(block);
-    if (state.filter == null) {
-      state.filter = requireNonNull(FILTER_FACTORY).createFilter(copyCenters(block), dimension);
+    if (state.codes == null) {
+      state.codes = new BallCodes(this, block * BLOCK_SIZE, copyCenters(block));
     }
-    return state.filter;
+    return state.codes;
   }
 
   double getMaxRadius(int block) {

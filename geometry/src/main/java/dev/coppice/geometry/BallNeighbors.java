@@ -23,7 +23,7 @@ final class BallNeighbors {
   /**
    * A list has at most one in this many balls of the chain; a scan evaluates more of them faster.
    */
-  private static final int MIN_BALLS_PER_ENTRY = BallChain.HAS_FILTERS ? 16 : 4;
+  private static final int MIN_BALLS_PER_ENTRY = DistanceEstimator.IS_VECTORIZED ? 16 : 4;
 
   /**
    * The lists that one scan of the chain creates. Memory bandwidth limits a scan for one list, and

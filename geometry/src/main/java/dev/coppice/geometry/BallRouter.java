@@ -16,6 +16,9 @@ final class BallRouter implements Router {
   /** From this length on, the neighbor lists of all balls would cost a client too much. */
   private static final int MIN_GUESSED_BALL_COUNT = 8192;
 
+  /** Bounding a candidate one at a time costs as much as this many balls in a pass over codes. */
+  private static final int CANDIDATE_COST = 32;
+
   private final BallChain chain;
   private @Nullable BallSketches sketches;
   private @Nullable BallNeighbors neighbors;
@@ -24,7 +27,7 @@ final class BallRouter implements Router {
   private double[][] estimates = {};
 
   private final BitSet estimatedBlocks = new BitSet();
-  private int[] filteredIndexes = {};
+
   private long queryNumber;
   private int anchor;
   private double anchorEstimate;
@@ -70,46 +73,46 @@ final class BallRouter implements Router {
 
   private BallCandidates scanChain(Traversal traversal, double radius) {
     BallCandidates candidates = traversal.getCandidates();
-    candidates.clear(chain);
-    if (anchor != BallSketches.NOT_FOUND) {
-      candidates.limitIfInside(chain, anchor, anchorEstimate, radius);
+    if (DistanceEstimator.IS_VECTORIZED
+        && chain.getBallCount() >= BallChain.MIN_TABLE_SIZE
+        && tryScanCodes(traversal, radius)) {
+      return candidates;
     }
-    double uselessLimit = Double.POSITIVE_INFINITY;
-    boolean isFiltering = BallChain.HAS_FILTERS && chain.getBallCount() >= MIN_INDEXED_BALL_COUNT;
+    clearCandidates(candidates, radius);
     for (int start = 0; start < candidates.getEndBall(); start += BallChain.BLOCK_SIZE) {
       int blockSize = Math.min(BallChain.BLOCK_SIZE, chain.getBallCount() - start);
-      int block = start / BallChain.BLOCK_SIZE;
-      double limit = candidates.computeMaxSquaredDistance(chain, block, radius);
-      // A limit that has left too many balls of one block will do so in the others.
-      if (!isFiltering
-          || limit >= uselessLimit
-          || !tryFilterBlock(traversal, block, blockSize, limit, radius)) {
-        uselessLimit = Math.min(uselessLimit, limit);
-        candidates.offerBlock(
-            chain, start, getEstimates(traversal.getQuery(), block, blockSize), blockSize, radius);
-      }
+      double[] blockEstimates =
+          getEstimates(traversal.getQuery(), start / BallChain.BLOCK_SIZE, blockSize);
+      candidates.offerBlock(chain, start, blockEstimates, blockSize, radius);
     }
     return candidates;
   }
 
-  /** Offers the balls that the block's filter leaves, or returns false if its table is faster. */
-  private boolean tryFilterBlock(
-      Traversal traversal, int block, int blockSize, double limit, double radius) {
-    if (blockSize < BallChain.MIN_TABLE_SIZE || estimatedBlocks.get(block)) {
-      return false;
+  private void clearCandidates(BallCandidates candidates, double radius) {
+    candidates.clear(chain);
+    if (anchor != BallSketches.NOT_FOUND) {
+      candidates.limitIfInside(chain, anchor, anchorEstimate, radius);
     }
-    if (filteredIndexes.length == 0) {
-      filteredIndexes = new int[BallChain.BLOCK_SIZE];
-    }
+  }
+
+  /** Without an anchor, a first pass finds the pivot for a second one. */
+  private boolean tryScanCodes(Traversal traversal, double radius) {
     BallCandidates candidates = traversal.getCandidates();
-    float[] query = traversal.getQuery();
-    int count = chain.getFilter(block).findCenters(query, limit, filteredIndexes);
-    if (BallCandidates.ROW_COST * count > blockSize) {
-      return false;
-    }
-    for (int index = 0; index < count; index++) {
-      int ball = block * BallChain.BLOCK_SIZE + filteredIndexes[index];
-      candidates.offer(chain, ball, chain.estimateSquaredDistance(ball, query), radius);
+    return tryScanCodes(traversal, radius, anchor)
+        && (anchor != BallSketches.NOT_FOUND
+            || CANDIDATE_COST * candidates.getCount() < chain.getBallCount()
+            || tryScanCodes(traversal, radius, candidates.findNearestBall()));
+  }
+
+  private boolean tryScanCodes(Traversal traversal, double radius, int pivotBall) {
+    BallCandidates candidates = traversal.getCandidates();
+    clearCandidates(candidates, radius);
+    for (int block = 0; block * BallChain.BLOCK_SIZE < candidates.getEndBall(); block++) {
+      if (!chain
+          .getCodes(block)
+          .tryAddCandidates(chain, traversal.getQuery(), radius, pivotBall, candidates)) {
+        return false;
+      }
     }
     return true;
   }

@@ -26,6 +26,7 @@ public final class RoutingTree {
   private final int dimension;
   private final TreeEntry root = new TreeEntry(TreeNode.ROOT_ID, null, false);
   private final Long2ObjectOpenHashMap<TreeEntry> entriesById = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<LeafOwner> ownersByLabel = new Long2ObjectOpenHashMap<>();
   private final Traversal traversal;
   private final BallDrops drops = new BallDrops();
   private LongConsumer removalListener = _ -> {};
@@ -39,6 +40,7 @@ public final class RoutingTree {
     this.dimension = dimension;
     traversal = new Traversal(dimension);
     entriesById.put(TreeNode.ROOT_ID, root);
+    addToOwner(root);
   }
 
   /** Returns a tree with the given records; see {@link #merge}. */
@@ -177,29 +179,62 @@ public final class RoutingTree {
    */
   public void findLeaves(
       float[] query, double squaredRadius, long likelyLeafId, LeafVisitor visitor) {
+    double radius = startSearch(query, squaredRadius, likelyLeafId);
+    try {
+      traverse(radius, visitor);
+    } finally {
+      isVisiting = false;
+    }
+  }
+
+  /**
+   * Visits the owners of the leaves that {@link #findLeaves} would visit. That is faster, because
+   * only the nearest leaf of each owner matters.
+   */
+  public void findOwners(
+      float[] query, double squaredRadius, long likelyLeafId, OwnerVisitor visitor) {
+    double radius = startSearch(query, squaredRadius, likelyLeafId);
+    OwnerSearch search = traversal.getOwnerSearch();
+    search.start(visitor, radius);
+    try {
+      traverse(radius, (_, _) -> {});
+      search.visitOwners();
+    } finally {
+      search.stop();
+      isVisiting = false;
+    }
+  }
+
+  /** Returns the leaves of {@code owner}. It returns the same object until they change. */
+  public LeafSet getOwnedLeaves(long owner) {
+    LeafOwner leafOwner = ownersByLabel.get(owner);
+    return leafOwner == null ? LeafSet.EMPTY : leafOwner.getLeaves();
+  }
+
+  /** Returns the radius. */
+  private double startSearch(float[] query, double squaredRadius, long likelyLeafId) {
     checkLength(query);
     checkNotVisiting();
     if (!(squaredRadius >= 0)) {
       throw new IllegalArgumentException(
           "squaredRadius=%s is negative or NaN".formatted(squaredRadius));
     }
-    double radius = Math.sqrt(squaredRadius);
     traversal.start(query, 0);
     traversal.setLikelyLeaf(entriesById.get(likelyLeafId));
-    traversal.push(root, 0);
     isVisiting = true;
-    try {
-      while (!traversal.isEmpty()) {
-        double lowerBound = traversal.peekLowerBound();
-        TreeEntry entry = traversal.pop();
-        if (entry.node.isLeaf()) {
-          visitor.visit(entry.node, lowerBound);
-        } else {
-          getRouter(entry).pushChildren(traversal, radius, lowerBound);
-        }
+    return Math.sqrt(squaredRadius);
+  }
+
+  private void traverse(double radius, LeafVisitor visitor) {
+    traversal.push(root, 0);
+    while (!traversal.isEmpty()) {
+      double lowerBound = traversal.peekLowerBound();
+      TreeEntry entry = traversal.pop();
+      if (entry.node.isLeaf()) {
+        visitor.visit(entry.node, lowerBound);
+      } else {
+        getRouter(entry).pushChildren(traversal, radius, lowerBound);
       }
-    } finally {
-      isVisiting = false;
     }
   }
 
@@ -303,7 +338,25 @@ public final class RoutingTree {
     if (entry.node.version() == 0) {
       nodeCount++;
     }
+    removeFromOwner(entry);
     entry.node = node;
+    addToOwner(entry);
+  }
+
+  private void addToOwner(TreeEntry entry) {
+    if (entry.node.isLeaf()) {
+      ownersByLabel.computeIfAbsent(entry.node.owner(), LeafOwner::new).addLeaf(entry);
+    }
+  }
+
+  private void removeFromOwner(TreeEntry entry) {
+    LeafOwner owner = entry.owner;
+    if (owner != null) {
+      owner.removeLeaf(entry);
+      if (!owner.hasLeaves()) {
+        ownersByLabel.remove(owner.label);
+      }
+    }
   }
 
   /** Keeps the subtrees of the new children that are descendants already, and removes the rest. */
@@ -328,6 +381,7 @@ public final class RoutingTree {
         boolean isRemainder = node.division() instanceof Division.Balls && index == childCount - 1;
         child = new TreeEntry(node.firstChildId() + index, entry, isRemainder);
         entriesById.put(child.node.id(), child);
+        addToOwner(child);
         pending.add(child);
       }
       child.parent = entry;
@@ -356,6 +410,7 @@ public final class RoutingTree {
     List<TreeEntry> subtree = listSubtree(entry, isKept);
     for (TreeEntry descendant : subtree.subList(1, subtree.size())) {
       entriesById.remove(descendant.node.id());
+      removeFromOwner(descendant);
       if (descendant.node.version() > 0) {
         nodeCount--;
       }

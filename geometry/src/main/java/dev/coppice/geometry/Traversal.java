@@ -11,6 +11,7 @@ final class Traversal {
   private final ArrayList<TreeEntry> entries = new ArrayList<>();
   private final DoubleArrayList lowerBounds = new DoubleArrayList();
   private final BallCandidates candidates;
+  private final OwnerSearch ownerSearch = new OwnerSearch();
   private long queryNumber = 1;
   private @Nullable TreeEntry likelyLeaf;
 
@@ -54,9 +55,24 @@ final class Traversal {
     return queryNumber;
   }
 
+  OwnerSearch getOwnerSearch() {
+    return ownerSearch;
+  }
+
+  /** Returns a value up to {@code radius}; a higher lower bound makes {@code entry} irrelevant. */
+  double getBoundLimit(TreeEntry entry, double radius) {
+    return entry.owner != null && ownerSearch.isActive()
+        ? ownerSearch.getBoundLimit(entry.owner)
+        : radius;
+  }
+
   void push(TreeEntry entry, double lowerBound) {
-    entries.add(entry);
-    lowerBounds.add(lowerBound);
+    if (entry.owner != null && ownerSearch.isActive()) {
+      ownerSearch.offerLeaf(entry, entry.owner, lowerBound);
+    } else {
+      entries.add(entry);
+      lowerBounds.add(lowerBound);
+    }
   }
 
   boolean isEmpty() {

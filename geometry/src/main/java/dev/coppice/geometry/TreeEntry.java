@@ -21,6 +21,12 @@ final class TreeEntry {
   TreeNode node;
   TreeEntry[] children = NO_CHILDREN;
 
+  /** Null in an inner node. */
+  @Nullable LeafOwner owner;
+
+  @Nullable TreeEntry previousOwnedLeaf;
+  @Nullable TreeEntry nextOwnedLeaf;
+
   /** The number of the last change that may have dropped unknown balls at this node. */
   long unknownDropNumber;
 

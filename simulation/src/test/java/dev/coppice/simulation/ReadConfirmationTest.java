@@ -175,7 +175,8 @@ final class ReadConfirmationTest {
             /* isRetry= */ true,
             /* isLeaseForbidden= */ true,
             /* window= */ null,
-            null);
+            null,
+            /* leafDigests= */ new long[0]);
     return cluster.call(searchRpc, reader.address, request);
   }
 

@@ -127,7 +127,8 @@ final class StaleReadTest {
             /* isRetry= */ false,
             /* isLeaseForbidden= */ false,
             /* window= */ null,
-            null);
+            null,
+            /* leafDigests= */ new long[0]);
 
     checkReadAfterOverwrite(new Rpc(leader.process, transport, null), scan);
   }

@@ -1,8 +1,7 @@
 package dev.coppice.protocol.cluster;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.coppice.geometry.LeafVisitor;
+import dev.coppice.geometry.LeafSet;
+import dev.coppice.geometry.OwnerVisitor;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Condition;
@@ -60,27 +59,36 @@ public final class QueryRegion {
   }
 
   /**
-   * Visits each leaf that can have a matching point within {@code squaredRadius} of the query, with
-   * a lower bound on that point's distance. See {@link RoutingTree#findLeaves}.
+   * Visits the owners of the leaves that can have a matching point within {@code squaredRadius} of
+   * the query, with a lower bound on that point's distance. See {@link RoutingTree#findOwners}.
    */
-  public void findLeaves(
-      RoutingTree tree, double squaredRadius, long likelyLeafId, LeafVisitor visitor) {
+  public void findOwners(
+      RoutingTree tree, double squaredRadius, long likelyLeafId, OwnerVisitor visitor) {
     Ball first = balls.getFirst();
     if (balls.size() == 1 && first.boundsDistance()) {
-      tree.findLeaves(first.center(), first.getSquaredRadius(squaredRadius), likelyLeafId, visitor);
+      tree.findOwners(first.center(), first.getSquaredRadius(squaredRadius), likelyLeafId, visitor);
       return;
     }
-    var boundsByLeafId = new Long2DoubleLinkedOpenHashMap();
+    var boundsByOwner = new Long2DoubleLinkedOpenHashMap();
     for (Ball ball : balls) {
-      tree.findLeaves(
+      tree.findOwners(
           ball.center(),
           ball.getSquaredRadius(squaredRadius),
-          (leaf, bound) ->
-              boundsByLeafId.mergeDouble(leaf.id(), ball.boundsDistance() ? bound : 0, Math::min));
+          TreeNode.ROOT_ID,
+          new OwnerVisitor() {
+            @Override
+            public LeafSet getSkippedLeaves(long owner) {
+              return visitor.getSkippedLeaves(owner);
+            }
+
+            @Override
+            public void visit(long owner, double lowerBound) {
+              boundsByOwner.mergeDouble(owner, ball.boundsDistance() ? lowerBound : 0, Math::min);
+            }
+          });
     }
-    for (var entry : boundsByLeafId.long2DoubleEntrySet()) {
-      TreeNode leaf = requireNonNull(tree.getNode(entry.getLongKey()));
-      visitor.visit(leaf, entry.getDoubleValue());
+    for (var entry : boundsByOwner.long2DoubleEntrySet()) {
+      visitor.visit(entry.getLongKey(), entry.getDoubleValue());
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.LeafPaths;
+import dev.coppice.geometry.LeafSet;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.PointStore;
 import dev.coppice.payload.Fields;
@@ -98,6 +99,7 @@ public final class Cell implements StateMachine {
   private long transferCount;
   private final RegionPublisher regionPublisher;
   private CellRegions regions;
+  private LeafSet leaves = LeafSet.EMPTY;
   private boolean isRetired;
 
   /** The latest record of the collection in this log, whose fence the node must enforce. */
@@ -179,6 +181,15 @@ public final class Cell implements StateMachine {
 
   public CellRegions getRegions() {
     return regions;
+  }
+
+  /** Returns the leaves of {@link #getRegions}. */
+  @SuppressWarnings("ReferenceEquality") // A change of the leaves replaces their array.
+  public LeafSet getLeaves() {
+    if (leaves.getIds() != regions.leafIds()) {
+      leaves = new LeafSet(regions.leafIds());
+    }
+    return leaves;
   }
 
   public @Nullable OutgoingHandoff getOutgoing() {

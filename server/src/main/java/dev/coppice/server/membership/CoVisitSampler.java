@@ -1,5 +1,6 @@
 package dev.coppice.server.membership;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.QueryBall;
 import dev.coppice.planner.message.ReplicaReport.CoVisit;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -7,7 +8,6 @@ import dev.coppice.server.cell.Cell;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +40,13 @@ final class CoVisitSampler {
       return;
     }
     var countsByLabel = new Long2IntLinkedOpenHashMap();
-    var labels = new LongLinkedOpenHashSet();
     for (QueryBall query : queries) {
-      labels.clear();
       map.getTree(cell.getCollection().id())
-          .findLeaves(
+          .findOwners(
               query.center(),
               query.radius() * query.radius(),
-              (leaf, _) -> labels.add(leaf.owner()));
-      labels.forEach((long label) -> countsByLabel.addTo(label, 1));
+              TreeNode.ROOT_ID,
+              (label, _) -> countsByLabel.addTo(label, 1));
     }
     countsByLabel.remove(cell.getLabel());
     unreportedByLabel.put(

@@ -25,6 +25,8 @@ public sealed interface ScanMessage extends NodeMessage {
    * @param isLeaseForbidden read only by release 0.6.0; true keeps it from using read leases
    * @param window precedes the departures that the query needs; null from release 0.6.0
    * @param options null for {@link SearchOptions#NONE}
+   * @param leafDigests for each cell, {@code LeafSet.getDigest} of the leaves that the sender
+   *     expects it to own; empty from release 0.6.0
    */
   record ScanRequest(
       long[] labels,
@@ -39,7 +41,8 @@ public sealed interface ScanMessage extends NodeMessage {
       boolean isRetry,
       @Added boolean isLeaseForbidden,
       @Added @Nullable DepartureWindow window,
-      @Added @Nullable SearchOptions options)
+      @Added @Nullable SearchOptions options,
+      @Added long[] leafDigests)
       implements ScanMessage, Extensible {
     @Override
     public boolean isExtended() {
@@ -61,7 +64,7 @@ public sealed interface ScanMessage extends NodeMessage {
   /**
    * The merged result of a {@link ScanRequest}.
    *
-   * @param cells omits the cells that the other cells' neighbors have excluded
+   * @param cells omits the matching cells, and those that the other cells' neighbors have excluded
    * @param departures the recent departures whose two vectors both lie in the ball
    * @param coveredNanos stands in for {@code hasAllDepartures} between this release and 0.6.0
    * @param scanNanos the request's share of the time of its passes
@@ -69,6 +72,7 @@ public sealed interface ScanMessage extends NodeMessage {
    * @param cursor for the windows of later queries; null from release 0.6.0
    * @param hasAllDepartures {@code departures} reaches back to a cursor of the request's window
    * @param payloads one for each neighbor, or none if they are not selected or too large
+   * @param matchingCellIndexes the request's cells that were read and owned the expected leaves
    */
   record ScanReply(
       List<CellOutcome> cells,
@@ -82,8 +86,13 @@ public sealed interface ScanMessage extends NodeMessage {
       @Added @Nullable DepartureCursor cursor,
       @Added boolean hasAllDepartures,
       @Added List<byte[]> payloads,
-      @Added List<CellProfile> profiles)
-      implements ScanMessage {}
+      @Added List<CellProfile> profiles,
+      @Added int[] matchingCellIndexes)
+      implements ScanMessage {
+    public int getCellCount() {
+      return cells.size() + matchingCellIndexes.length;
+    }
+  }
 
   /**
    * Asks a node for the state of its voters of some cells. It needs {@code

@@ -1,8 +1,8 @@
 package dev.coppice.server.query;
 
+import dev.coppice.geometry.LeafSet;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.rpc.PeerState;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +14,13 @@ final class CellRead {
   /** No needed point of the cell is nearer than this. */
   double lowerBound;
 
-  long[] leafIds = LongArrays.EMPTY_ARRAY;
+  /** The leaves that the cell owned in the state that was read. */
+  LeafSet leaves = LeafSet.EMPTY;
 
-  /** The scan that returned {@link #leafIds}. Scans are numbered from 1. */
+  /** {@link #leaves} had all leaves of the cell in the coordinator's tree. */
+  boolean isComplete;
+
+  /** The scan that returned {@link #leaves}. Scans are numbered from 1. */
   int scanNumber;
 
   /** The scan that has not returned yet, or 0. Its hedges and retries have the same number. */

@@ -1,5 +1,6 @@
 package dev.coppice.server.query;
 
+import dev.coppice.geometry.LeafSet;
 import dev.coppice.index.Snapshot;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLoad;
@@ -14,7 +15,7 @@ import dev.coppice.server.departure.DepartureLog;
  */
 record CellView(
     long label,
-    long[] leafIds,
+    LeafSet leaves,
     Snapshot snapshot,
     CellLoad load,
     DepartureLog departures,
@@ -25,7 +26,7 @@ record CellView(
   static CellView create(Cell cell, Snapshot snapshot) {
     return new CellView(
         cell.getLabel(),
-        cell.getRegions().leafIds(),
+        cell.getLeaves(),
         snapshot,
         cell.getLoad(),
         cell.getDepartures(),
@@ -34,7 +35,7 @@ record CellView(
   }
 
   CellView withReleaser(Runnable newReleaser) {
-    return new CellView(label, leafIds, snapshot, load, departures, laterChanges, newReleaser);
+    return new CellView(label, leaves, snapshot, load, departures, laterChanges, newReleaser);
   }
 
   void release() {

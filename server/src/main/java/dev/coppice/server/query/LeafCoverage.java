@@ -1,5 +1,7 @@
 package dev.coppice.server.query;
 
+import dev.coppice.geometry.LeafSet;
+import dev.coppice.geometry.OwnerVisitor;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -14,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A leaf is covered only if it was in the state that some cell's reply was read from. The
  * routing tree only suggests whom to ask.
  */
-final class LeafCoverage {
+final class LeafCoverage implements OwnerVisitor {
   /** A departure, and the number of scans that had been sent when it became known. */
   private record SeenDeparture(Departure departure, int scanCount) {}
 
@@ -53,6 +54,9 @@ final class LeafCoverage {
   private long homeLeafId = TreeNode.ROOT_ID;
   private int scanCount;
 
+  /** Since the candidates were listed, a cell has answered with other leaves than the tree has. */
+  private boolean hasUnexpectedRead;
+
   LeafCoverage(ClusterMap map, int collectionId, float[] query, QueryRegion region) {
     this.region = region;
     this.collectionId = collectionId;
@@ -73,6 +77,19 @@ final class LeafCoverage {
     return read;
   }
 
+  /** Returns the leaves of a cell in the coordinator's tree. */
+  LeafSet getExpectedLeaves(long label) {
+    return map.getTree(collectionId).getOwnedLeaves(label);
+  }
+
+  /** Records the leaves of the state that the scan in flight has read. */
+  void recordLeaves(CellRead read, LeafSet leaves) {
+    read.leaves = leaves;
+    read.scanNumber = read.inFlightScanNumber;
+    read.isComplete = leaves.hasSameLeaves(getExpectedLeaves(read.label));
+    hasUnexpectedRead |= !read.isComplete;
+  }
+
   void recordFailure(long label, ErrorReply failure) {
     reads.computeIfAbsent(label, CellRead::new).failure = failure;
   }
@@ -91,11 +108,11 @@ final class LeafCoverage {
     long remainingCount =
         maxCellCount
             - reads.values().stream()
-                .filter(read -> read.leafIds.length > 0 || read.inFlightScanNumber > 0)
+                .filter(read -> !read.leaves.isEmpty() || read.inFlightScanNumber > 0)
                 .count();
     for (LongIterator iterator = labels.iterator(); iterator.hasNext(); ) {
       CellRead read = reads.get(iterator.nextLong());
-      if ((read == null || read.leafIds.length == 0) && remainingCount-- <= 0) {
+      if ((read == null || read.leaves.isEmpty()) && remainingCount-- <= 0) {
         iterator.remove();
       }
     }
@@ -116,7 +133,7 @@ final class LeafCoverage {
     CellRead read = reads.get(label);
     return read != null
         && read.scanNumber > 0
-        && candidates.stream().noneMatch(candidate -> candidate.label == label);
+        && candidates.stream().noneMatch(candidate -> candidate.label() == label);
   }
 
   /**
@@ -129,7 +146,7 @@ final class LeafCoverage {
       return false;
     }
     for (CellCandidate candidate : candidates) {
-      CellRead read = reads.get(candidate.label);
+      CellRead read = reads.get(candidate.label());
       if (read != null && read.inFlightScanNumber > 0 && read.scanNumber == 0) {
         return true;
       }
@@ -147,11 +164,12 @@ final class LeafCoverage {
     double radius = Math.nextUp(Math.sqrt(squaredRadius));
     // A stored bound is looser than the tree's own test, which must decide whether a query fails.
     if (candidatesTreeChangeCount != map.getTreeChangeCount(collectionId)
-        || (squaredRadius < candidatesSquaredRadius && hasFailedRead())) {
+        || (squaredRadius < candidatesSquaredRadius && hasFailedRead())
+        || hasUnexpectedRead) {
       findCandidates(squaredRadius);
     }
     candidates.removeIf(
-        candidate -> !candidate.retainUncoveredLeaves(reads.get(candidate.label), radius));
+        candidate -> candidate.lowerBound() > radius || isCellCovered(candidate.label()));
     if (candidates.isEmpty() && laterCandidates.isEmpty() && departures.isEmpty()) {
       return Long2DoubleMaps.EMPTY_MAP;
     }
@@ -160,10 +178,10 @@ final class LeafCoverage {
         new Long2DoubleLinkedOpenHashMap(
             candidates.size() + Math.min(laterCandidates.size(), maxCount));
     candidates.forEach(
-        candidate -> neededCells.putIfAbsent(candidate.label, candidate.getLowerBound()));
+        candidate -> neededCells.putIfAbsent(candidate.label(), candidate.lowerBound()));
     for (CellCandidate next;
         neededCells.size() < maxCount && (next = takeCandidate(radius)) != null; ) {
-      neededCells.putIfAbsent(next.label, next.getLowerBound());
+      neededCells.putIfAbsent(next.label(), next.lowerBound());
     }
     if (!departures.isEmpty()) {
       addDestinations(neighbors, neededCells);
@@ -173,8 +191,8 @@ final class LeafCoverage {
 
   /** Adds the cells to which points have moved that the result lacks. */
   private void addDestinations(NeighborMerger neighbors, Long2DoubleMap neededCells) {
-    var candidateLeafIds = new LongOpenHashSet(candidates.size());
-    candidates.forEach(candidate -> candidate.forEachLeafId(candidateLeafIds::add));
+    var candidateLabels = new LongOpenHashSet(candidates.size());
+    candidates.forEach(candidate -> candidateLabels.add(candidate.label()));
     for (SeenDeparture seen : departures.values()) {
       Departure departure = seen.departure();
       if (!neighbors.contains(departure.id())
@@ -191,9 +209,8 @@ final class LeafCoverage {
         if (!isCovered(leaf, seen.scanCount())) {
           neededCells.put(leaf.owner(), 0);
         }
-        if (!isCovered(leaf, 0) && candidateLeafIds.add(leaf.id())) {
-          candidates.addFirst(new CellCandidate(leaf.owner(), 0));
-          candidates.getFirst().addLeaf(leaf.id(), 0);
+        if (!isCovered(leaf, 0) && candidateLabels.add(leaf.owner())) {
+          candidates.addFirst(new CellCandidate(leaf.owner(), 0, 0));
         }
       }
     }
@@ -210,8 +227,8 @@ final class LeafCoverage {
     }
     double radius = Math.nextUp(Math.sqrt(neighbors.getSquaredRadius()));
     for (CellCandidate next; cells.size() < maxCount && (next = takeCandidate(radius)) != null; ) {
-      if (!reads.containsKey(next.label)) {
-        cells.putIfAbsent(next.label, next.getLowerBound());
+      if (!reads.containsKey(next.label())) {
+        cells.putIfAbsent(next.label(), next.lowerBound());
       }
     }
     return cells;
@@ -220,9 +237,9 @@ final class LeafCoverage {
   /** Moves the nearest later candidate that is not covered to {@link #candidates}. */
   private @Nullable CellCandidate takeCandidate(double radius) {
     for (CellCandidate next; (next = laterCandidates.poll()) != null; ) {
-      if (next.getLowerBound() > radius) {
+      if (next.lowerBound() > radius) {
         laterCandidates.clear();
-      } else if (next.retainUncoveredLeaves(reads.get(next.label), radius)) {
+      } else if (!isCellCovered(next.label())) {
         candidates.add(next);
         return next;
       }
@@ -235,21 +252,23 @@ final class LeafCoverage {
     candidatesTreeChangeCount = map.getTreeChangeCount(collectionId);
     candidates.clear();
     laterCandidates.clear();
-    Long2ObjectMap<CellCandidate> candidatesByLabel = new Long2ObjectLinkedOpenHashMap<>(0);
-    region.findLeaves(
-        map.getTree(collectionId),
-        squaredRadius,
-        homeLeafId,
-        (leaf, lowerBound) -> {
-          if (!isCovered(leaf, 0)) {
-            candidatesByLabel
-                .computeIfAbsent(
-                    leaf.owner(),
-                    (long label) -> new CellCandidate(label, candidatesByLabel.size()))
-                .addLeaf(leaf.id(), lowerBound);
-          }
-        });
-    laterCandidates.addAll(candidatesByLabel.values());
+    hasUnexpectedRead = false;
+    region.findOwners(map.getTree(collectionId), squaredRadius, homeLeafId, this);
+  }
+
+  @Override
+  public LeafSet getSkippedLeaves(long label) {
+    CellRead read = reads.get(label);
+    return read == null ? LeafSet.EMPTY : read.leaves;
+  }
+
+  @Override
+  public void visit(long label, double lowerBound) {
+    laterCandidates.add(new CellCandidate(label, lowerBound, laterCandidates.size()));
+    CellRead read = reads.get(label);
+    if (read != null) {
+      read.isComplete = false;
+    }
   }
 
   boolean hasFailedRead() {
@@ -263,8 +282,12 @@ final class LeafCoverage {
 
   private boolean isCovered(TreeNode leaf, int afterScanNumber) {
     CellRead read = reads.get(leaf.owner());
-    return read != null
-        && read.scanNumber > afterScanNumber
-        && Arrays.binarySearch(read.leafIds, leaf.id()) >= 0;
+    return read != null && read.scanNumber > afterScanNumber && read.leaves.contains(leaf.id());
+  }
+
+  /** Requires that the tree has not changed since the candidates were listed. */
+  private boolean isCellCovered(long label) {
+    CellRead read = reads.get(label);
+    return read != null && read.isComplete;
   }
 }

@@ -21,6 +21,7 @@ import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,7 +137,8 @@ final class NodeScan {
   /** Null for a cell that has failed before its scan was started. */
   private final @Nullable CellScan[] cells;
 
-  private final List<CellOutcome> outcomes;
+  private final List<CellOutcome> outcomes = new ArrayList<>(0);
+  private final IntArrayList matchingCellIndexes;
   private final List<CellProfile> profiles = new ArrayList<>(0);
   private final PointQualifier qualifier;
 
@@ -179,7 +181,7 @@ final class NodeScan {
     remainingCount = request.labels().length;
     unconfirmedCount = remainingCount;
     cells = new CellScan[remainingCount];
-    outcomes = new ArrayList<>(remainingCount);
+    matchingCellIndexes = new IntArrayList(remainingCount);
     qualifier = new PointQualifier(request.query(), request.getOptions());
     payloads =
         request.getOptions().payloadSelection() == null
@@ -360,7 +362,12 @@ final class NodeScan {
         view.departures(), request.query(), getSquaredRadius(), qualifier::qualifies);
     vectorsScanned += vectorCount;
     scanNanos += elapsedNanos;
-    outcomes.add(new CellOutcome(view.label(), view.leafIds(), null));
+    long[] digests = request.leafDigests();
+    if (cellIndex < digests.length && digests[cellIndex] == view.leaves().getDigest()) {
+      matchingCellIndexes.add(cellIndex);
+    } else {
+      outcomes.add(new CellOutcome(view.label(), view.leaves().getIds(), null));
+    }
   }
 
   void failCell(int cellIndex, ClientMessage failure) {
@@ -427,6 +434,7 @@ final class NodeScan {
   /** The cells that had a result are confirmed or have failed by now, so each causes this once. */
   private void scanAgain() {
     outcomes.removeIf(outcome -> outcome.failure() == null);
+    matchingCellIndexes.clear();
     neighbors = new NeighborMerger(request.k(), request.squaredRadius(), payloads);
     departures = ReplyDepartures.create(context, request, arrivalNanos);
     long nowNanos = context.nanoTime();
@@ -454,7 +462,8 @@ final class NodeScan {
             context.caches().departureCounter().getCursor(),
             departures.isComplete(),
             neighbors.getPayloads(),
-            profiles));
+            profiles,
+            matchingCellIndexes.toIntArray()));
     releasePayloads();
   }
 }

@@ -162,7 +162,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
     CollectionSpec collection = context.map().getCollections().getRecord(collectionId).spec();
     region = QueryRegion.create(collection, message.vector(), message.getOptions().filter());
     coverage = new LeafCoverage(context.map(), collectionId, message.vector(), region);
-    dispatcher = new ScanDispatcher(context, localScanner, this, timeouts, window, deadlineNanos);
+    dispatcher =
+        new ScanDispatcher(context, localScanner, this, coverage, timeouts, window, deadlineNanos);
   }
 
   static void start(
@@ -248,7 +249,12 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   @Override
   public ScanRequest createRequest(
-      String address, long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos) {
+      String address,
+      long[] labels,
+      double[] lowerBounds,
+      long[] leafDigests,
+      boolean isRetry,
+      long nowNanos) {
     int costClass = CostClass.classify(queryNanos, message);
     return new ScanRequest(
         labels,
@@ -263,7 +269,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
         isRetry,
         /* isLeaseForbidden= */ true,
         window.getCursors(address),
-        message.options());
+        message.options(),
+        leafDigests);
   }
 
   @Override
@@ -277,7 +284,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     } else {
       maxDelayNanos = Math.max(maxDelayNanos, reply.delayNanos());
     }
-    scannedCellCount += reply.cells().size();
+    scannedCellCount += reply.getCellCount();
     reply.departures().forEach(coverage::recordDeparture);
   }
 

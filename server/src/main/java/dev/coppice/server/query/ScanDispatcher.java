@@ -3,6 +3,7 @@ package dev.coppice.server.query;
 import static dev.coppice.protocol.message.Limits.MAX_CELL_WAIT_NANOS;
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.geometry.LeafSet;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
@@ -31,7 +32,12 @@ final class ScanDispatcher {
   /** The query. The dispatcher never calls it from within {@link #startReads}, except to ask. */
   interface Owner {
     ScanRequest createRequest(
-        String address, long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos);
+        String address,
+        long[] labels,
+        double[] lowerBounds,
+        long[] leafDigests,
+        boolean isRetry,
+        long nowNanos);
 
     /** Returns the estimated CPU time of one scan. */
     long getScanNanos();
@@ -56,6 +62,7 @@ final class ScanDispatcher {
   private final GroupCaller caller;
   private final LocalScanner localScanner;
   private final Owner owner;
+  private final LeafCoverage coverage;
   private final CellTimeouts timeouts;
   private final QueryWindow window;
   private final long deadlineNanos;
@@ -66,6 +73,7 @@ final class ScanDispatcher {
   private static final class Attempt {
     final Assignment assignment;
     final int[] scanNumbers;
+    final LeafSet[] expectedLeaves;
     final long sentNanos;
     int costClass;
     Scheduler.@Nullable Timer timer;
@@ -75,6 +83,7 @@ final class ScanDispatcher {
       this.assignment = assignment;
       this.sentNanos = sentNanos;
       scanNumbers = new int[assignment.reads.size()];
+      expectedLeaves = new LeafSet[scanNumbers.length];
     }
 
     /** Returns the reads that no other attempt has ended. */
@@ -94,6 +103,7 @@ final class ScanDispatcher {
       NodeContext context,
       LocalScanner localScanner,
       Owner owner,
+      LeafCoverage coverage,
       CellTimeouts timeouts,
       QueryWindow window,
       long deadlineNanos) {
@@ -101,6 +111,7 @@ final class ScanDispatcher {
     caller = context.caller();
     this.localScanner = localScanner;
     this.owner = owner;
+    this.coverage = coverage;
     this.timeouts = timeouts;
     this.window = window;
     this.deadlineNanos = deadlineNanos;
@@ -234,6 +245,7 @@ final class ScanDispatcher {
     int count = assignment.reads.size();
     long[] labels = new long[count];
     double[] lowerBounds = new double[count];
+    long[] leafDigests = new long[count];
     boolean isRetry = false;
     int noReplyCount = 0;
     for (int index = 0; index < count; index++) {
@@ -241,6 +253,8 @@ final class ScanDispatcher {
       labels[index] = read.label;
       lowerBounds[index] = read.lowerBound;
       attempt.scanNumbers[index] = read.inFlightScanNumber;
+      attempt.expectedLeaves[index] = coverage.getExpectedLeaves(read.label);
+      leafDigests[index] = attempt.expectedLeaves[index].getDigest();
       read.triedPeers.add(assignment.peer);
       read.openAttemptCount++;
       isRetry |= read.isRetry;
@@ -248,7 +262,8 @@ final class ScanDispatcher {
     }
     openAttempts.add(attempt);
     ScanRequest request =
-        owner.createRequest(assignment.peer.getAddress(), labels, lowerBounds, isRetry, nowNanos);
+        owner.createRequest(
+            assignment.peer.getAddress(), labels, lowerBounds, leafDigests, isRetry, nowNanos);
     attempt.costClass = request.costClass();
     if (assignment.needsTimer) {
       setTimer(
@@ -342,7 +357,6 @@ final class ScanDispatcher {
     openAttempts.remove(attempt);
     cancelTimer(attempt);
     String address = attempt.assignment.peer.getAddress();
-    List<CellRead> reads = attempt.getPendingReads();
     List<CellOutcome> outcomes = List.of();
     if (reply instanceof CollectionChanged change) {
       owner.redirectQuery(change);
@@ -358,11 +372,15 @@ final class ScanDispatcher {
       }
       owner.mergeReply(scanReply, nowNanos);
       outcomes = scanReply.cells();
+      if (endMatchingReads(attempt, scanReply, nowNanos)) {
+        owner.advanceQuery();
+        return;
+      }
     }
     var outcomesByLabel = new Long2ObjectOpenHashMap<CellOutcome>(outcomes.size());
     outcomes.forEach(outcome -> outcomesByLabel.put(outcome.label(), outcome));
     var retriedReads = new ArrayList<CellRead>(0);
-    for (CellRead read : reads) {
+    for (CellRead read : attempt.getPendingReads()) {
       read.openAttemptCount--;
       CellOutcome outcome = outcomesByLabel.get(read.label);
       Message failure =
@@ -371,8 +389,7 @@ final class ScanDispatcher {
         // Without an outcome, the reply's neighbors have excluded the cell.
         if (outcome != null) {
           window.checkReply((ScanReply) reply, nowNanos);
-          read.leafIds = outcome.leafIds();
-          read.scanNumber = read.inFlightScanNumber;
+          coverage.recordLeaves(read, new LeafSet(outcome.leafIds()));
         }
         endRead(read, address, null);
       } else if (handleFailure(read, failure, address, nowNanos)) {
@@ -384,6 +401,20 @@ final class ScanDispatcher {
       sendAll(createCover(retriedReads, nowNanos), nowNanos);
     }
     owner.advanceQuery();
+  }
+
+  /** Ends the reads whose cells own the expected leaves, and returns whether those were all. */
+  private boolean endMatchingReads(Attempt attempt, ScanReply reply, long nowNanos) {
+    for (int index : reply.matchingCellIndexes()) {
+      CellRead read = attempt.assignment.reads.get(index);
+      if (read.inFlightScanNumber == attempt.scanNumbers[index]) {
+        window.checkReply(reply, nowNanos);
+        read.openAttemptCount--;
+        coverage.recordLeaves(read, attempt.expectedLeaves[index]);
+        endRead(read, attempt.assignment.peer.getAddress(), null);
+      }
+    }
+    return reply.matchingCellIndexes().length == attempt.scanNumbers.length;
   }
 
   /** Ends {@code read}, or returns true if another replica should be asked. */

@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.geometry.LeafSet;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.server.message.Departure;
@@ -25,8 +26,7 @@ final class LeafCoverageTest {
   void readBothCells() {
     for (long label = 1; label <= 2; label++) {
       CellRead read = coverage.startRead(label, 0);
-      read.scanNumber = read.inFlightScanNumber;
-      read.leafIds = new long[] {label};
+      coverage.recordLeaves(read, new LeafSet(new long[] {label}));
     }
   }
 

@@ -235,7 +235,8 @@ final class ScriptedCluster implements Transport {
               hasTimedDepartures ? null : new DepartureCursor(1, departureValue),
               !hasTimedDepartures && hasAllDepartures(scan),
               List.of(),
-              List.of());
+              List.of(),
+              new int[0]);
         }
         default -> new OkReply();
       };

@@ -1,29 +1,16 @@
-package dev.coppice.index.kernel;
+package dev.coppice.geometry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.geometry.CenterFilter;
-import dev.coppice.geometry.Distance;
-import dev.coppice.geometry.Division;
-import dev.coppice.geometry.RoutingTree;
-import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.ServiceLoader;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ByteCodeCenterFiltersTest {
+class BallCodesTest {
   private static final int BALL_COUNT = 1300;
-
-  @Test
-  void isTheServiceOfTheRoutingTree() {
-    assertThat(ServiceLoader.load(CenterFilter.Factory.class))
-        .singleElement()
-        .isInstanceOf(ByteCodeCenterFilters.class);
-  }
 
   @ParameterizedTest
   @CsvSource({
@@ -31,7 +18,10 @@ class ByteCodeCenterFiltersTest {
     "20, 1e-30, 0, true",
     "20, 1e30, 0, true",
     "20, 1, 1e5, true",
-    "20, 1, 0, false"
+    "20, 1, 0, false",
+    "5, 1e-42, 0, true",
+    "7, 1e37, 0, true",
+    "70, 1, 0, true"
   })
   void routingMissesNoLeaf(int dimension, double scale, double offset, boolean isCover) {
     var random = new SplittableRandom(dimension);
@@ -63,6 +53,39 @@ class ByteCodeCenterFiltersTest {
 
       assertThat(leafIds.contains(findLeafId(balls, point))).isTrue();
       assertThat(tree.findLeaf(point).id()).isEqualTo(findLeafId(balls, point));
+    }
+  }
+
+  /**
+   * The ball of the query barely reaches a point on a bisector, or on the sphere of a larger ball.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "2, 1e12", "5, 1e30"})
+  void routingFindsPointsOnBoundaries(int dimension, float outlierDistance) {
+    var random = new SplittableRandom(dimension);
+    float[] centers = new float[BALL_COUNT * dimension];
+    for (int index = 0; index < centers.length; index++) {
+      centers[index] = 2 * random.nextInt(-20, 21);
+    }
+    centers[0] = outlierDistance;
+    var balls =
+        new Division.Balls(
+            centers, random.ints(BALL_COUNT, 1, 40).asDoubleStream().toArray(), true);
+    RoutingTree tree = RoutingTree.create(dimension, List.of(new TreeNode(0, 1, 1, balls, 1)));
+    for (int trial = 0; trial < 1000; trial++) {
+      float[] query = balls.copyCenter(1 + random.nextInt(BALL_COUNT - 1));
+      float[] point = query.clone();
+      point[random.nextInt(dimension)] += random.nextInt(-8, 9);
+      double distance = Math.sqrt(Distance.computeSquaredDistance(query, point));
+      var boundsByLeafId = new HashMap<Long, Double>();
+
+      tree.findLeaves(
+          query,
+          distance * distance,
+          1 + random.nextInt(BALL_COUNT),
+          (leaf, bound) -> boundsByLeafId.put(leaf.id(), bound));
+
+      assertThat(boundsByLeafId.get(findLeafId(balls, point))).isBetween(0.0, distance);
     }
   }
 
