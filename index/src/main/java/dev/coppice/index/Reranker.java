@@ -60,6 +60,15 @@ final class Reranker {
     }
   }
 
+  /** Does the same without changing {@code rows}. */
+  void rerankList(QueryScan scan, RowSource source, int viewIndex, int[] rows) {
+    for (int from = 0; from < rows.length; from += BATCH_SIZE) {
+      int count = Math.min(BATCH_SIZE, rows.length - from);
+      System.arraycopy(rows, from, liveRows, 0, count);
+      rerankRows(scan, source, viewIndex, liveRows, count);
+    }
+  }
+
   /** Does the same for the selected rows {@code [from, to)} that are in the mask. */
   void rerankRange(QueryScan scan, RowSource source, int viewIndex, int from, int to) {
     RowMask mask = scan.getMask();
@@ -100,13 +109,37 @@ final class Reranker {
 
   private void addToShortlist(QueryScan scan, int viewIndex, int[] rows, int from, int to) {
     int end =
-        scan.getAfter().squaredDistance() < 0
-            ? to
-            : dropPrecedingRows(scan, viewIndex, rows, from, to);
+        scan.getMask().isApproximate(viewIndex)
+            ? dropFailingRows(scan, viewIndex, rows, from, to)
+            : to;
+    if (scan.getAfter().squaredDistance() >= 0) {
+      end = dropPrecedingRows(scan, viewIndex, rows, from, end);
+    }
     scan.getShortlist().addRows(viewIndex, rows, from, end, estimates, scan.getSquaredRadius());
     if (scan.getShortlist().isFull()) {
       offerShortlist(scan);
     }
+  }
+
+  /**
+   * Removes the rows and estimates that fail the filter, and returns the new end. Few rows are
+   * within the radius, and only those are tested.
+   */
+  private int dropFailingRows(QueryScan scan, int viewIndex, int[] rows, int from, int to) {
+    float maxEstimate =
+        FloatKernels.getMaxEstimate(scan.getSquaredRadius(), scan.getQuery().length);
+    long candidates = 0;
+    for (int index = 0; index < to - from; index++) {
+      candidates |= estimates[index] > maxEstimate ? 0 : 1L << index;
+    }
+    int end = from;
+    long matches = candidates == 0 ? 0 : scan.getMask().testRows(viewIndex, rows, from, candidates);
+    for (; matches != 0; matches &= matches - 1) {
+      int index = Long.numberOfTrailingZeros(matches);
+      estimates[end - from] = estimates[index];
+      rows[end++] = rows[from + index];
+    }
+    return end;
   }
 
   /** Removes the rows and estimates that do not follow the cursor, and returns the new end. */

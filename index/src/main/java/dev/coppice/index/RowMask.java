@@ -3,9 +3,11 @@ package dev.coppice.index;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 
 import dev.coppice.index.column.DamagedDataException;
+import dev.coppice.index.filter.Accuracy;
 import dev.coppice.index.filter.FilterBuffers;
 import dev.coppice.index.filter.FilterPlan;
 import dev.coppice.index.filter.Matcher;
+import dev.coppice.index.filter.RowListMatcher;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class RowMask {
   /** Re-ranking up to this many rows costs less than the bounds of a segment's parts. */
   private static final int MAX_DIRECT_ROW_COUNT = 192;
+
+  /** Nor do the bounds pay if fewer than one in this many rows match. */
+  private static final int ROWS_PER_DIRECT_ROW = 256;
 
   private static final long BLOCK_BITS = -1L >>> -BLOCK_SIZE;
 
@@ -64,8 +69,33 @@ final class RowMask {
 
   /** Returns false if the parts of a view are of no use, because few of its rows or none match. */
   boolean needsParts(int viewIndex) {
-    return views.get(viewIndex).source().getPartCount() > 0
-        && getMatcher(viewIndex).getMaxCount() > MAX_DIRECT_ROW_COUNT;
+    RowView view = views.get(viewIndex);
+    return view.source().getPartCount() > 0
+        && getMatcher(viewIndex).getMaxCount()
+            > Math.max(MAX_DIRECT_ROW_COUNT, view.rowCount() / ROWS_PER_DIRECT_ROW);
+  }
+
+  /**
+   * Returns the whole mask of a view as a list that must not be modified, or null if it has none.
+   */
+  int @Nullable [] getListedRows(int viewIndex) {
+    return getMatcher(viewIndex) instanceof RowListMatcher list ? list.getRows() : null;
+  }
+
+  /** Returns whether {@link #selectBlocks} may select rows of a view that fail the filter. */
+  boolean isApproximate(int viewIndex) {
+    return isFiltered(viewIndex)
+        && getListedRows(viewIndex) == null
+        && views.get(viewIndex).source().getPartCount() > 0;
+  }
+
+  /** Does as {@link Matcher#testRows}. */
+  long testRows(int viewIndex, int[] rows, int offset, long candidates) {
+    try {
+      return getMatcher(viewIndex).testRows(rows, offset, candidates);
+    } catch (DamagedDataException e) {
+      throw createCorruption(views.get(viewIndex), e);
+    }
   }
 
   /** Returns false if the deletions of a view are its whole mask. */
@@ -102,12 +132,13 @@ final class RowMask {
     }
     words = LongArrays.grow(words, view.getWordCount(), 0);
     Arrays.fill(words, from / Long.SIZE, Math.ceilDiv(to, Long.SIZE), -1);
-    return retainMatches(viewIndex, from, to);
+    return retainMatches(viewIndex, from, to, Accuracy.EXACT);
   }
 
   /**
    * Does the same for the rows of {@code blocks[0..count)} of a part, and removes the blocks that
-   * have no row in the mask. Returns the number that remain.
+   * have no row in the mask. Returns the number that remain. The mask may be {@linkplain
+   * #isApproximate approximate}.
    */
   int selectBlocks(int viewIndex, Part part, int[] blocks, int count) {
     int end = part.firstRow() + part.rowCount();
@@ -129,7 +160,7 @@ final class RowMask {
       words[(row >>> 6) + 1] |= BLOCK_BITS >>> 1 >>> ~row;
     }
     words[Math.ceilDiv(to, Long.SIZE)] = 0;
-    matchCount = retainMatches(viewIndex, from, to);
+    matchCount = retainMatches(viewIndex, from, to, Accuracy.SUPERSET);
     int retainedCount = 0;
     for (int index = 0; index < count; index++) {
       blocks[retainedCount] = blocks[index];
@@ -151,13 +182,13 @@ final class RowMask {
   }
 
   /** Clears the bits outside {@code [from, to)} and of the rows that fail, and counts the rest. */
-  private int retainMatches(int viewIndex, int from, int to) {
+  private int retainMatches(int viewIndex, int from, int to, Accuracy accuracy) {
     int fromWord = from / Long.SIZE;
     int toWord = Math.ceilDiv(to, Long.SIZE);
     words[fromWord] &= -1L << from;
     words[toWord - 1] &= -1L >>> -to;
     try {
-      getMatcher(viewIndex).retainMatches(words, fromWord, toWord);
+      getMatcher(viewIndex).retainMatches(words, fromWord, toWord, accuracy);
     } catch (DamagedDataException e) {
       throw createCorruption(views.get(viewIndex), e);
     }

@@ -243,13 +243,17 @@ public final class Searcher {
         if (startsWithBuffers[index] == isStart
             && mask.mayMatch(viewIndex)
             && !mask.needsParts(viewIndex)) {
-          partScans[joinedCount++] = scans[index];
+          int[] rows = mask.getListedRows(viewIndex);
+          if (rows == null) {
+            partScans[joinedCount++] = scans[index];
+          } else {
+            reranker.rerankList(scans[index], view.source(), viewIndex, rows);
+            scannedCount += rows.length;
+          }
         }
       }
-      // The few matches among the rows of parts share nothing with those of other queries.
-      int step = view.source().getPartCount() > 0 ? view.rowCount() : rangeRowCount;
-      for (int from = 0; joinedCount > 0 && from < view.rowCount(); from += step) {
-        int to = Math.min(view.rowCount(), from + step);
+      for (int from = 0; joinedCount > 0 && from < view.rowCount(); from += rangeRowCount) {
+        int to = Math.min(view.rowCount(), from + rangeRowCount);
         for (int index = 0; index < joinedCount; index++) {
           scannedCount += partScans[index].getMask().selectRows(viewIndex, from, to);
           if (view.source() instanceof WriteBuffer buffer) {

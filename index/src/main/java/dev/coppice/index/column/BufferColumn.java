@@ -30,12 +30,7 @@ public final class BufferColumn {
    */
   public synchronized void retainMatches(ValuePredicate test, long[] words, int from, int to) {
     for (int word = from; word < to; word++) {
-      int endRow = (word + 1) * Long.SIZE - Long.numberOfLeadingZeros(words[word]);
-      for (int row = starts.size() - 1; row < endRow; row++) {
-        reader.read(readPayload.apply(row));
-        values.addAll(reader.getValues(0));
-        starts.add(values.getEntryCount());
-      }
+      parseRows((word + 1) * Long.SIZE - Long.numberOfLeadingZeros(words[word]));
       int[] offsets = starts.elements();
       long matches = 0;
       for (long bits = words[word]; bits != 0; bits &= bits - 1) {
@@ -43,6 +38,19 @@ public final class BufferColumn {
         matches |= test.matches(values, offsets[row], offsets[row + 1]) ? 1L << row : 0;
       }
       words[word] = matches;
+    }
+  }
+
+  public synchronized boolean matchesRow(ValuePredicate test, int row) {
+    parseRows(row + 1);
+    return test.matches(values, starts.getInt(row), starts.getInt(row + 1));
+  }
+
+  private void parseRows(int endRow) {
+    for (int row = starts.size() - 1; row < endRow; row++) {
+      reader.read(readPayload.apply(row));
+      values.addAll(reader.getValues(0));
+      starts.add(values.getEntryCount());
     }
   }
 }

@@ -77,7 +77,8 @@ public abstract sealed class Chunks {
     @Override
     int prefetch(int chunk) {
       long offset = (long) chunk * BYTES;
-      return data.get(INT, offset)
+      return checked.prefetchChecksum(chunk)
+          + data.get(INT, offset)
           + data.get(INT, offset + 64)
           + data.get(INT, offset + 128)
           + data.get(INT, offset + 192);
@@ -85,8 +86,7 @@ public abstract sealed class Chunks {
 
     @Override
     int[] read(int chunk, int[] target) {
-      MemorySegment.copy(data, INT, (long) chunk * BYTES, target, 0, SIZE);
-      if (!checked.isIntact(chunk)) {
+      if (!checked.copyChunk(chunk, target)) {
         throw new DamagedDataException("chunk=%d of the columns".formatted(chunk));
       }
       return target;

@@ -2,20 +2,23 @@ package dev.coppice.index.column;
 
 import dev.coppice.payload.Field;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one field in one segment, in two orders. The <em>leaves</em> list the rows by
  * value, so a selective condition reads only its matches. The <em>codes</em> list the values by
- * row, so a broad condition reads only the rows that a scan reaches. The bounds of each leaf and of
- * each 64 rows are on the heap. Immutable; methods that read chunks take their buffers as
- * arguments, and may throw {@link DamagedDataException}.
+ * row, so a broad condition reads only the rows that a scan reaches. The bounds of each leaf are on
+ * the heap. Immutable; methods that read chunks take their buffers as arguments, and may throw
+ * {@link DamagedDataException}.
  */
 public abstract sealed class Column permits SortedColumn, GeoColumn, OmittedColumn {
   static final int LEAVES_PER_GROUP = 32;
 
   final Chunks chunks;
   final ColumnLayout layout;
+  private volatile short @Nullable [] leavesByRow;
 
   Column(Chunks chunks, ColumnLayout layout) {
     this.chunks = chunks;
@@ -47,6 +50,34 @@ public abstract sealed class Column permits SortedColumn, GeoColumn, OmittedColu
   /** Returns whether the column has codes, in which case no row has several entries. */
   public boolean hasCodes() {
     return layout.hasCodes();
+  }
+
+  public int getLeafCount() {
+    return layout.getLeafCount();
+  }
+
+  public boolean hasLeavesByRow() {
+    return hasCodes() && getLeafCount() <= Short.MAX_VALUE;
+  }
+
+  /**
+   * Returns the leaf of each row's entry, or the number of leaves for a row without one, padded to
+   * 64 rows. The first call reads all leaves, so only a column that filters use takes this heap.
+   */
+  public short[] getLeavesByRow() {
+    short[] leaves = leavesByRow;
+    if (leaves == null) {
+      leaves = new short[layout.getCodeWordCount() * Chunks.SIZE];
+      Arrays.fill(leaves, (short) getLeafCount());
+      int[] rows = new int[Chunks.SIZE];
+      for (int leaf = 0; leaf < getLeafCount(); leaf++) {
+        for (int row : readRows(leaf, rows)) {
+          leaves[row] = (short) leaf;
+        }
+      }
+      leavesByRow = leaves;
+    }
+    return leaves;
   }
 
   /**

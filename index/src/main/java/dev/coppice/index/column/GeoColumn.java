@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 public final class GeoColumn extends Column {
   private final BoxList groupBoxes;
   private final BoxList leafBoxes;
-  private final BoxList wordBoxes;
 
   GeoColumn(Chunks chunks, ColumnLayout layout) {
     super(chunks, layout);
@@ -21,13 +20,6 @@ public final class GeoColumn extends Column {
         groupBoxes.include(leaf / LEAVES_PER_GROUP, latitudes[index], longitudes[index]);
       }
     }
-    wordBoxes = new BoxList(layout.getCodeWordCount());
-    for (int word = 0; word < wordBoxes.size(); word++) {
-      readCodes(word, latitudes, longitudes);
-      for (int index = 0; index < Chunks.SIZE; index++) {
-        wordBoxes.include(word, latitudes[index], longitudes[index]);
-      }
-    }
   }
 
   /** Reads the locations of the rows from {@code 64 * word}. An absent one is south of the pole. */
@@ -38,11 +30,6 @@ public final class GeoColumn extends Column {
 
   public BoxList getLeafBoxes() {
     return leafBoxes;
-  }
-
-  /** Returns the bounds of the codes of each 64 rows. */
-  public BoxList getWordBoxes() {
-    return wordBoxes;
   }
 
   /** Returns the leaves whose bounds meet {@code box}. */

@@ -2,7 +2,6 @@ package dev.coppice.index.column;
 
 import static dev.coppice.index.column.ColumnLayout.joinWords;
 
-import java.util.Arrays;
 import java.util.OptionalLong;
 
 /** A column whose entries ascend by key, so that a range of keys is a range of positions. */
@@ -18,9 +17,6 @@ public final class SortedColumn extends Column {
   private final long[] minKeys;
   private final long[] maxKeys;
 
-  /** For each 64 rows, the lowest and the highest code. */
-  private final int[] codeBounds;
-
   SortedColumn(Chunks chunks, ColumnLayout layout) {
     super(chunks, layout);
     int[] high = new int[Chunks.SIZE];
@@ -32,11 +28,6 @@ public final class SortedColumn extends Column {
       minKeys[leaf] = joinWords(high[0], low[0]);
       maxKeys[leaf] = joinWords(high[Chunks.SIZE - 1], low[Chunks.SIZE - 1]);
     }
-    codeBounds = new int[2 * layout.getCodeWordCount()];
-    for (int word = 0; word < layout.getCodeWordCount(); word++) {
-      codeBounds[2 * word] = Arrays.stream(readCodes(word, low)).min().orElseThrow();
-      codeBounds[2 * word + 1] = Arrays.stream(low).max().orElseThrow();
-    }
   }
 
   /** Returns the position of the entry of each row from {@code 64 * word}, or a negative code. */
@@ -44,30 +35,27 @@ public final class SortedColumn extends Column {
     return chunks.read(layout.getCodeChunk(word), target);
   }
 
-  public int getMinCode(int word) {
-    return codeBounds[2 * word];
-  }
-
-  public int getMaxCode(int word) {
-    return codeBounds[2 * word + 1];
-  }
-
-  /** Returns the number of entries whose keys are below {@code key}. */
-  public int countKeysBelow(long key, int[] highWords, int[] lowWords) {
-    int leaf = findLeaf(key);
-    if (leaf == maxKeys.length) {
-      return getEntryCount();
+  /**
+   * Returns the position of the first entry whose key is at least {@code minKey} in the high word,
+   * and that of the first one above {@code maxKey} in the low word.
+   */
+  public long findPositions(long minKey, long maxKey, int[] highWords, int[] lowWords) {
+    int startLeaf = findLeaf(minKey);
+    int start = Math.min(getEntryCount(), startLeaf * Chunks.SIZE);
+    boolean isRead = startLeaf < minKeys.length && minKeys[startLeaf] < minKey;
+    if (isRead) {
+      readKeys(startLeaf, highWords, lowWords);
+      start += findIndex(minKey, highWords, lowWords);
     }
-    if (minKeys[leaf] >= key) {
-      return leaf * Chunks.SIZE;
+    int endLeaf = maxKey == Long.MAX_VALUE ? maxKeys.length : findLeaf(maxKey + 1);
+    int end = Math.min(getEntryCount(), endLeaf * Chunks.SIZE);
+    if (endLeaf < minKeys.length && minKeys[endLeaf] <= maxKey) {
+      if (!isRead || endLeaf != startLeaf) {
+        readKeys(endLeaf, highWords, lowWords);
+      }
+      end += findIndex(maxKey + 1, highWords, lowWords);
     }
-    readKeys(leaf, highWords, lowWords);
-    return leaf * Chunks.SIZE + findIndex(key, highWords, lowWords);
-  }
-
-  /** Returns the number of entries whose keys are at most {@code key}. */
-  public int countKeysUpTo(long key, int[] highWords, int[] lowWords) {
-    return key == Long.MAX_VALUE ? getEntryCount() : countKeysBelow(key + 1, highWords, lowWords);
+    return joinWords(start, end);
   }
 
   /** Returns the key of the entries with {@code keyword}, if there are any. */

@@ -4,6 +4,7 @@ import dev.coppice.index.column.QuantizedBox;
 import dev.coppice.payload.GeoBox;
 import dev.coppice.payload.GeoCircle;
 import dev.coppice.payload.Location;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from its quantized coordinates whether a location is in a circle, unless it is within 9
@@ -12,6 +13,7 @@ import dev.coppice.payload.Location;
 final class CircleBounds {
   private static final double MARGIN_RADIANS = 1.4e-9;
   private static final double RELATIVE_MARGIN = 1e-12;
+  private static final double MAX_ELLIPSE_RADIANS = 0.1;
   private static final double UNIT_RADIANS = Math.toRadians(QuantizedBox.UNIT_DEGREES);
 
   private final double latitude;
@@ -37,10 +39,36 @@ final class CircleBounds {
 
   static Region createRegion(Location center, double radiusMeters) {
     var bounds = new CircleBounds(center, radiusMeters);
+    QuantizedBox outer = QuantizedBox.enclose(new GeoCircle(center, radiusMeters).getBounds());
     return new Region(
-        QuantizedBox.enclose(new GeoCircle(center, radiusMeters).getBounds()),
-        bounds.inscribeBox(center),
-        bounds);
+        outer, bounds.inscribeBox(center), bounds.createEllipses(center, outer), bounds);
+  }
+
+  /**
+   * Bounds the haversine within {@code box}, by x^2 (1 - x^2 / 3) <= sin^2 x <= x^2 and |cos'(x)|
+   * <= 1. Returns null for a box in which those bounds are loose, or the longitudes wrap around.
+   */
+  private @Nullable Ellipses createEllipses(Location center, QuantizedBox box) {
+    double centerY = center.latitude() / QuantizedBox.UNIT_DEGREES - 0.5;
+    double centerX = center.longitude() / QuantizedBox.UNIT_DEGREES - 0.5;
+    double height =
+        UNIT_RADIANS * Math.max(Math.abs(box.north() - centerY), Math.abs(centerY - box.south()));
+    double width =
+        UNIT_RADIANS * Math.max(Math.abs(box.east() - centerX), Math.abs(centerX - box.west()));
+    if (box.west() > box.east()
+        || Math.max(height, width) > MAX_ELLIPSE_RADIANS
+        || cosine <= height) {
+      return null;
+    }
+    double scale = 4 / (UNIT_RADIANS * UNIT_RADIANS);
+    double heightFactor = 1 - height * height / 12;
+    return new Ellipses(
+        centerY,
+        centerX,
+        cosine * Math.min(1, cosine + height),
+        scale * innerHaversine,
+        cosine * (cosine - height) * (1 - width * width / 12) / heightFactor,
+        scale * outerHaversine / heightFactor);
   }
 
   /** Gives each term of the haversine half of the limit, by sin(x) <= x and |cos'(x)| <= 1. */

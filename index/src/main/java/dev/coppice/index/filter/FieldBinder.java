@@ -126,8 +126,13 @@ final class FieldBinder implements FilterPlan.Binder {
     }
 
     @Override
-    public void retainMatches(long[] words, int from, int to) {
+    public void retainMatches(long[] words, int from, int to, Accuracy accuracy) {
       column.retainMatches(test, words, from, to);
+    }
+
+    @Override
+    public long testRows(int[] rows, int offset, long candidates) {
+      return new RowMatcher(row -> column.matchesRow(test, row)).testRows(rows, offset, candidates);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.coppice.index.filter;
 
 import dev.coppice.index.column.Chunks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +13,15 @@ public final class FilterBuffers {
   final int[] highWords = new int[Chunks.SIZE];
   final int[] lowWords = new int[Chunks.SIZE];
   final int[] rows = new int[Chunks.SIZE];
+  final short[] rowLeaves = new short[Chunks.SIZE];
 
   /** The words whose codes are loaded together. */
   final int[] batchWords = new int[16];
 
   /** Keeps the compiler from removing the loads of a prefetch. */
   int prefetchSum;
+
+  private final IntArrayList listedRows = new IntArrayList();
 
   /** A stack, whose first {@link #usedCount} bitmaps are in use. */
   private final List<long[]> temporaryBitmaps = new ArrayList<>();
@@ -36,6 +40,11 @@ public final class FilterBuffers {
     while (queryBitmaps.size() > MAX_RETAINED_COUNT) {
       queryBitmaps.removeLast();
     }
+  }
+
+  IntArrayList clearListedRows() {
+    listedRows.clear();
+    return listedRows;
   }
 
   /** Returns a bitmap with any contents, which is valid until {@link #popBitmap}. */

@@ -13,6 +13,10 @@ public final class FilterPlan {
   /** Each condition on a column may keep a bitmap, so a larger filter keeps only its result. */
   private static final int MAX_LAZY_CONDITION_COUNT = 8;
 
+  // Listing so few candidates costs less than testing the rows that a scan usually reaches.
+  private static final int MIN_LISTED_ROW_COUNT = 192;
+  private static final int ROWS_PER_LISTED_ROW = 32;
+
   /** Creates the matcher of a condition for one view. */
   interface Binder {
     Matcher bind(MatchContext context);
@@ -27,12 +31,21 @@ public final class FilterPlan {
 
   /**
    * Returns the matcher of a view that has rows. Bounds and a few lookups often decide it, and it
-   * is then a {@link Constant}.
+   * is then a {@link Constant}. If few rows of a segment match, it is the {@link RowListMatcher} of
+   * the live ones.
    */
   public Matcher bind(RowView view, FilterBuffers buffers) {
     var context = new MatchContext(view, buffers, conditionCount > MAX_LAZY_CONDITION_COUNT);
     Matcher matcher = root.bind(context);
-    return context.isSinglePass() ? Matchers.cache(matcher, context) : matcher;
+    if (context.isSinglePass()) {
+      matcher = Matchers.cache(matcher, context);
+    }
+    boolean isListed =
+        !(matcher instanceof Constant)
+            && view.source() instanceof Segment
+            && matcher.getMaxCount()
+                <= Math.max(MIN_LISTED_ROW_COUNT, view.rowCount() / ROWS_PER_LISTED_ROW);
+    return isListed ? RowListMatcher.listLiveRows(matcher, context) : matcher;
   }
 
   private Binder compile(Condition condition) {
@@ -54,7 +67,7 @@ public final class FilterPlan {
       case Condition.HasId(long[] ids) ->
           context ->
               context.view().source() instanceof Segment segment
-                  ? RowListMatcher.findIds(context.view(), segment, ids)
+                  ? RowListMatcher.findIds(context, segment, ids)
                   : new RowMatcher(
                       row -> Arrays.binarySearch(ids, context.view().source().getId(row)) >= 0);
       case Condition.OnField onField -> {

@@ -1,8 +1,7 @@
 package dev.coppice.index.filter;
 
 import dev.coppice.index.filter.Matcher.Constant;
-import dev.coppice.index.segment.RowView;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +43,23 @@ final class Matchers {
     }
   }
 
+  /** Does as {@link Matcher#testRows} for the rows that have a bit in {@code words}. */
+  static long testBits(long[] words, int[] rows, int offset, long candidates) {
+    long matches = 0;
+    for (long bits = candidates; bits != 0; bits &= bits - 1) {
+      int index = Long.numberOfTrailingZeros(bits);
+      int row = rows[offset + index];
+      matches |= (words[row >>> 6] >>> row & 1) << index;
+    }
+    return matches;
+  }
+
   /** Clears the bits of the rows that match {@code child}. */
   private static void removeMatches(
-      Matcher child, FilterBuffers buffers, long[] words, int from, int to) {
+      Matcher child, FilterBuffers buffers, long[] words, int from, int to, Accuracy accuracy) {
     long[] matches = buffers.pushBitmap(to);
     System.arraycopy(words, from, matches, from, to - from);
-    child.retainMatches(matches, from, to);
+    child.retainMatches(matches, from, to, accuracy);
     for (int word = from; word < to; word++) {
       words[word] &= ~matches[word];
     }
@@ -63,10 +73,38 @@ final class Matchers {
     }
 
     @Override
-    public void retainMatches(long[] words, int from, int to) {
+    public void retainMatches(long[] words, int from, int to, Accuracy accuracy) {
       for (int index = 0; index < children.size(); index++) {
-        children.get(index).retainMatches(words, from, to);
+        children.get(index).retainMatches(words, from, to, accuracy);
       }
+    }
+
+    @Override
+    public long testRows(int[] rows, int offset, long candidates) {
+      return testRows(0, rows, offset, candidates);
+    }
+
+    @Override
+    public IntArrayList listRows(MatchContext context) {
+      IntArrayList list = children.getFirst().listRows(context);
+      int[] rows = list.elements();
+      int count = 0;
+      for (int offset = 0; offset < list.size(); offset += Long.SIZE) {
+        long candidates = -1L >>> -Math.min(Long.SIZE, list.size() - offset);
+        for (long bits = testRows(1, rows, offset, candidates); bits != 0; bits &= bits - 1) {
+          rows[count++] = rows[offset + Long.numberOfTrailingZeros(bits)];
+        }
+      }
+      list.size(count);
+      return list;
+    }
+
+    private long testRows(int firstChild, int[] rows, int offset, long candidates) {
+      long matches = candidates;
+      for (int index = firstChild; index < children.size() && matches != 0; index++) {
+        matches = children.get(index).testRows(rows, offset, matches);
+      }
+      return matches;
     }
   }
 
@@ -77,16 +115,25 @@ final class Matchers {
     }
 
     @Override
-    public void retainMatches(long[] words, int from, int to) {
+    public void retainMatches(long[] words, int from, int to, Accuracy accuracy) {
       long[] failures = buffers.pushBitmap(to);
       System.arraycopy(words, from, failures, from, to - from);
       for (Matcher child : children) {
-        removeMatches(child, buffers, failures, from, to);
+        removeMatches(child, buffers, failures, from, to, accuracy);
       }
       for (int word = from; word < to; word++) {
         words[word] &= ~failures[word];
       }
       buffers.popBitmap();
+    }
+
+    @Override
+    public long testRows(int[] rows, int offset, long candidates) {
+      long failures = candidates;
+      for (Matcher child : children) {
+        failures &= ~child.testRows(rows, offset, failures);
+      }
+      return candidates & ~failures;
     }
   }
 
@@ -97,8 +144,13 @@ final class Matchers {
     }
 
     @Override
-    public void retainMatches(long[] words, int from, int to) {
-      removeMatches(child, buffers, words, from, to);
+    public void retainMatches(long[] words, int from, int to, Accuracy accuracy) {
+      removeMatches(child, buffers, words, from, to, accuracy.negate());
+    }
+
+    @Override
+    public long testRows(int[] rows, int offset, long candidates) {
+      return candidates & ~child.testRows(rows, offset, candidates);
     }
   }
 
@@ -118,16 +170,22 @@ final class Matchers {
     }
 
     @Override
-    public void retainMatches(long[] words, int from, int to) {
+    public void retainMatches(long[] words, int from, int to, Accuracy accuracy) {
+      intersectWords(words, getMatches(), from, to);
+    }
+
+    @Override
+    public long testRows(int[] rows, int offset, long candidates) {
+      return testBits(getMatches(), rows, offset, candidates);
+    }
+
+    private long[] getMatches() {
       if (matches == null) {
-        RowView view = context.view();
-        int wordCount = view.getWordCount();
-        matches = context.buffers().acquireBitmap(wordCount);
-        Arrays.fill(matches, 0, wordCount, -1);
-        matches[wordCount - 1] = view.getRowBits(wordCount - 1);
-        child.retainMatches(matches, 0, wordCount);
+        matches =
+            context.findMatches(
+                child, context.buffers().acquireBitmap(context.view().getWordCount()));
       }
-      intersectWords(words, matches, from, to);
+      return matches;
     }
   }
 }

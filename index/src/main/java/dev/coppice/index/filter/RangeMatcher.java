@@ -33,9 +33,9 @@ final class RangeMatcher extends ColumnMatcher {
     Builder addKeys(long minKey, long maxKey) {
       FilterBuffers buffers = context.buffers();
       int lastEnd = ranges.isEmpty() ? 0 : ranges.topInt();
-      int start =
-          Math.max(lastEnd, column.countKeysBelow(minKey, buffers.highWords, buffers.lowWords));
-      int end = column.countKeysUpTo(maxKey, buffers.highWords, buffers.lowWords);
+      long positions = column.findPositions(minKey, maxKey, buffers.highWords, buffers.lowWords);
+      int start = Math.max(lastEnd, (int) (positions >>> Integer.SIZE));
+      int end = (int) positions;
       if (start < end) {
         if (start == lastEnd && !ranges.isEmpty()) {
           ranges.popInt();
@@ -65,13 +65,15 @@ final class RangeMatcher extends ColumnMatcher {
   }
 
   @Override
-  Side testBounds(int word) {
-    int minCode = column.getMinCode(word);
-    int maxCode = column.getMaxCode(word);
-    if (maxCode < ranges[0] || minCode >= ranges[ranges.length - 1]) {
-      return Side.OUTSIDE;
+  void classifyLeaves(LeafSet outer, LeafSet inner) {
+    for (int index = 0; index < ranges.length; index += 2) {
+      int start = ranges[index];
+      int end = ranges[index + 1];
+      outer.addRange(start / Chunks.SIZE, Math.ceilDiv(end, Chunks.SIZE));
+      inner.addRange(
+          Math.ceilDiv(start, Chunks.SIZE),
+          end == column.getEntryCount() ? column.getLeafCount() : end / Chunks.SIZE);
     }
-    return minCode >= ranges[0] && maxCode < ranges[1] ? Side.INSIDE : Side.UNKNOWN;
   }
 
   @Override
@@ -103,7 +105,7 @@ final class RangeMatcher extends ColumnMatcher {
   }
 
   @Override
-  void listMatches(long[] words) {
+  void listMatches(RowSink sink) {
     for (int index = 0; index < ranges.length; index += 2) {
       int end = ranges[index + 1];
       for (int start = ranges[index]; start < end; start = (start | (Chunks.SIZE - 1)) + 1) {
@@ -117,9 +119,7 @@ final class RangeMatcher extends ColumnMatcher {
         }
         int[] rows = column.readRows(leaf, buffers.rows);
         int endSlot = Math.min(Chunks.SIZE, end - leaf * Chunks.SIZE);
-        for (int slot = start % Chunks.SIZE; slot < endSlot; slot++) {
-          words[rows[slot] >>> 6] |= 1L << rows[slot];
-        }
+        sink.addRows(rows, -1L << start & -1L >>> -endSlot);
       }
     }
   }

@@ -9,12 +9,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outer has every location of the set
  * @param inner has only locations of the set
- * @param circle decides most locations between the two boxes; null for a box
+ * @param ellipses decide most locations between the two boxes of a small circle, 64 at a time
+ * @param circle decides nearly all others; null for a box
  */
-record Region(QuantizedBox outer, QuantizedBox inner, @Nullable CircleBounds circle) {
-  static final Region EVERYWHERE = new Region(QuantizedBox.WORLD, QuantizedBox.WORLD, null);
+record Region(
+    QuantizedBox outer,
+    QuantizedBox inner,
+    @Nullable Ellipses ellipses,
+    @Nullable CircleBounds circle) {
+  static final Region EVERYWHERE = new Region(QuantizedBox.WORLD, QuantizedBox.WORLD, null, null);
 
   static Region ofBox(GeoBox box) {
-    return new Region(QuantizedBox.enclose(box), QuantizedBox.inscribe(box), null);
+    return new Region(QuantizedBox.enclose(box), QuantizedBox.inscribe(box), null, null);
   }
 }

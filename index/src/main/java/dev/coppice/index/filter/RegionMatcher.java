@@ -47,11 +47,21 @@ final class RegionMatcher extends ColumnMatcher {
   }
 
   @Override
-  Side testBounds(int word) {
-    if (!column.getWordBoxes().intersects(word, region.outer())) {
-      return Side.OUTSIDE;
+  void classifyLeaves(LeafSet outer, LeafSet inner) {
+    int[] sorted = leaves.elements();
+    for (int index = 0; index < leaves.size(); ) {
+      int start = sorted[index];
+      int innerStart = start;
+      int leaf = start;
+      for (; index < leaves.size() && sorted[index] == leaf; index++, leaf++) {
+        if (!column.getLeafBoxes().isWithin(leaf, region.inner())) {
+          inner.addRange(innerStart, leaf);
+          innerStart = leaf + 1;
+        }
+      }
+      inner.addRange(innerStart, leaf);
+      outer.addRange(start, leaf);
     }
-    return column.getWordBoxes().isWithin(word, region.inner()) ? Side.INSIDE : Side.UNKNOWN;
   }
 
   @Override
@@ -61,22 +71,19 @@ final class RegionMatcher extends ColumnMatcher {
   }
 
   @Override
-  void listMatches(long[] words) {
+  void listMatches(RowSink sink) {
     for (int index = 0; index < leaves.size(); index++) {
       if (index % PREFETCHED_LEAF_COUNT == 0) {
         prefetchLeaves(index, Math.min(leaves.size(), index + PREFETCHED_LEAF_COUNT));
       }
       int leaf = leaves.getInt(index);
       int[] rows = column.readRows(leaf, buffers.rows);
-      long slots = -1;
+      long slots = -1L >>> -Math.min(Chunks.SIZE, column.getEntryCount() - leaf * Chunks.SIZE);
       if (!column.getLeafBoxes().isWithin(leaf, region.inner())) {
         column.readKeys(leaf, buffers.highWords, buffers.lowWords);
         slots = testLocations(slots, slot -> rows[slot]);
       }
-      for (; slots != 0; slots &= slots - 1) {
-        int row = rows[Long.numberOfTrailingZeros(slots)];
-        words[row >>> 6] |= 1L << row;
-      }
+      sink.addRows(rows, slots);
     }
   }
 
@@ -96,6 +103,11 @@ final class RegionMatcher extends ColumnMatcher {
     long undecided =
         matches == 0 ? 0 : matches & ~region.inner().findLocations(latitudes, longitudes);
     CircleBounds circle = region.circle();
+    Ellipses ellipses = region.ellipses();
+    if (ellipses != null && Long.bitCount(undecided) > 1) {
+      matches &= ~undecided | ellipses.findInOuter(latitudes, longitudes);
+      undecided &= matches & ~ellipses.findInInner(latitudes, longitudes);
+    }
     for (; undecided != 0; undecided &= undecided - 1) {
       int index = Long.numberOfTrailingZeros(undecided);
       Side side =

@@ -1,6 +1,7 @@
 package dev.coppice.index.filter;
 
 import dev.coppice.index.column.DamagedDataException;
+import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
@@ -8,10 +9,35 @@ import dev.coppice.index.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
-/** Matches the rows of a sorted list. */
-record RowListMatcher(int[] rows) implements Matcher {
+/** Matches the distinct rows of a list. */
+public final class RowListMatcher extends ListingMatcher {
+  private final int[] rows;
+
+  private RowListMatcher(MatchContext context, int[] rows) {
+    super(context);
+    this.rows = rows;
+  }
+
+  /** Returns the live rows of a segment that satisfy {@code matcher}. */
+  static Matcher listLiveRows(Matcher matcher, MatchContext context) {
+    IntArrayList list = matcher.listRows(context);
+    int[] rows = list.elements();
+    DeletionBitmap deletions = context.view().deletions();
+    int count = deletions.getCount() == 0 ? list.size() : 0;
+    for (int index = count; index < list.size(); index++) {
+      rows[count] = rows[index];
+      count += 1 - deletions.getBit(rows[index]);
+    }
+    var reusingContext =
+        new MatchContext(context.view(), context.buffers(), /* isSinglePass= */ false);
+    return count == 0
+        ? Constant.NONE
+        : new RowListMatcher(reusingContext, Arrays.copyOf(rows, count));
+  }
+
   /** Looks up {@code ids} in the id index of a segment. */
-  static Matcher findIds(RowView view, Segment segment, long[] ids) {
+  static Matcher findIds(MatchContext context, Segment segment, long[] ids) {
+    RowView view = context.view();
     var rows = new IntArrayList();
     var checksum = new RowChecksum();
     for (long id : ids) {
@@ -27,7 +53,7 @@ record RowListMatcher(int[] rows) implements Matcher {
     }
     return rows.isEmpty()
         ? Constant.NONE
-        : new RowListMatcher(rows.intStream().sorted().distinct().toArray());
+        : new RowListMatcher(context, rows.intStream().distinct().toArray());
   }
 
   @Override
@@ -35,16 +61,22 @@ record RowListMatcher(int[] rows) implements Matcher {
     return rows.length;
   }
 
+  /** Returns the rows, which the caller must not modify. */
+  public int[] getRows() {
+    return rows;
+  }
+
   @Override
-  public void retainMatches(long[] words, int from, int to) {
-    int index = Arrays.binarySearch(rows, from * Long.SIZE);
-    index = index < 0 ? -index - 1 : index;
-    for (int word = from; word < to; word++) {
-      long matches = 0;
-      for (; index < rows.length && rows[index] >>> 6 == word; index++) {
-        matches |= 1L << rows[index];
-      }
-      words[word] &= matches;
+  public IntArrayList listRows(MatchContext listContext) {
+    IntArrayList list = buffers.clearListedRows();
+    list.addElements(0, rows);
+    return list;
+  }
+
+  @Override
+  void setBits(long[] words) {
+    for (int row : rows) {
+      words[row >>> 6] |= 1L << row;
     }
   }
 }

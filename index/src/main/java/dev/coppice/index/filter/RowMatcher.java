@@ -10,7 +10,7 @@ record RowMatcher(IntPredicate matchesRow) implements Matcher {
   }
 
   @Override
-  public void retainMatches(long[] words, int from, int to) {
+  public void retainMatches(long[] words, int from, int to, Accuracy accuracy) {
     for (int word = from; word < to; word++) {
       for (long bits = words[word]; bits != 0; bits &= bits - 1) {
         int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
@@ -19,5 +19,15 @@ record RowMatcher(IntPredicate matchesRow) implements Matcher {
         }
       }
     }
+  }
+
+  @Override
+  public long testRows(int[] rows, int offset, long candidates) {
+    long matches = 0;
+    for (long bits = candidates; bits != 0; bits &= bits - 1) {
+      int index = Long.numberOfTrailingZeros(bits);
+      matches |= matchesRow.test(rows[offset + index]) ? 1L << index : 0;
+    }
+    return matches;
   }
 }

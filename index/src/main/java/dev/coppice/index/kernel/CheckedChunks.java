@@ -65,6 +65,31 @@ public final class CheckedChunks {
     return computeChecksum(chunk) == checksums[chunk];
   }
 
+  /**
+   * Copies the words of a chunk to {@code target}, and returns whether they match its checksum. The
+   * size of the chunks must be a multiple of 256.
+   */
+  public boolean copyChunk(int chunk, int[] target) {
+    long checksum = checksums[chunk];
+    long offset = (long) chunk * chunkBytes;
+    LongVector sums = LongVector.zero(LONGS);
+    long step = 0;
+    do {
+      IntVector words = IntVector.fromMemorySegment(INTS, data, offset + step, LITTLE_ENDIAN);
+      words.intoArray(target, (int) (step >>> 2));
+      LongVector pairs =
+          words.add(IntVector.fromArray(INTS, WORD_SALTS, (int) (step >>> 2))).reinterpretAsLongs();
+      sums = pairs.and(LOW_WORD_MASK).mul(pairs.lanewise(LSHR, Integer.SIZE)).add(pairs).add(sums);
+      step += VECTOR_BYTES;
+    } while ((step ^ chunkBytes) != 0);
+    return sums.reduceLanes(ADD) == checksum;
+  }
+
+  /** Reads the checksum of a chunk, so that a later test finds it cached. */
+  public int prefetchChecksum(int chunk) {
+    return (int) checksums[chunk];
+  }
+
   /** Returns whether {@code chunks[from..to)} match their checksums, and leaves them cached. */
   public boolean areIntact(int[] chunks, int from, int to) {
     long difference = 0;
