@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Payload updates, deletes by filter and lookups, at the moments at which they could go wrong. */
@@ -226,6 +227,8 @@ final class PayloadWriteTest {
   void searchesForLargePayloadsAreAdmittedByTheirSize() {
     servers = cluster.foundCluster(ADDRESSES, 3);
     second = cluster.connect(ADDRESSES);
+    // One client has only two credits per node.
+    List<ClientCore> clients = Stream.generate(() -> cluster.connect(ADDRESSES)).limit(6).toList();
     String payload = "{\"a\":\"" + "x".repeat(65_528) + "\"}";
     upsert(second, payload, LongStream.range(0, 4).toArray());
     // Each may return 500 payloads of 64 KiB, so no node has the memory for more than two at once.
@@ -234,7 +237,9 @@ final class PayloadWriteTest {
         cluster.await(
             () ->
                 CompletableFuture.completedFuture(
-                    IntStream.range(0, 12).mapToObj(_ -> second.search(query)).toList()));
+                    IntStream.range(0, 12)
+                        .mapToObj(index -> clients.get(index % clients.size()).search(query))
+                        .toList()));
     cluster.waitUntil(() -> searches.stream().allMatch(CompletableFuture::isDone));
 
     assertThat(searches).allSatisfy(search -> assertThat(search.join().payloads()).hasSize(4));

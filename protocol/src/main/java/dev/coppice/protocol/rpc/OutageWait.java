@@ -37,9 +37,14 @@ final class OutageWait {
 
   /** Returns how long the coordinator of an attempt that starts now may wait for a cell. */
   int getCellTimeoutMillis(long nowNanos) {
-    return (int)
-        NANOSECONDS.toMillis(
-            Math.max(MIN_CELL_WAIT_NANOS, SHARED_NANOS - getElapsedNanos(nowNanos)));
+    long elapsedNanos = getElapsedNanos(nowNanos);
+    long timeoutNanos = Math.max(MIN_CELL_WAIT_NANOS, SHARED_NANOS - elapsedNanos);
+    if (elapsedNanos < MAX_CELL_WAIT_NANOS) {
+      // The previous attempt can overrun its share, which must not prolong the whole wait.
+      timeoutNanos =
+          Math.clamp(MAX_CELL_WAIT_NANOS - elapsedNanos, MIN_CELL_WAIT_NANOS / 4, timeoutNanos);
+    }
+    return (int) NANOSECONDS.toMillis(timeoutNanos);
   }
 
   boolean isLastAttemptDue(long nowNanos) {
