@@ -13,9 +13,15 @@ import dev.coppice.server.runtime.Linux;
 import dev.coppice.server.runtime.MachineId;
 import dev.coppice.server.storage.CommitPositions.Header;
 import dev.coppice.server.storage.CommitPositions.Slot;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -30,17 +36,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Backs {@link CommitPositions} with a file in tmpfs. It consists of blocks of eight i64, which lie
- * within one page, so that a killed process writes all of a block or none. The first has the
- * machine's boot, the epoch, the salt, the sequence, the boot time and the lease expiry. Each other
- * one has a group id, member id, term, index, intact index and epoch. The node runs without the
- * file if that is unusable.
+ * Backs {@link CommitPositions} with a mapped file in tmpfs. It consists of blocks of eight i64.
+ * The first has the machine's boot, the epoch, the salt, the sequence, the boot time and the lease
+ * expiry. Each other one has a group id, member id, term, index, intact index and epoch. The node
+ * runs without the file if that is unusable.
+ *
+ * <p>The seventh i64 is a checksum. A block that a killed process has torn, or that two processes
+ * have written at once, therefore counts as missing. Release 0.6.0 wrote each block in one system
+ * call, and left 0 there.
  */
 final class CommitPositionFile implements AutoCloseable {
   static final Path DEFAULT_DIRECTORY = Path.of("/dev/shm");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitPositionFile.class);
   private static final int BLOCK_BYTES = 8 * Long.BYTES;
+  private static final int VALUE_COUNT = 6;
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
   private static final long MAX_BOOT_TIME_CHANGE_MILLIS = 1000;
 
@@ -56,6 +68,9 @@ final class CommitPositionFile implements AutoCloseable {
   private final CommitPositions positions;
   private @Nullable FileChannel channel;
   private @Nullable CommitPositionFile addressFile;
+
+  /** Covers only blocks that have been written, whose pages a full tmpfs cannot refuse. */
+  private MemorySegment mapping = MemorySegment.NULL;
 
   /**
    * Opens or creates the file of {@code dataDirectory} in {@code memoryDirectory}.
@@ -167,7 +182,9 @@ final class CommitPositionFile implements AutoCloseable {
   }
 
   private @Nullable Header decodeHeader(ByteBuffer bytes) {
-    if (bytes.limit() < BLOCK_BYTES || bytes.position(0).getLong() != bootHash) {
+    if (bytes.limit() < BLOCK_BYTES
+        || !isBlockIntact(bytes, 0)
+        || bytes.position(0).getLong() != bootHash) {
       return null;
     }
     long epoch = bytes.getLong();
@@ -180,10 +197,13 @@ final class CommitPositionFile implements AutoCloseable {
   private static List<Slot> decodeSlots(ByteBuffer bytes) {
     var slots = new ArrayList<Slot>();
     for (int offset = BLOCK_BYTES; offset + BLOCK_BYTES <= bytes.limit(); offset += BLOCK_BYTES) {
+      if (!isBlockIntact(bytes, offset)) {
+        continue;
+      }
       bytes.position(offset);
       slots.add(
           new Slot(
-              slots.size(),
+              offset / BLOCK_BYTES - 1,
               bytes.getLong(),
               bytes.getLong(),
               new LogPosition(bytes.getLong(), bytes.getLong()),
@@ -191,6 +211,20 @@ final class CommitPositionFile implements AutoCloseable {
               bytes.getLong()));
     }
     return slots;
+  }
+
+  private static boolean isBlockIntact(ByteBuffer bytes, int offset) {
+    long[] values = new long[VALUE_COUNT];
+    long checksum = bytes.position(offset).asLongBuffer().get(values).get();
+    return checksum == 0 || checksum == computeChecksum(values);
+  }
+
+  private static long computeChecksum(long[] values) {
+    long checksum = 0;
+    for (long value : values) {
+      checksum = HashCommon.murmurHash3(checksum + value);
+    }
+    return checksum | 1;
   }
 
   private void writeHeader(Header header) {
@@ -219,10 +253,21 @@ final class CommitPositionFile implements AutoCloseable {
     if (channel == null) {
       return;
     }
+    long offset = (long) blockIndex * BLOCK_BYTES;
+    if (offset < mapping.byteSize()) {
+      // The checksum goes first, because a block of release 0.6.0 is valid with any values.
+      mapping.set(LONG, offset + VALUE_COUNT * Long.BYTES, computeChecksum(values));
+      VarHandle.storeStoreFence();
+      for (int index = 0; index < VALUE_COUNT; index++) {
+        mapping.set(LONG, offset + (long) index * Long.BYTES, values[index]);
+      }
+      return;
+    }
     ByteBuffer bytes = ByteBuffer.allocate(BLOCK_BYTES);
-    bytes.asLongBuffer().put(values);
+    bytes.asLongBuffer().put(values).put(computeChecksum(values));
     try {
-      channel.write(bytes, (long) blockIndex * BLOCK_BYTES);
+      channel.write(bytes, offset);
+      mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size(), Arena.ofAuto());
     } catch (IOException e) {
       disable(e);
       deleteFile();

@@ -63,20 +63,22 @@ public final class CommitPositions {
 
   /** Returns the position of {@code memberId}, or {@link LogPosition#NONE}. */
   public LogPosition findPosition(long groupId, long memberId) {
-    LogPosition position = findOwnPosition(groupId, memberId);
+    LogPosition position = getPosition(findSlot(groupId, memberId));
     LogPosition other =
         addressPositions == null ? position : addressPositions.findPosition(groupId, memberId);
     return BinaryOperator.maxBy(POSITION_ORDER).apply(position, other);
   }
 
-  private LogPosition findOwnPosition(long groupId, long memberId) {
-    Slot slot = findSlot(groupId, memberId);
+  private static LogPosition getPosition(@Nullable Slot slot) {
     return slot == null ? LogPosition.NONE : slot.position();
   }
 
   /** Returns the intact index of {@code memberId} if the log has lost nothing since, or else 0. */
   public long findIntactIndex(long groupId, long memberId) {
-    Slot slot = findSlot(groupId, memberId);
+    return getIntactIndex(findSlot(groupId, memberId));
+  }
+
+  private long getIntactIndex(@Nullable Slot slot) {
     return slot != null && header != null && slot.epoch() == header.epoch()
         ? slot.intactIndex()
         : 0;
@@ -87,9 +89,8 @@ public final class CommitPositions {
     if (addressPositions != null) {
       addressPositions.storePosition(groupId, memberId, position, 0);
     }
-    if (!position.equals(findOwnPosition(groupId, memberId))
-        || intactIndex != findIntactIndex(groupId, memberId)) {
-      Slot previous = findSlot(groupId, memberId);
+    Slot previous = findSlot(groupId, memberId);
+    if (!position.equals(getPosition(previous)) || intactIndex != getIntactIndex(previous)) {
       int index = previous == null ? slotCount++ : previous.index();
       var slot =
           header == null

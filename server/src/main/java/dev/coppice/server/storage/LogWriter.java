@@ -27,6 +27,7 @@ final class LogWriter {
   private @Nullable OpenFile file;
   private @Nullable String spareFileName;
   private long offset;
+  private long durableSequence;
 
   LogWriter(Disk disk, LogRange range) {
     this.disk = disk;
@@ -73,12 +74,18 @@ final class LogWriter {
     offset = endOffset;
     writer.sync();
     offset += appendSyncMarker(currentFile, offset, sequence);
-    syncedSequence.advance(sequence - 1);
+    durableSequence = sequence - 1;
     return Optional.empty();
+  }
+
+  /** Raises the {@link SyncedSequence} to the last durable record. */
+  void advanceBound() {
+    syncedSequence.advance(durableSequence);
   }
 
   /** See {@link WriteAheadLog#requireDurableBound}. */
   void syncBound() {
+    advanceBound();
     disk.syncDirectory();
   }
 

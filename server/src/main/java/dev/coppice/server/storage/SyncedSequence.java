@@ -9,8 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A lower bound on the log's last durable sequence, stored as the name of an empty file. It reveals
- * damage that removes the end of a log file together with its sync marker. A crash before the next
- * sync of the directory can lower the bound.
+ * damage that removes the end of a log file together with its sync marker. The bound follows the
+ * syncs with a delay, and a crash before the next sync of the directory can lower it.
  */
 final class SyncedSequence {
   private static final Logger LOGGER = LoggerFactory.getLogger(SyncedSequence.class);
@@ -37,6 +37,9 @@ final class SyncedSequence {
 
   /** Raises the bound to {@code durableSequence}, unless the disk refuses. */
   void advance(long durableSequence) {
+    if (durableSequence <= sequence) {
+      return;
+    }
     try {
       if (sequence == 0) {
         disk.create(PREFIX + durableSequence).close();

@@ -38,6 +38,14 @@ import org.slf4j.LoggerFactory;
 public final class WriteAheadLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
   private static final long LAZY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /**
+   * The {@link SyncedSequence} follows a sync after this delay, because each rename costs a seventh
+   * of a sync. Only a sole voter depends on it: the restart rule covers a log that has lost its
+   * end.
+   */
+  private static final long BOUND_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final long MAX_LAZY_BYTES = 1 << 20;
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -106,6 +114,7 @@ public final class WriteAheadLog {
   private boolean isCommitDeferred;
   private boolean isWriting;
   private boolean isLazyTimerSet;
+  private boolean isBoundTimerSet;
 
   /** The delay before the latest retry, or 0 if the latest write succeeded. */
   private long retryDelayNanos;
@@ -426,10 +435,29 @@ public final class WriteAheadLog {
     commitPositions.storeSyncPosition(new SyncPosition(batch.file.salt(), durableSequence));
     pendingBytes -= batch.byteCount;
     updateFileSize(batch);
+    scheduleBoundUpdate();
     if (isCommitRequested) {
       requestCommit();
     }
     runWaiters();
+  }
+
+  private void scheduleBoundUpdate() {
+    if (!isBoundTimerSet) {
+      isBoundTimerSet = true;
+      scheduler.schedule(BOUND_DELAY_NANOS, this::updateBound);
+    }
+  }
+
+  private void updateBound() {
+    isBoundTimerSet = false;
+    workers.submit(
+        Lane.LOG,
+        () -> {
+          writer.advanceBound();
+          return true;
+        },
+        _ -> {});
   }
 
   private void updateFileSize(Batch batch) {

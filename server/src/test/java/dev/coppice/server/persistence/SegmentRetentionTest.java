@@ -73,6 +73,7 @@ final class SegmentRetentionTest {
     store.getSegments().delete(replacedFileId);
     writeCheckpoint(1, writeFile());
     deleteUnusedFiles();
+    scheduler.advanceMillis(100); // The synced sequence follows the log.
     assertThat(lacksFile(disk.copy())).isFalse();
 
     try (Disk.Writer writer = disk.create(logName)) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.coppice.raft.LogPosition;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,6 +86,30 @@ final class CommitPositionFileTest {
       file.getPositions().verifyLog(List.of(new SyncPosition(5, 99)));
       assertThat(file.getPositions().findIntactIndex(1, 7)).isZero();
       assertThat(file.getPositions().findPosition(1, 7)).isEqualTo(POSITION);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 41"})
+  void tornBlockIsMissingUnlessItHasNoChecksum(boolean clearsChecksum, long expectedIndex)
+      throws IOException {
+    storePosition(1, POSITION);
+    storePosition(2, POSITION);
+    try (var paths = Files.list(memoryDirectory)) {
+      Path path = paths.findFirst().orElseThrow();
+      ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
+      int firstSlotOffset = 8 * Long.BYTES;
+      bytes.putLong(firstSlotOffset + 3 * Long.BYTES, 41);
+      if (clearsChecksum) {
+        bytes.putLong(firstSlotOffset + 6 * Long.BYTES, 0);
+      }
+      Files.write(path, bytes.array());
+    }
+    storePosition(3, POSITION);
+
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {
+      assertThat(file.getPositions().findPosition(1, 7).index()).isEqualTo(expectedIndex);
+      assertThat(file.getPositions().findPosition(2, 7)).isEqualTo(POSITION);
     }
   }
 

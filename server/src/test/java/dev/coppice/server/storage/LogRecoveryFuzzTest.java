@@ -79,6 +79,7 @@ class LogRecoveryFuzzTest {
         format = new LogFormat(payloads.size() + 1, random.nextLong());
       }
     }
+    writer.advanceBound();
     return payloads;
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAheadLogTest {
   private static final int SPARE_FILE_BYTES = 500;
@@ -167,8 +168,9 @@ class WriteAheadLogTest {
     }
   }
 
-  @Test
-  void detectsLossOfTheLastBatchTogetherWithItsSyncMarker() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsLossOfTheLastBatchTogetherWithItsSyncMarker(boolean requiresDurableBound) {
     var disk = new InMemoryDisk();
     WriteAheadLog log = recover(disk);
     payloads.addAll(List.of(new byte[] {1}, new byte[] {2}));
@@ -177,7 +179,14 @@ class WriteAheadLogTest {
     String name = LogFormat.getFileName(1);
     long batchOffset = disk.getSize(name);
     log.append(payloads.get(1));
+    if (requiresDurableBound) {
+      log.requireDurableBound();
+    }
     scheduler.runTasks(100);
+    if (!requiresDurableBound) {
+      scheduler.advanceMillis(100);
+      scheduler.runTasks(100);
+    }
 
     try (Disk.Writer writer = disk.open(name, batchOffset)) {
       writer.append(List.of(MemorySegment.ofArray(new byte[512])));
