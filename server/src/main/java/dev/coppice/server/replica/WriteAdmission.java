@@ -62,7 +62,12 @@ public final class WriteAdmission {
   WriteAdmission(NodeContext context, MemoryUsage memory, Consumer<Request> handler) {
     this.context = context;
     this.memory = memory;
-    pacer = new WritePacer(context.scheduler(), () -> context.counters().get(Counter.SCAN_NANOS));
+    pacer =
+        new WritePacer(
+            context.scheduler(),
+            () -> context.counters().get(Counter.SCAN_NANOS),
+            context.workers()::getLoopBusyNanos,
+            context.workers().getCoreCount());
 
     smallWrites = createQueue(handler);
     largeWrites = createQueue(handler);
@@ -83,7 +88,7 @@ public final class WriteAdmission {
         context.scheduler(),
         Math.max(
             MIN_CLIENT_WINDOW_BYTES, context.tuning().writeMemoryBytes() / CLIENT_WINDOW_DIVISOR),
-        WritePacer.WRITE_PERIOD_MILLIS,
+        pacer::scheduleWrites,
         write ->
             !memory.isFull()
                 && tryAcquire(

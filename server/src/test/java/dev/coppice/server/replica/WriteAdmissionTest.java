@@ -22,7 +22,7 @@ final class WriteAdmissionTest {
 
   private final CellFixture fixture = new CellFixture();
 
-  /** Scans use half a core. The rows stay below the rate at which a throttle starts. */
+  /** Scans use two thirds of a core. The rows stay below the rate at which a throttle starts. */
   @ParameterizedTest
   @CsvSource({"1, 10000, 24", "9, 10000, 0", "1, 50, 0"})
   void delaysNeitherLargeRequestsNorShortTimeouts(
@@ -45,7 +45,10 @@ final class WriteAdmissionTest {
       arrivalsMillis.add(fixture.scheduler.currentTimeMillis());
       admission.addClientWrite(message, new ClientRequest(message));
       fixture.scheduler.advanceMillis(INTERVAL_MILLIS);
-      fixture.context.counters().add(Counter.SCAN_NANOS, MILLISECONDS.toNanos(INTERVAL_MILLIS) / 2);
+      fixture
+          .context
+          .counters()
+          .add(Counter.SCAN_NANOS, MILLISECONDS.toNanos(INTERVAL_MILLIS) * 2 / 3);
     }
     fixture.scheduler.advanceMillis(WritePacer.WRITE_PERIOD_MILLIS);
 

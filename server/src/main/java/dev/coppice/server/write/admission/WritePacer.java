@@ -9,35 +9,59 @@ import java.util.function.LongSupplier;
 /**
  * Trades write latency for CPU time while a node serves queries.
  *
- * <p>Nearly all the cost of a small write is in its messages and syncs, which any number of writes
- * to any groups can share. A node with many scans therefore starts small writes, and syncs its WAL,
- * only at a {@link ClockTick}. Any other node starts both at once.
+ * <p>Much of the cost of a small write is in its messages and syncs, which any number of writes to
+ * any groups can share. A node with many scans therefore starts small writes only at a {@link
+ * ClockTick}. Once CPU time is scarce, it uses every second tick, and syncs its WAL on a tick too.
+ * Any other node starts both at once.
  */
 public final class WritePacer {
-  /** Leaves half of a write latency of 50 ms to the three commits. */
+  /** The period on a busy node. It leaves half of a write latency of 50 ms to the three commits. */
   public static final long WRITE_PERIOD_MILLIS = 24;
 
   /** Several periods, and long enough for a change of the write rate to show in the load. */
   public static final long SAMPLING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** About the skew of the nodes' ticks, so that one sync covers a step of all writes. */
-  private static final long SYNC_PERIOD_MILLIS = 2;
+  /** About the time of one commit on busy nodes, so that one sync covers a step of all writes. */
+  private static final long SYNC_PERIOD_MILLIS = 4;
 
   /** The cores that scans must use before the CPU time of writes matters. */
   private static final double MIN_SCAN_CORES = 0.05;
 
+  private static final double MIN_BUSY_UTILIZATION = 0.5;
+
+  private enum Load {
+    IDLE,
+    MODERATE,
+    BUSY
+  }
+
   private final Scheduler scheduler;
   private final LongSupplier scanClock;
+  private final LongSupplier loopClock;
+  private final int coreCount;
+  private final ClockTick shortTick;
+  private final ClockTick longTick;
   private final ClockTick syncTick;
   private long sampleStartNanos;
   private long startScanNanos;
-  private double scanCores;
+  private long startLoopNanos;
+  private Load load = Load.IDLE;
   private long lastWriteNanos;
 
-  /** Creates a pacer. {@code scanClock} returns the total time of the node's scans. */
-  public WritePacer(Scheduler scheduler, LongSupplier scanClock) {
+  /**
+   * Creates a pacer.
+   *
+   * @param scanClock returns the total time of the node's scans
+   * @param loopClock returns the total time in which the owner thread was busy
+   */
+  public WritePacer(
+      Scheduler scheduler, LongSupplier scanClock, LongSupplier loopClock, int coreCount) {
     this.scheduler = scheduler;
     this.scanClock = scanClock;
+    this.loopClock = loopClock;
+    this.coreCount = coreCount;
+    shortTick = new ClockTick(scheduler, WRITE_PERIOD_MILLIS / 2);
+    longTick = new ClockTick(scheduler, WRITE_PERIOD_MILLIS);
     syncTick = new ClockTick(scheduler, SYNC_PERIOD_MILLIS);
     sampleStartNanos = scheduler.nanoTime();
   }
@@ -49,28 +73,41 @@ public final class WritePacer {
   public boolean shouldWaitForTick(int timeoutMillis) {
     long gapNanos = scheduler.nanoTime() - lastWriteNanos;
     lastWriteNanos += gapNanos;
-    return isBusyWithScans()
+    return sampleLoad() != Load.IDLE
         && gapNanos < SAMPLING_INTERVAL_NANOS
         && MILLISECONDS.toNanos(timeoutMillis) >= SAMPLING_INTERVAL_NANOS;
   }
 
+  /** Runs {@code startWrites} at the next write tick. */
+  public void scheduleWrites(Runnable startWrites) {
+    (sampleLoad() == Load.BUSY ? longTick : shortTick).add(startWrites);
+  }
+
   /** Starts a commit of the WAL at the end of the turn, or at the next sync tick. */
   public void scheduleCommit(Runnable commit) {
-    if (isBusyWithScans()) {
+    if (sampleLoad() == Load.BUSY) {
       syncTick.add(commit);
     } else {
       scheduler.defer(commit);
     }
   }
 
-  private boolean isBusyWithScans() {
+  private Load sampleLoad() {
     long elapsedNanos = scheduler.nanoTime() - sampleStartNanos;
     if (elapsedNanos >= SAMPLING_INTERVAL_NANOS) {
-      long scanNanos = scanClock.getAsLong();
-      scanCores = (double) (scanNanos - startScanNanos) / elapsedNanos;
+      long scanNanos = scanClock.getAsLong() - startScanNanos;
+      long loopNanos = loopClock.getAsLong() - startLoopNanos;
+      if (scanNanos < MIN_SCAN_CORES * elapsedNanos) {
+        load = Load.IDLE;
+      } else {
+        boolean isBusy =
+            Math.max(loopNanos, scanNanos / coreCount) >= MIN_BUSY_UTILIZATION * elapsedNanos;
+        load = isBusy ? Load.BUSY : Load.MODERATE;
+      }
       sampleStartNanos += elapsedNanos;
-      startScanNanos = scanNanos;
+      startScanNanos += scanNanos;
+      startLoopNanos += loopNanos;
     }
-    return scanCores >= MIN_SCAN_CORES;
+    return load;
   }
 }

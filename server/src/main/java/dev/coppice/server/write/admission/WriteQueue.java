@@ -11,7 +11,6 @@ import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Scheduler;
-import dev.coppice.server.runtime.ClockTick;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -45,7 +45,7 @@ public final class WriteQueue {
   }
 
   private final Scheduler scheduler;
-  private final ClockTick pollTick;
+  private final Executor nextTick;
   private final long clientWindowBytes;
   private final Predicate<WriteRequest> tryAdmitRows;
   private final Consumer<Request> handler;
@@ -60,18 +60,18 @@ public final class WriteQueue {
   private boolean isPollScheduled;
 
   /**
-   * @param tickPeriodMillis the period of the tick at which waiting writes start
+   * @param nextTick runs a task at the next tick at which waiting writes start
    * @param tryAdmitRows decides whether a write with that many rows may start now
    * @param handler starts a write, and must answer it
    */
   public WriteQueue(
       Scheduler scheduler,
       long clientWindowBytes,
-      long tickPeriodMillis,
+      Executor nextTick,
       Predicate<WriteRequest> tryAdmitRows,
       Consumer<Request> handler) {
     this.scheduler = scheduler;
-    pollTick = new ClockTick(scheduler, tickPeriodMillis);
+    this.nextTick = nextTick;
     this.clientWindowBytes = clientWindowBytes;
     this.tryAdmitRows = tryAdmitRows;
     this.handler = handler;
@@ -129,7 +129,7 @@ public final class WriteQueue {
   private void schedulePoll() {
     if (!isPollScheduled && waitingBytes > 0) {
       isPollScheduled = true;
-      pollTick.add(this::poll);
+      nextTick.execute(this::poll);
     }
   }
 

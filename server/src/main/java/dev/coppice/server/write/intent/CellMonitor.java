@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks which cells can commit, for all ID shards that this node leads.
@@ -59,6 +60,9 @@ public final class CellMonitor {
   /** A cell on responsive nodes that fails probes for this long is down, as with full disks. */
   private static final long MAX_STALL_NANOS = SECONDS.toNanos(10);
 
+  /** How long the answer to a probe waits for those of the probes that started with it. */
+  private static final long MAX_GROUP_DELAY_NANOS = MILLISECONDS.toNanos(6);
+
   private static final long RETENTION_NANOS = MINUTES.toNanos(1);
 
   private static final class CellState {
@@ -79,9 +83,41 @@ public final class CellMonitor {
     long failingSinceNanos;
   }
 
+  /**
+   * The probes of one turn. Their listeners run together, so that the writes of one tick share each
+   * shard's entry. A shard has one entry in flight, and a late write would wait for its commit.
+   */
+  private final class ProbeGroup {
+    private final Set<Runnable> dueListeners = new LinkedHashSet<>();
+    private int runningCount;
+    private Scheduler.@Nullable Timer timer;
+
+    void finishProbe(Set<Runnable> listeners) {
+      dueListeners.addAll(listeners);
+      listeners.clear();
+      if (--runningCount == 0) {
+        runListeners();
+      } else if (timer == null) {
+        timer = scheduler.schedule(MAX_GROUP_DELAY_NANOS, this::runListeners);
+      }
+    }
+
+    private void runListeners() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+      }
+      List<Runnable> listeners = List.copyOf(dueListeners);
+      dueListeners.clear();
+      listeners.forEach(Runnable::run);
+    }
+  }
+
   private final Scheduler scheduler;
   private final Prober prober;
   private final Long2ObjectMap<CellState> statesByLabel = new Long2ObjectOpenHashMap<>();
+
+  private @Nullable ProbeGroup openGroup;
 
   public CellMonitor(Scheduler scheduler, Prober prober) {
     this.scheduler = scheduler;
@@ -103,7 +139,14 @@ public final class CellMonitor {
     if (!state.isProbing) {
       state.isProbing = true;
       state.probeStartNanos = nowNanos;
-      prober.probeCell(label, PROBE_TIMEOUT_NANOS, result -> finishProbe(state, nowNanos, result));
+      ProbeGroup group = joinProbeGroup();
+      prober.probeCell(
+          label,
+          PROBE_TIMEOUT_NANOS,
+          result -> {
+            finishProbe(state, nowNanos, result);
+            group.finishProbe(state.listeners);
+          });
     }
     state.listeners.add(onProbeEnded);
     return nowNanos < state.failedUntilNanos
@@ -135,6 +178,15 @@ public final class CellMonitor {
     markAvailable(getState(label), sentNanos);
   }
 
+  private ProbeGroup joinProbeGroup() {
+    if (openGroup == null) {
+      openGroup = new ProbeGroup();
+      scheduler.defer(() -> openGroup = null);
+    }
+    openGroup.runningCount++;
+    return openGroup;
+  }
+
   private CellState getState(long label) {
     CellState state = statesByLabel.computeIfAbsent(label, (long _) -> new CellState());
     state.lastUseNanos = scheduler.nanoTime();
@@ -152,9 +204,6 @@ public final class CellMonitor {
       state.failedUntilNanos = scheduler.nanoTime() + FAILURE_VALIDITY_NANOS;
     }
     state.isProbing = false;
-    List<Runnable> listeners = List.copyOf(state.listeners);
-    state.listeners.clear();
-    listeners.forEach(Runnable::run);
   }
 
   private void markAvailable(CellState state, long sentNanos) {

@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class WritePacerTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private double scanNanos;
-  private final WritePacer pacer = new WritePacer(scheduler, () -> (long) scanNanos);
+  private final WritePacer pacer =
+      new WritePacer(scheduler, () -> (long) scanNanos, () -> (long) (2 * scanNanos), 1);
 
   @ParameterizedTest
   @CsvSource({
@@ -27,10 +28,25 @@ final class WritePacerTest {
     assertThat(sendWrites(scanCores, intervalMillis, timeoutMillis)).containsOnly(isWaitExpected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.1, 11, 0", "0.3, 23, 3"})
+  void usesTheLongTickAndTheSyncTickOnlyWhileTheLoopIsBusy(
+      double scanCores, long writeDelayMillis, long commitDelayMillis) {
+    sendWrites(scanCores, 7, 10_000);
+    scheduler.advanceMillis(25 - scheduler.currentTimeMillis() % 24);
+    List<Long> delays = new ArrayList<>();
+    pacer.scheduleCommit(recordDelay(delays));
+    pacer.scheduleWrites(recordDelay(delays));
+
+    scheduler.advanceMillis(24);
+
+    assertThat(delays).containsExactly(commitDelayMillis, writeDelayMillis);
+  }
+
   @Test
   void commitsOnTheSyncTickOnlyBesideScans() {
     sendWrites(0.5, 7, 10_000);
-    scheduler.advanceMillis(3 - scheduler.currentTimeMillis() % 2);
+    scheduler.advanceMillis(7 - scheduler.currentTimeMillis() % 4);
     List<Long> delays = new ArrayList<>();
     pacer.scheduleCommit(recordDelay(delays));
     scheduler.advanceMillis(60_000);

@@ -10,6 +10,7 @@ import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.protocol.runtime.Role;
+import dev.coppice.server.runtime.ClockTick;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,12 @@ final class WriteQueueTest {
   private final List<String> refusedClientIds = new ArrayList<>();
   private boolean isOpen = true;
   private final WriteQueue queue =
-      new WriteQueue(scheduler, CLIENT_WINDOW_BYTES, 10, _ -> isOpen, started::add);
+      new WriteQueue(
+          scheduler,
+          CLIENT_WINDOW_BYTES,
+          new ClockTick(scheduler, 10)::add,
+          _ -> isOpen,
+          started::add);
 
   @Test
   void floodIsLimitedToItsWindowAndDoesNotDelayAnotherClient() {

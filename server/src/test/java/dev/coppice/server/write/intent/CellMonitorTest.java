@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class CellMonitorTest implements CellMonitor.Prober {
   private static final long LABEL = 1;
@@ -21,6 +23,7 @@ final class CellMonitorTest implements CellMonitor.Prober {
   private long arrivalNanos = scheduler.nanoTime();
   private boolean areNodesDown;
   private int probeCount;
+  private long answerMillis = 1;
   private final AtomicInteger notificationCount = new AtomicInteger();
   private final Runnable listener = notificationCount::incrementAndGet;
 
@@ -34,6 +37,20 @@ final class CellMonitorTest implements CellMonitor.Prober {
 
     assertThat(checkHealth()).isEqualTo(Health.AVAILABLE);
     assertThat(probeCount).isEqualTo(1);
+    assertThat(notificationCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "100, 7"})
+  void probesOfOneTurnNotifyTogetherUnlessOneIsSlow(long slowMillis, long expectedMillis) {
+    canCommit = true;
+    checkHealth();
+    answerMillis = slowMillis;
+    monitor.checkHealth(LABEL + 1, arrivalNanos, () -> {});
+
+    scheduler.advanceMillis(expectedMillis - 1);
+    assertThat(notificationCount).hasValue(0);
+    scheduler.advanceMillis(1);
     assertThat(notificationCount).hasValue(1);
   }
 
@@ -117,7 +134,7 @@ final class CellMonitorTest implements CellMonitor.Prober {
     probeCount++;
     ProbeResult result = canCommit ? ProbeResult.CONFIRMED : ProbeResult.TIMED_OUT;
     scheduler.schedule(
-        canCommit ? MILLISECONDS.toNanos(1) : timeoutNanos, () -> onDone.accept(result));
+        canCommit ? MILLISECONDS.toNanos(answerMillis) : timeoutNanos, () -> onDone.accept(result));
   }
 
   @Override
