@@ -142,17 +142,27 @@ public final class PointStore {
    * @param payload kept without a copy, so nobody may modify it; empty for none
    */
   public boolean insert(long id, long version, float[] vectors, int offset, byte[] payload) {
+    for (StoreMember member : members) {
+      if (findExactRow(member, id, version) != NO_ROW) {
+        return false;
+      }
+    }
+    appendRow(id, version, vectors, offset, payload);
+    return true;
+  }
+
+  /** Inserts a row without a lookup. The caller must know that its key does not exist. */
+  public void insertNew(Row row) {
+    appendRow(row.id(), row.version(), row.vector(), 0, row.payload());
+  }
+
+  private void appendRow(long id, long version, float[] vectors, int offset, byte[] payload) {
     if (payload.length > RowSource.MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
           "the payload's size=%d exceeds %d bytes"
               .formatted(payload.length, RowSource.MAX_PAYLOAD_BYTES));
     }
     Objects.checkFromIndexSize(offset, dimension, vectors.length);
-    for (StoreMember member : members) {
-      if (findExactRow(member, id, version) != NO_ROW) {
-        return false;
-      }
-    }
     WriteBuffer buffer = activeBuffer;
     if (buffer == null
         || StoreMember.getWeight(buffer, buffer.getRowCount()) >= options.maxSegmentRowCount()) {
@@ -163,7 +173,6 @@ public final class PointStore {
     buffer.appendRow(id, version, vectors, offset, payload);
     rowCount++;
     invalidateSnapshot();
-    return true;
   }
 
   /** Removes a row; returns false if it is absent. */

@@ -134,10 +134,11 @@ final class RequestValidator {
       throw Limits.createInvalidArgument("only a delete may have a condition");
     }
     var distinctIds = new LongOpenHashSet(write.ids());
-    if (distinctIds.isEmpty()
-        || distinctIds.size() != write.ids().length
-        || Arrays.stream(write.ids())
-            .anyMatch(id -> collection.findShardIndex(id) != write.shardIndex())) {
+    boolean areIdsValid = !distinctIds.isEmpty() && distinctIds.size() == write.ids().length;
+    for (long id : write.ids()) {
+      areIdsValid &= collection.findShardIndex(id) == write.shardIndex();
+    }
+    if (!areIdsValid) {
       throw Limits.createInvalidArgument(
           "ids must be one or more distinct ids of shardIndex=" + write.shardIndex());
     }

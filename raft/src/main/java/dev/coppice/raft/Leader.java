@@ -188,7 +188,7 @@ final class Leader {
   }
 
   boolean hasLostQuorum(long nowNanos) {
-    return nowNanos >= replication.getQuorumDeadlineNanos();
+    return nowNanos >= replication.getQuorumDeadlineNanos(nowNanos);
   }
 
   /** Advances the commit index, and sends whatever is due. */
@@ -214,7 +214,7 @@ final class Leader {
     replication.sendAppends(nowNanos);
     removalNotifier.poll(nowNanos);
     pollTransfer(nowNanos);
-    replica.scheduleTick(replication.getQuorumDeadlineNanos());
+    replica.scheduleTick(replication.getQuorumDeadlineNanos(nowNanos));
   }
 
   /**
@@ -237,6 +237,7 @@ final class Leader {
       Progress progress = replication.findProgress(voterId);
       MemberStatus status = progress == null ? replica.getStatus() : progress.getStatus();
       if (status.state() == RecoveryState.RECOVERED
+          && status.intactIndex() > 0
           && status.intactIndex() > replica.log.fences.findIndex(voterId)) {
         long index = replica.log.getLastIndex() + 1;
         var fences = List.of(new RunFence(voterId, index, status.intactIndex()));

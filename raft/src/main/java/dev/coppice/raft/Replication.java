@@ -23,6 +23,9 @@ final class Replication {
   private final Map<Long, Progress> progressByMemberId = new LinkedHashMap<>();
   private long lastSequence;
 
+  /** The values of {@link #progressByMemberId}, which each flush visits several times. */
+  private Progress[] progresses = new Progress[0];
+
   /** The streams to the members for which {@link Replica#isQuorumVoter} holds. */
   private Progress[] voterProgresses = new Progress[0];
 
@@ -58,6 +61,7 @@ final class Replication {
             memberId, _ -> new Progress(replica, memberId, () -> ++lastSequence));
       }
     }
+    progresses = progressByMemberId.values().toArray(Progress[]::new);
     voterProgresses =
         Arrays.stream(voters)
             .filter(memberId -> memberId != replica.memberId)
@@ -77,7 +81,7 @@ final class Replication {
   }
 
   boolean needsRecoveryPoint() {
-    for (Progress progress : progressByMemberId.values()) {
+    for (Progress progress : progresses) {
       if (progress.needsRecoveryPoint()) {
         return true;
       }
@@ -100,7 +104,10 @@ final class Replication {
 
   /** Returns the stream to a member, or null for the leader itself and for non-members. */
   @Nullable Progress findProgress(long memberId) {
-    return progressByMemberId.get(memberId);
+    Progress progress = findVoterProgress(memberId);
+    return progress != null || progresses.length == voterProgresses.length
+        ? progress
+        : progressByMemberId.get(memberId);
   }
 
   /** Starts a confirmation round, and returns the sequence that a quorum has to acknowledge. */
@@ -133,8 +140,24 @@ final class Replication {
     return computeQuorumMatchIndex(replica.getCommitIndex(), true);
   }
 
-  /** Returns when the quorum counts as lost unless a voter answers. */
-  long getQuorumDeadlineNanos() {
+  /**
+   * Returns when the quorum counts as lost unless a voter answers. If that is after {@code
+   * nowNanos}, the result may be any time between the two.
+   */
+  long getQuorumDeadlineNanos(long nowNanos) {
+    long earliestNanos = replica.isRecovering() ? nowNanos : Replica.NO_DEADLINE;
+    for (Progress progress : voterProgresses) {
+      earliestNanos =
+          Math.min(
+              earliestNanos,
+              progress.isRecovered()
+                  ? progress.getResponseDeadlineNanos(quorumTimeoutNanos)
+                  : nowNanos);
+    }
+    // All voters together are a quorum, which saves each flush two evaluations of the rule.
+    if (earliestNanos > nowNanos) {
+      return earliestNanos;
+    }
     return computeQuorumValue(
         Long.MIN_VALUE,
         Replica.NO_DEADLINE,
@@ -161,7 +184,7 @@ final class Replication {
 
   void sendAppends(long nowNanos) {
 
-    for (Progress progress : progressByMemberId.values()) {
+    for (Progress progress : progresses) {
       boolean isVoter = replica.isQuorumVoter(progress.memberId);
       // The first message creates a learner, which nothing would remove if its addition were lost.
       if (isVoter || replica.getCommittedConfiguration().contains(progress.memberId)) {
@@ -173,7 +196,7 @@ final class Replication {
   void compactLog(long nowNanos) {
     long requiredAfterIndex = Long.MAX_VALUE;
     long maxRetainedBytes = replica.options.maxRetainedBytes();
-    for (Progress progress : progressByMemberId.values()) {
+    for (Progress progress : progresses) {
       requiredAfterIndex = Math.min(requiredAfterIndex, progress.getRequiredAfterIndex(nowNanos));
       if (progress.isCatchingUp(nowNanos)) {
         maxRetainedBytes = replica.options.maxSnapshotRetainedBytes();

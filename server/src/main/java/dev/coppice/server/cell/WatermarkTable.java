@@ -1,17 +1,20 @@
 package dev.coppice.server.cell;
 
 import dev.coppice.server.message.Watermark;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** The newest watermark of each ID shard that a cell has seen. */
 final class WatermarkTable {
-  private final NavigableMap<Integer, Watermark> watermarks = new TreeMap<>();
+  private final Int2ObjectMap<Watermark> watermarks = new Int2ObjectOpenHashMap<>();
 
   void merge(List<Watermark> newWatermarks) {
-    newWatermarks.forEach(
-        watermark -> watermarks.merge(watermark.shardIndex(), watermark, Watermark::merge));
+    for (Watermark watermark : newWatermarks) {
+      Watermark known = watermarks.get(watermark.shardIndex());
+      watermarks.put(watermark.shardIndex(), known == null ? watermark : known.merge(watermark));
+    }
   }
 
   boolean isCompleted(int shardIndex, long version) {
@@ -20,6 +23,8 @@ final class WatermarkTable {
   }
 
   List<Watermark> toList() {
-    return List.copyOf(watermarks.values());
+    return watermarks.values().stream()
+        .sorted(Comparator.comparingInt(Watermark::shardIndex))
+        .toList();
   }
 }

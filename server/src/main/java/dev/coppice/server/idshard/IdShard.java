@@ -23,11 +23,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,10 +172,15 @@ public final class IdShard implements StateMachine {
 
   /** Returns which versions up to {@code version} have completed. */
   public Watermark createWatermark(long version) {
-    return new Watermark(
-        shardIndex,
-        version,
-        openByVersion.keySet().longStream().takeWhile(open -> open <= version).toArray());
+    var openVersions = new LongArrayList();
+    for (LongIterator iterator = openByVersion.keySet().iterator(); iterator.hasNext(); ) {
+      long openVersion = iterator.nextLong();
+      if (openVersion > version) {
+        break;
+      }
+      openVersions.add(openVersion);
+    }
+    return new Watermark(shardIndex, version, openVersions.toLongArray());
   }
 
   @Override
@@ -186,7 +194,11 @@ public final class IdShard implements StateMachine {
 
       return ShardRecovery.applyRefill(refill.changes(), rows);
     }
-    order.recordBatch(index, batch.admissions().stream().map(ShardBatch.Admission::ids).toList());
+    var admittedIds = new ArrayList<long[]>(batch.admissions().size());
+    for (ShardBatch.Admission admission : batch.admissions()) {
+      admittedIds.add(admission.ids());
+    }
+    order.recordBatch(index, admittedIds);
     sessions.advanceClock(batch.elapsedMillis());
     for (long version : batch.completedVersions()) {
       Intent intent =
@@ -204,11 +216,13 @@ public final class IdShard implements StateMachine {
       boolean isDelete = admission.vectors().length == 0;
       for (int row = 0; row < admission.ids().length; row++) {
         long id = admission.ids()[row];
+        Row old = admission.isAbsent(row) ? null : rows.find(id);
         if (isDelete) {
-          writePoint(id, null, Row.NO_PAYLOAD);
+          writePoint(id, old, null, Row.NO_PAYLOAD);
           deletedIds.add(id);
         } else if (!writePoint(
             id,
+            old,
             Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension),
             admission.getPayload(row))) {
           unchangedIds.add(id);
@@ -256,7 +270,11 @@ public final class IdShard implements StateMachine {
   @Override
   public long[] findLookupIds(byte[] command) {
     return ShardBatch.CODEC.decode(command).admissions().stream()
-        .flatMapToLong(admission -> Arrays.stream(admission.ids()))
+        .flatMapToLong(
+            admission ->
+                IntStream.range(0, admission.ids().length)
+                    .filter(row -> !admission.isAbsent(row))
+                    .mapToLong(row -> admission.ids()[row]))
         .toArray();
   }
 
@@ -273,11 +291,11 @@ public final class IdShard implements StateMachine {
   }
 
   /** Returns whether the write changes the point. */
-  private boolean writePoint(long id, float @Nullable [] vector, byte[] payload) {
+  private boolean writePoint(
+      long id, @Nullable Row old, float @Nullable [] vector, byte[] payload) {
     if (openById.containsKey(id)) {
       checkState(false, "an id has two open intents (shardIndex, id)", shardIndex, id);
     }
-    Row old = rows.find(id);
     if (old == null ? vector == null : vector != null && old.hasContent(vector, payload)) {
       return false;
     }
@@ -287,7 +305,7 @@ public final class IdShard implements StateMachine {
       rows.remove(id, old.version());
     }
     if (row != null) {
-      rows.insert(row);
+      rows.insertNew(row);
     }
     openIntent(intent);
     intentListener.accept(intent);

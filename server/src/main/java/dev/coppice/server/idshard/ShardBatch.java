@@ -37,6 +37,8 @@ public record ShardBatch(
    * @param contentHash the hash of the whole request; 0 in a log of release 0.5.0 or earlier
    * @param isSequenceWithoutToken ignored; only a log of release 0.6.0 sets it
    * @param payloads one per id, or none
+   * @param absentRows a bitmap of the rows whose ids the leader has found absent, which saves each
+   *     replica the lookup; empty below feature level 4
    */
   public record Admission(
       String clientId,
@@ -47,7 +49,12 @@ public record ShardBatch(
       long[] refusedIds,
       @Added long contentHash,
       @Added boolean isSequenceWithoutToken,
-      @Added List<byte[]> payloads) {
+      @Added List<byte[]> payloads,
+      @Added long[] absentRows) {
+    boolean isAbsent(int row) {
+      return row / Long.SIZE < absentRows.length && (absentRows[row / Long.SIZE] & 1L << row) != 0;
+    }
+
     byte[] getPayload(int row) {
       return payloads.isEmpty() ? Row.NO_PAYLOAD : payloads.get(row);
     }

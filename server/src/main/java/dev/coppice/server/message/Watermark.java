@@ -1,5 +1,6 @@
 package dev.coppice.server.message;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
@@ -17,9 +18,12 @@ public record Watermark(int shardIndex, long version, long[] openVersions) {
   /** Returns the watermark of the versions that either one knows to be completed. */
   public Watermark merge(Watermark other) {
     Watermark higher = version >= other.version ? this : other;
+    if (higher.openVersions.length == 0) {
+      return higher;
+    }
     Watermark lower = version >= other.version ? other : this;
-    long[] stillOpen =
-        Arrays.stream(higher.openVersions).filter(open -> !lower.isCompleted(open)).toArray();
-    return new Watermark(shardIndex, higher.version, stillOpen);
+    var stillOpen = new LongArrayList(higher.openVersions);
+    stillOpen.removeIf((long open) -> lower.isCompleted(open));
+    return new Watermark(shardIndex, higher.version, stillOpen.toLongArray());
   }
 }

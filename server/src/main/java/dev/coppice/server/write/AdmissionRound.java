@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.idshard.ShardBatch;
@@ -209,9 +210,12 @@ final class AdmissionRound {
 
   private long findLatestStartCounter(PendingWrite write, IntList rows) {
     WriteOrder order = view.getShard().getOrder();
-    return rows.intStream()
-        .mapToLong(row -> order.getLastStartCounter(write.message.ids()[row]))
-        .reduce(write.getStartCounter(), Math::max);
+    long startCounter = write.getStartCounter();
+    for (int index = 0; index < rows.size(); index++) {
+      long id = write.message.ids()[rows.getInt(index)];
+      startCounter = Math.max(startCounter, order.getLastStartCounter(id));
+    }
+    return startCounter;
   }
 
   /**
@@ -225,6 +229,9 @@ final class AdmissionRound {
       return checkOpenTask(write, openTask);
     }
     Row old = findRow(id);
+    if (old == null && context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
+      write.resolver.markAbsent(row);
+    }
     if (!message.isDelete()) {
       if (message.isPayloadUpdate() && !write.tryMergePayload(row, requireNonNull(old))) {
         return Health.UNAVAILABLE;

@@ -19,7 +19,9 @@ final class RefusedRows {
       return rows.stream().mapToLong(row -> ids[row]).toArray();
     }
     var bits = (BitSet) rows.clone();
-    unmatchedRows.stream().filter(row -> !rows.get(row)).forEach(row -> bits.set(ids.length + row));
+    for (int row = unmatchedRows.nextSetBit(0); row >= 0; row = unmatchedRows.nextSetBit(row + 1)) {
+      bits.set(ids.length + row, !rows.get(row));
+    }
     return bits.toLongArray();
   }
 

@@ -36,6 +36,9 @@ final class RowResolver {
   /** The results of the payload updates that the current round has checked. */
   private final Int2ObjectMap<Row> mergedRows = new Int2ObjectOpenHashMap<>(0);
 
+  /** The rows whose ids the current round has found absent. */
+  private final BitSet absentRows = new BitSet(0);
+
   private Fields checkedFields = Fields.NONE;
 
   RowResolver(WriteRequest message) {
@@ -89,8 +92,13 @@ final class RowResolver {
     mergedRows.put(row, new Row(old.id(), old.version(), old.vector(), payload));
   }
 
-  /** Forgets the merged rows, which hold only for the state that they were read from. */
+  void markAbsent(int row) {
+    absentRows.set(row);
+  }
+
+  /** Forgets the merged and absent rows, which hold only for the state that they were read from. */
   void endRound() {
+    absentRows.clear();
     mergedRows.clear();
   }
 
@@ -129,6 +137,7 @@ final class RowResolver {
     long[] ids = message.ids();
     float[] vectors = message.vectors();
     List<byte[]> payloads = message.payloads();
+    BitSet absentWrittenRows = absentRows;
     if (rows.size() < ids.length || message.isConditional()) {
       var writtenRows = new IntArrayList(rows);
       writtenRows.removeIf((int row) -> unmatchedRows.get(row));
@@ -136,9 +145,11 @@ final class RowResolver {
       ids = new long[writtenRows.size()];
       vectors = new float[ids.length * rowLength];
       payloads = new ArrayList<>();
+      absentWrittenRows = new BitSet();
       for (int index = 0; index < ids.length; index++) {
         int row = writtenRows.getInt(index);
         ids[index] = message.ids()[row];
+        absentWrittenRows.set(index, absentRows.get(row));
         copyNewVector(row, rowLength, vectors, index * rowLength);
         if (!message.payloads().isEmpty()) {
           payloads.add(getNewPayload(row));
@@ -154,7 +165,8 @@ final class RowResolver {
         RefusedRows.encode(remainingRows, unmatchedRows, message.ids(), contentHash),
         contentHash,
         /* isSequenceWithoutToken= */ false,
-        payloads);
+        payloads,
+        absentWrittenRows.toLongArray());
   }
 
   private void copyNewVector(int row, int rowLength, float[] target, int offset) {

@@ -20,7 +20,8 @@ class SessionTableTest {
             new long[0],
             sequence,
             false,
-            List.of()));
+            List.of(),
+            new long[0]));
   }
 
   @Test
@@ -71,7 +72,8 @@ class SessionTableTest {
             new long[0],
             7,
             false,
-            List.of()));
+            List.of(),
+            new long[0]));
     assertThat(table.isAbandoned("client-1", 6)).isTrue();
   }
 
@@ -90,7 +92,8 @@ class SessionTableTest {
               /* refusedIds= */ new long[] {2},
               1,
               false,
-              List.of()));
+              List.of(),
+              new long[0]));
     }
     assertThat(table.getHeapBytes()).isPositive();
 

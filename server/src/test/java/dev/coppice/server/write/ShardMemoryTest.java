@@ -90,7 +90,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
               refusedIds,
               0,
               false,
-              List.of()));
+              List.of(),
+              new long[0]));
     }
     assertThat(tryWrite("new", 1)).isFalse();
 
@@ -110,7 +111,16 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
         .getSessions()
         .recordAdmission(
             new ShardBatch.Admission(
-                "client", 1, 1, new long[] {1}, new float[1], refusedIds, 0, false, List.of()));
+                "client",
+                1,
+                1,
+                new long[] {1},
+                new float[1],
+                refusedIds,
+                0,
+                false,
+                List.of(),
+                new long[0]));
     shard.getSessions().advanceClock(5 * 60_000);
     boolean isAdmitted = tryWrite("new", 1);
 
@@ -137,7 +147,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
               new long[0],
               0,
               false,
-              List.of()));
+              List.of(),
+              new long[0]));
     }
     assertThat(sessions.getHeapBytes()).isGreaterThan(2L * SESSION_LIMIT_BYTES);
     boolean isAdmitted = tryWrite("established", 11);

@@ -156,10 +156,13 @@ public final class VoterMonitor {
    * leader knows which voters respond.
    */
   public boolean isRestricted(WriteRestriction restriction) {
-    return raft.isLeader()
-        && Arrays.stream(raft.getConfiguration().voters())
-            .anyMatch(voter -> hasRestriction(voter, restriction))
-        && !hasResponsiveQuorum(voter -> !hasRestriction(voter, restriction));
+    for (long voter : raft.getConfiguration().voters()) {
+      if (hasRestriction(voter, restriction)) {
+        return raft.isLeader()
+            && !hasResponsiveQuorum(other -> !hasRestriction(other, restriction));
+      }
+    }
+    return false;
   }
 
   /** Offers the leadership to a voter that reaches all that this node does not. */

@@ -8,6 +8,7 @@ import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.write.order.ThinnedHistory.Sample;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -61,7 +62,7 @@ public final class WriteOrder {
   /** Those writes are in no later entry. Without a snapshot's record, the first batch bounds it. */
   private long unrecordedLogIndex = Long.MAX_VALUE;
 
-  private List<WriteTable.Entry> lastBatchEntries = List.of();
+  private final List<WriteTable.Entry> lastBatchEntries = new ArrayList<>();
   private long writeEndIndex = FIRST_LOG_INDEX;
   private long lastLogIndex;
   private long lastAppendCounter;
@@ -123,13 +124,11 @@ public final class WriteOrder {
     }
     // Any other entry was in the log when the replica started.
     lastAppendCounter = append == null ? creationCounter : append.getValue();
-    lastBatchEntries =
-        admittedIds.stream()
-            .map(
-                ids ->
-                    recentWrites.allWrites.recordAdmission(
-                        collectionId, logIndex, lastAppendCounter, ids))
-            .toList();
+    lastBatchEntries.clear();
+    for (long[] ids : admittedIds) {
+      lastBatchEntries.add(
+          recentWrites.allWrites.recordAdmission(collectionId, logIndex, lastAppendCounter, ids));
+    }
     // The node's HTTP tokens then cover this batch, whichever node its writes came through.
     recentWrites.getShardTokens().mergeToken(shardIndex, createToken(WriteToken.UNKNOWN_START));
   }
