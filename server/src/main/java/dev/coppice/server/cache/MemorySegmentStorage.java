@@ -21,22 +21,13 @@ final class MemorySegmentStorage implements SegmentStorage {
   /** Above the id of any file, because a report of corruption names a segment only by its id. */
   private static final long FIRST_FILE_ID = 1L << 60;
 
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
-  private static final long CACHE_LINE_BYTES = 64;
-
   private static final Cleaner CLEANER = Cleaner.create();
 
   private record Allocation(Arena arena, MemorySegment contents) {
     @SuppressWarnings("MustBeClosedChecker") // The arena is closed when the segment is deleted.
     static Allocation create(long byteCount) {
       Arena arena = Arena.ofShared();
-      MemorySegment contents =
-          arena.allocate(
-              byteCount, byteCount < HUGE_PAGE_BYTES ? CACHE_LINE_BYTES : HUGE_PAGE_BYTES);
-      if (byteCount >= HUGE_PAGE_BYTES) {
-        Linux.adviseHugePages(contents);
-      }
-      return new Allocation(arena, contents);
+      return new Allocation(arena, Linux.allocateHugePages(arena, byteCount));
     }
   }
 

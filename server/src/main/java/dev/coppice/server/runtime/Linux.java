@@ -25,6 +25,8 @@ public final class Linux {
 
   private static final int PRIO_PROCESS = 0;
   private static final int MADV_HUGEPAGE = 14;
+  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final long CACHE_LINE_BYTES = 64;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int O_RDONLY = 0;
   private static final int O_WRONLY = 1;
@@ -39,6 +41,22 @@ public final class Linux {
 
   /** {@code struct statfs} is 15 longs, of which {@code f_type} is the first. */
   private static final int STATFS_LONG_COUNT = 15;
+
+  // The C library has no functions for these system calls before its version 2.41.
+  private static final long SYS_SCHED_SETATTR =
+      switch (System.getProperty("os.arch")) {
+        case "amd64" -> 314;
+        case "aarch64" -> 274;
+        default -> 0;
+      };
+  private static final long SYS_SCHED_GETATTR = SYS_SCHED_SETATTR + 1;
+
+  // The layout of struct sched_attr.
+  private static final long SCHED_ATTR_BYTES = 48;
+  private static final long SCHED_FLAGS_OFFSET = 8;
+  private static final long SCHED_RUNTIME_OFFSET = 24;
+
+  private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
   private static final long TMPFS_MAGIC = 0x01021994;
 
@@ -58,6 +76,14 @@ public final class Linux {
         link("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
     static final MethodHandle STATFS = link("statfs", ADDRESS, ADDRESS);
     static final MethodHandle CLOSE = link("close", JAVA_INT);
+    static final MethodHandle POSIX_MEMALIGN =
+        link("posix_memalign", ADDRESS, JAVA_LONG, JAVA_LONG);
+    static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ADDRESS));
+    static final MethodHandle SYSCALL =
+        link(
+            "syscall",
+            FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
     static final MethodHandle CLOCK_GETTIME =
         link(
             "clock_gettime",
@@ -134,6 +160,26 @@ public final class Linux {
     }
   }
 
+  /**
+   * Allocates memory of unspecified content, in huge pages if it is large. {@link Arena#allocate}
+   * would fill it with zeros first, which maps small pages and takes 1 ms per megabyte.
+   */
+  @SuppressWarnings("restricted") // The launcher passes --enable-native-access.
+  public static MemorySegment allocateHugePages(Arena arena, long byteCount) {
+    if (IS_LINUX && byteCount >= HUGE_PAGE_BYTES) {
+      MemorySegment pointer = arena.allocate(ADDRESS);
+      if (invoke(Libc.POSIX_MEMALIGN, pointer, HUGE_PAGE_BYTES, byteCount) == 0) {
+        MemorySegment memory =
+            pointer
+                .get(ADDRESS, 0)
+                .reinterpret(byteCount, arena, start -> invoke(Libc.FREE, start));
+        adviseHugePages(memory);
+        return memory;
+      }
+    }
+    return arena.allocate(byteCount, CACHE_LINE_BYTES);
+  }
+
   /** Drops the clean pages of {@code file} from the page cache. */
   public static void evictFromPageCache(Path file) {
     runOnFile(
@@ -175,9 +221,29 @@ public final class Linux {
     }
   }
 
+  /**
+   * Sets the time slice of the calling thread, which the threads that it starts do not inherit.
+   * Linux ignores it before version 6.12.
+   */
+  static void setTimeSlice(long sliceNanos) {
+    if (IS_LINUX && SYS_SCHED_SETATTR != 0) {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+        long threadId = CURRENT_THREAD;
+        if (invoke(Libc.SYSCALL, SYS_SCHED_GETATTR, threadId, attributes, SCHED_ATTR_BYTES, 0L)
+            == 0) {
+          attributes.set(JAVA_LONG, SCHED_FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+          attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, sliceNanos);
+          invoke(Libc.SYSCALL, SYS_SCHED_SETATTR, threadId, attributes, 0L, 0L);
+        }
+      }
+    }
+  }
+
+  /** Returns 0 if {@code function} has no result. */
   private static int invoke(MethodHandle function, Object... arguments) {
     try {
-      return (int) function.invokeWithArguments(arguments);
+      return function.invokeWithArguments(arguments) instanceof Integer result ? result : 0;
     } catch (Throwable cause) {
       throw new IllegalStateException("the native call %s failed".formatted(function), cause);
     }

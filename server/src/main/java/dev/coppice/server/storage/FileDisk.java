@@ -204,7 +204,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("MustBeClosedChecker") // The mapping owns the arena.
+  // The mapping owns the arena, and the launcher passes --enable-native-access.
+  @SuppressWarnings({"MustBeClosedChecker", "restricted"})
   public Mapping map(String name) {
     Path path = storeDirectory.resolve(name);
     return call(
@@ -215,7 +216,9 @@ public final class FileDisk implements Disk, AutoCloseable {
             Arena arena = Arena.ofShared();
             MemorySegment contents =
                 channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            return new FileMapping(arena, contents);
+            // This gives it the class of a cache's segments, which are not mapped. The JVM would
+            // discard the compiled scan kernels at the first segment of another class.
+            return new FileMapping(arena, contents.reinterpret(contents.byteSize()));
           }
         });
   }
