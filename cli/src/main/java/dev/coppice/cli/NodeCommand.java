@@ -131,7 +131,7 @@ final class NodeCommand implements Callable<Integer> {
                 shared.getCredentialsDirectory(),
                 shared.isChurnEnabled(),
                 cpuCapacity));
-    ProcessPriority.lowerCompilerThreads();
+    ProcessPriority.lowerJvmThreads();
     LOGGER.info("Listening on {}, and for HTTP on {}", listenAddress, httpAddress);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "coppice-shutdown"));
     node.awaitTermination();

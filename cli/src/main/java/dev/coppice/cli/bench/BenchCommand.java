@@ -190,7 +190,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (isPartitionOnly || isLoadOnly) {
       return 0;
     }
-    ProcessPriority.lowerCompilerThreads();
+    ProcessPriority.lowerJvmThreads();
     RunRecord record =
         new Benchmark(source, workload, options, connection.toClientOptions(), this::logProgress)
             .replayWorkload(load);

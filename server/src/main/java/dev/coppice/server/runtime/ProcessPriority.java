@@ -1,5 +1,6 @@
 package dev.coppice.server.runtime;
 
+import dev.coppice.protocol.runtime.Workers;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,27 +15,36 @@ public final class ProcessPriority {
    */
   private static final int LOW_PRIORITY_NICE_VALUE = 10;
 
+  /** A split must end before its cell has grown much further, so it precedes builds and C2. */
+  private static final int PLANNING_NICE_VALUE = 5;
+
   /**
-   * With both compilers running, the event loop keeps 70% of a core. A failure, like any other rare
-   * event, discards compiled code on all nodes at once, and at equal priority the compilers would
-   * take up to two thirds of each core (journal/failover.md).
+   * A thread that wakes waits for the rest of the running one's slice, unless its own is shorter.
    */
-  private static final int COMPILER_NICE_VALUE = 7;
+  private static final long SHORT_SLICE_NANOS = 500_000;
+
+  /**
+   * At equal priority, a marking cycle would halve the event loop's speed for 0.2 s, and C2 for
+   * seconds after any rare event that discards compiled code (journal/jit-and-gc.md). C1 keeps its
+   * priority: it needs milliseconds, and until then the event loop interprets the discarded code.
+   */
+  private static final int JVM_NICE_VALUE = 7;
 
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
-  private static final Pattern COMPILER_THREAD_NAME = Pattern.compile("C[12] Compiler");
+  private static final Pattern JVM_THREAD_NAME =
+      Pattern.compile("C2 Compiler|G1 Conc|G1 Main Marker");
 
   private ProcessPriority() {}
 
-  /** Lowers the priority of the JIT compilers. The JVM's own option for this needs root. */
-  public static void lowerCompilerThreads() {
+  /** Lowers the priority of C2 and of G1's marking. The JVM's own option for this needs root. */
+  public static void lowerJvmThreads() {
     File[] threads = THREAD_DIRECTORY.toFile().listFiles();
     for (File thread : threads == null ? new File[0] : threads) {
       try {
-        if (COMPILER_THREAD_NAME
+        if (JVM_THREAD_NAME
             .matcher(Files.readString(thread.toPath().resolve("comm")))
             .lookingAt()) {
-          Linux.setNiceValue(Integer.parseInt(thread.getName()), COMPILER_NICE_VALUE);
+          Linux.setNiceValue(Integer.parseInt(thread.getName()), JVM_NICE_VALUE);
         }
       } catch (IOException _) {
         // The thread has ended.
@@ -42,7 +52,14 @@ public final class ProcessPriority {
     }
   }
 
-  static void lowerCurrentThread() {
-    Linux.setNiceValue(Linux.CURRENT_THREAD, LOW_PRIORITY_NICE_VALUE);
+  static void lowerCurrentThread(Workers.Lane lane) {
+    Linux.setNiceValue(
+        Linux.CURRENT_THREAD,
+        lane == Workers.Lane.PLANNING ? PLANNING_NICE_VALUE : LOW_PRIORITY_NICE_VALUE);
+  }
+
+  /** Lets the calling thread preempt the others when it wakes. Its share of the CPU stays. */
+  static void expediteCurrentThread() {
+    Linux.setTimeSlice(SHORT_SLICE_NANOS);
   }
 }

@@ -50,6 +50,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     scanPool =
         Executors.newFixedThreadPool(getParallelism(Lane.SCAN), createThreadFactory("scan-"));
     logThread = Executors.newSingleThreadExecutor(createThreadFactory("log-"));
+    loop.execute(ProcessPriority::expediteCurrentThread);
     copyPool =
         Executors.newFixedThreadPool(getParallelism(Lane.COPY), createThreadFactory("copy-"));
     prefetchPool =
@@ -67,7 +68,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
         task ->
             threads.newThread(
                 () -> {
-                  ProcessPriority.lowerCurrentThread();
+                  ProcessPriority.lowerCurrentThread(lane);
                   ScopedValue.where(IS_LOW_PRIORITY, true).run(task);
                 }));
   }

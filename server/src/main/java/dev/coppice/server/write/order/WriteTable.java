@@ -2,8 +2,10 @@ package dev.coppice.server.write.order;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,36 +28,60 @@ final class WriteTable {
     }
   }
 
-  /** Collections have the same ids, but their log indexes cannot be compared. */
+  /**
+   * Collections have the same ids, but their log indexes cannot be compared.
+   *
+   * <p>The hash tables hold indexes into a list, because each reference that is stored at a random
+   * position of a large array adds about 2 us to the next pause of the garbage collector.
+   */
   private static final class Generation {
-    private final Int2ObjectMap<Long2ObjectMap<Entry>> entriesByCollection =
-        new Int2ObjectOpenHashMap<>();
-    private long idCount;
+    private static final int ABSENT = -1;
+
+    private final Int2ObjectMap<Long2IntMap> indexesByCollection = new Int2ObjectOpenHashMap<>();
+
+    /** Has one element per id. */
+    private final List<Entry> entries = new ArrayList<>();
 
     @Nullable Entry findEntry(int collectionId, long id) {
-      Long2ObjectMap<Entry> entries = entriesByCollection.get(collectionId);
-      return entries == null ? null : entries.get(id);
+      Long2IntMap indexes = indexesByCollection.get(collectionId);
+      int index = indexes == null ? ABSENT : indexes.get(id);
+      return index == ABSENT ? null : entries.get(index);
     }
 
     void putEntry(int collectionId, long id, Entry entry) {
-      Long2ObjectMap<Entry> entries =
-          entriesByCollection.computeIfAbsent(
-              collectionId, (int _) -> new Long2ObjectOpenHashMap<>(1));
-      idCount += entries.put(id, entry) == null ? 1 : 0;
+      int index =
+          indexesByCollection
+              .computeIfAbsent(collectionId, (int _) -> createIndexTable())
+              .putIfAbsent(id, entries.size());
+      if (index == ABSENT) {
+        entries.add(entry);
+      } else {
+        entries.set(index, entry);
+      }
+    }
+
+    private static Long2IntMap createIndexTable() {
+      var indexes = new Long2IntOpenHashMap(1);
+      indexes.defaultReturnValue(ABSENT);
+      return indexes;
+    }
+
+    long getIdCount() {
+      return entries.size();
     }
 
     /** Keeps the capacity of a sole collection's table, which saves the pauses of its growth. */
     void clear() {
-      if (entriesByCollection.size() > 1) {
-        entriesByCollection.clear();
+      if (indexesByCollection.size() > 1) {
+        indexesByCollection.clear();
       }
-      entriesByCollection.values().forEach(Long2ObjectMap::clear);
-      idCount = 0;
+      indexesByCollection.values().forEach(Long2IntMap::clear);
+      entries.clear();
     }
   }
 
-  /** A key and a reference in a table that is at least 3/8 full. */
-  private static final int ID_BYTES = 32;
+  /** A key and an index in a table that is at least 3/8 full, and a reference in the list. */
+  private static final int ID_BYTES = 36;
 
   private static final int ENTRY_BYTES = 32;
 
@@ -92,8 +118,8 @@ final class WriteTable {
     currentEntryCount += Math.min(1, ids.length);
     for (long id : ids) {
       // An id keeps at most one entry reachable.
-      long entryCount = Math.min(currentEntryCount, currentEntries.idCount);
-      if (currentEntries.idCount * ID_BYTES + entryCount * ENTRY_BYTES >= maxGenerationBytes) {
+      long entryCount = Math.min(currentEntryCount, currentEntries.getIdCount());
+      if (currentEntries.getIdCount() * ID_BYTES + entryCount * ENTRY_BYTES >= maxGenerationBytes) {
         startGeneration();
       }
       currentEntries.putEntry(collectionId, id, entry);
