@@ -77,6 +77,7 @@ final class PullServer {
     nextBatchNanos = context.nanoTime() + BATCH_INTERVAL_NANOS;
     batch.forEach(pending -> confirmer.addRead(pending.pull.label(), pending));
     batch.clear();
+    confirmer.startRoundsNow();
   }
 
   /** Call it once {@code copy} is confirmed. */

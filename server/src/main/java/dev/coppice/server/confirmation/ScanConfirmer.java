@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * decides when to send, hedge and redirect.
  */
 public final class ScanConfirmer {
+  /** The round count of a read that no round which has already started can confirm. */
+  public static final long NEW_ROUND = Long.MAX_VALUE;
+
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
   // The ages, in hedge delays, at which a round falls back to ReadIndex, and counts as stalled.
@@ -44,6 +47,9 @@ public final class ScanConfirmer {
     final Deque<Round> startedRounds = new ArrayDeque<>(4);
     @Nullable Round nextRound;
     boolean isStalled;
+
+    /** The number of the latest round that a pull has confirmed, or 0. */
+    long pulledRoundNumber;
 
     CellRounds(long label) {
       this.label = label;
@@ -64,6 +70,7 @@ public final class ScanConfirmer {
 
   private final ProbeTick tick;
   private final DeadlineTimer tickTimer;
+  private long roundCount;
   private boolean isTickDeferred;
   private boolean isCheckScheduled;
 
@@ -92,6 +99,34 @@ public final class ScanConfirmer {
     return barriers.getProbeStates().isCached(label);
   }
 
+  /** Returns how many rounds have started, which is the number of the latest one. */
+  public long getRoundCount() {
+    return roundCount;
+  }
+
+  /**
+   * Confirms {@code read} by a round that has started since {@link #getRoundCount} returned {@code
+   * earlierRoundCount}, or that starts later. That may happen within this call.
+   *
+   * <p>Only a cache has so many rounds, and such slow ones, that looking for one is worthwhile.
+   */
+  public void addRead(long label, PendingRead read, long earlierRoundCount) {
+    CellRounds cell = earlierRoundCount < roundCount ? cellsByLabel.get(label) : null;
+    if (cell != null && isCached(label)) {
+      if (cell.pulledRoundNumber > earlierRoundCount) {
+        read.onConfirmed(Long.MAX_VALUE);
+        return;
+      }
+      for (Round round : cell.startedRounds) {
+        if (round.isPull && round.number > earlierRoundCount) {
+          round.reads.add(read);
+          return;
+        }
+      }
+    }
+    addRead(label, read);
+  }
+
   /** Confirms {@code read} by a round that starts after this call. */
   public void addRead(long label, PendingRead read) {
     CellRounds cell = cellsByLabel.computeIfAbsent(label, CellRounds::new);
@@ -100,6 +135,13 @@ public final class ScanConfirmer {
       scheduleRound(cell.nextRound);
     }
     cell.nextRound.reads.add(read);
+  }
+
+  /** Starts the due rounds in this turn, for a caller that has already batched its reads. */
+  public void startRoundsNow() {
+    if (!dueRounds.isEmpty()) {
+      deferTick();
+    }
   }
 
   /** Returns the outcome of a read of a cell that has stalled. */
@@ -184,6 +226,7 @@ public final class ScanConfirmer {
     final CellRounds cell;
     final List<PendingRead> reads = new ArrayList<>();
 
+    private long number;
     private long startNanos;
     private @Nullable CellProbe probe;
 
@@ -202,6 +245,7 @@ public final class ScanConfirmer {
     }
 
     void start(@Nullable ProbeState state, long nowNanos) {
+      number = ++roundCount;
       startNanos = nowNanos;
       cell.nextRound = null;
       cell.startedRounds.add(this);
@@ -282,6 +326,9 @@ public final class ScanConfirmer {
     private void confirmReads(long targetIndex) {
       if (!isDone) {
         hedgePolicy.recordAnswer(context.nanoTime() - startNanos);
+        if (isPull) {
+          cell.pulledRoundNumber = number;
+        }
         endRounds(read -> read.onConfirmed(targetIndex));
       }
     }

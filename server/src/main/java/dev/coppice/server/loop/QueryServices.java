@@ -131,7 +131,8 @@ final class QueryServices {
   private void dispatchRequest(Request request) {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
-      case ScanRequest scan -> scanner.startScan(scan, null, request::reply);
+      case ScanRequest scan ->
+          scanner.startScan(scan, null, ScanConfirmer.NEW_ROUND, request::reply);
       case ReadProbe probe -> request.reply(probeResponder.answerProbe(probe));
       default -> callOwner(request.getMessage(), request::reply);
     }

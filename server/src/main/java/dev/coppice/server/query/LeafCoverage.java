@@ -122,6 +122,10 @@ final class LeafCoverage implements OwnerVisitor {
     return scanCount;
   }
 
+  boolean hasDeparture() {
+    return !departures.isEmpty();
+  }
+
   void recordDeparture(Departure departure) {
     departures.putIfAbsent(
         new DepartureKey(departure.id(), departure.newVersion()),

@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
 import dev.coppice.protocol.message.Message;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ public interface LocalScanner {
 
   Readiness getReadiness(long label);
 
+  /** See {@link ScanConfirmer#getRoundCount}. */
+  long getRoundCount();
+
   /** Returns about the mean size of a cell's payloads, or 0 without a local copy of the cell. */
   long estimatePayloadBytes(long label);
 
@@ -29,7 +33,12 @@ public interface LocalScanner {
    * Starts scans and returns what cancels them. {@code onReply} never runs within this method.
    *
    * @param provisionalReply null if only a confirmed reply may reach {@code onReply}
+   * @param earlierRoundCount an earlier {@link #getRoundCount}, if the scans need only reflect the
+   *     writes from before that call, or else {@link ScanConfirmer#NEW_ROUND}
    */
   Runnable startScan(
-      ScanRequest message, @Nullable ProvisionalReply provisionalReply, Consumer<Message> onReply);
+      ScanRequest message,
+      @Nullable ProvisionalReply provisionalReply,
+      long earlierRoundCount,
+      Consumer<Message> onReply);
 }

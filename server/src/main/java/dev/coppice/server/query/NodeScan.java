@@ -193,7 +193,7 @@ final class NodeScan {
   }
 
   /** Starts the scan of a cell and its confirmation. The reply never comes within this method. */
-  void startCell(int cellIndex, ScanTarget target) {
+  void startCell(int cellIndex, ScanTarget target, long earlierRoundCount) {
     ScanConfirmer confirmer = scheduler.getConfirmer();
     long label = request.labels()[cellIndex];
     boolean isStalled = confirmer.isStalled(label);
@@ -209,7 +209,7 @@ final class NodeScan {
     if (provisionalReply != null && provisionalReply.hasConfirmed(target)) {
       cell.onConfirmed(Long.MAX_VALUE);
     } else {
-      confirmer.addRead(label, cell);
+      confirmer.addRead(label, cell, earlierRoundCount);
     }
     if (!cell.isPostponed) {
       cell.enqueueScan(arrivalNanos);

@@ -73,8 +73,16 @@ public final class PublishedScanner implements LocalScanner {
   }
 
   @Override
+  public long getRoundCount() {
+    return scheduler.getConfirmer().getRoundCount();
+  }
+
+  @Override
   public Runnable startScan(
-      ScanRequest message, @Nullable ProvisionalReply provisionalReply, Consumer<Message> onReply) {
+      ScanRequest message,
+      @Nullable ProvisionalReply provisionalReply,
+      long earlierRoundCount,
+      Consumer<Message> onReply) {
 
     long nowNanos = context.nanoTime();
     PublishedCell[] cells = findCheapCells(message.labels());
@@ -93,7 +101,7 @@ public final class PublishedScanner implements LocalScanner {
 
       context.counters().add(Counter.QUERY_LOOP_SCANS, cells.length);
       for (int cellIndex = 0; cellIndex < cells.length; cellIndex++) {
-        scan.startCell(cellIndex, cells[cellIndex]);
+        scan.startCell(cellIndex, cells[cellIndex], earlierRoundCount);
       }
     }
     return scan::cancel;

@@ -18,6 +18,7 @@ import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Outages;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.departure.PeerCursors;
 import dev.coppice.server.departure.QueryWindow;
 import dev.coppice.server.message.ScanMessage.RoutedScan;
@@ -97,6 +98,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final SearchRequest message;
   private final Listener listener;
   private final long startNanos;
+  private final long startRoundCount;
 
   private long startBallChangeCount;
   private final long deadlineNanos;
@@ -155,6 +157,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     this.listener = listener;
     isPartialPossible = message.allowPartial();
     startNanos = nowNanos;
+    startRoundCount = localScanner.getRoundCount();
     startBallChangeCount = context.map().getTree(collectionId).getBallChangeCount();
     neighbors =
         new NeighborMerger(
@@ -245,6 +248,20 @@ final class QueryExecution implements ScanDispatcher.Owner {
     return scannedCellCount == 0
         ? CostClass.estimateFirstScanNanos(message.k())
         : scanNanos / scannedCellCount;
+  }
+
+  /**
+   * A cell's first read could have started with the query, so any confirmation since then covers
+   * it. A read that follows a departure or a stale reply must show a later state.
+   */
+  @Override
+  public long getEarlierRoundCount(List<CellRead> reads) {
+    for (CellRead read : reads) {
+      if (read.scanNumber > 0) {
+        return ScanConfirmer.NEW_ROUND;
+      }
+    }
+    return coverage.hasDeparture() ? ScanConfirmer.NEW_ROUND : startRoundCount;
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.coppice.protocol.rpc.HedgePolicy;
 import dev.coppice.protocol.rpc.NoReply;
 import dev.coppice.protocol.rpc.PeerState;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.departure.QueryWindow;
 import dev.coppice.server.message.ScanMessage.CellOutcome;
 import dev.coppice.server.message.ScanMessage.ScanReply;
@@ -41,6 +42,11 @@ final class ScanDispatcher {
 
     /** Returns the estimated CPU time of one scan. */
     long getScanNanos();
+
+    /**
+     * Returns the {@code earlierRoundCount} of {@link LocalScanner#startScan} for {@code reads}.
+     */
+    long getEarlierRoundCount(List<CellRead> reads);
 
     /** Takes the neighbors and departures of a reply, whichever reads it ends. */
     void mergeReply(ScanReply reply, long nowNanos);
@@ -274,7 +280,10 @@ final class ScanDispatcher {
     if (assignment.isLocal) {
       attempt.canceller =
           localScanner.startScan(
-              request, assignment.provisionalReply, reply -> handleReply(attempt, reply));
+              request,
+              assignment.provisionalReply,
+              isRetry ? ScanConfirmer.NEW_ROUND : owner.getEarlierRoundCount(assignment.reads),
+              reply -> handleReply(attempt, reply));
     } else {
       context
           .rpc()

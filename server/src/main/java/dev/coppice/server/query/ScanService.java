@@ -7,6 +7,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLoad;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.LocalScanner.Readiness;
 import dev.coppice.server.replica.GroupCopy;
@@ -79,7 +80,7 @@ public final class ScanService implements LocalScanner {
 
   /** Serves another node's request. */
   public void handleScanRequest(ScanRequest message, Request request) {
-    startScan(message, null, request::reply);
+    startScan(message, null, ScanConfirmer.NEW_ROUND, request::reply);
   }
 
   @Override
@@ -108,8 +109,16 @@ public final class ScanService implements LocalScanner {
   }
 
   @Override
+  public long getRoundCount() {
+    return scheduler.getConfirmer().getRoundCount();
+  }
+
+  @Override
   public Runnable startScan(
-      ScanRequest message, @Nullable ProvisionalReply provisionalReply, Consumer<Message> onReply) {
+      ScanRequest message,
+      @Nullable ProvisionalReply provisionalReply,
+      long earlierRoundCount,
+      Consumer<Message> onReply) {
     long nowNanos = context.nanoTime();
     var scan = new NodeScan(message, scheduler, nowNanos, provisionalReply, onReply);
     boolean isRefused = admission.shouldRefuseScan(message, nowNanos);
@@ -136,7 +145,7 @@ public final class ScanService implements LocalScanner {
         scan.refuseCell(cellIndex, createRefusal(label));
       } else {
         scanListener.accept(label);
-        scan.startCell(cellIndex, new OwnedReplica(replica));
+        scan.startCell(cellIndex, new OwnedReplica(replica), earlierRoundCount);
       }
     }
     return scan::cancel;

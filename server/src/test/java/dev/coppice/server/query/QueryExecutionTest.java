@@ -448,8 +448,16 @@ class QueryExecutionTest {
     public void recordDemand(long label, int demandCount) {}
 
     @Override
+    public long getRoundCount() {
+      return 0;
+    }
+
+    @Override
     public Runnable startScan(
-        ScanRequest message, ProvisionalReply provisionalReply, Consumer<Message> onReply) {
+        ScanRequest message,
+        ProvisionalReply provisionalReply,
+        long earlierRoundCount,
+        Consumer<Message> onReply) {
       throw new AssertionError("the coordinator has no replica");
     }
   }
