@@ -7,9 +7,11 @@ Prints one line per phase, and exits with 1 if a target is missed. The generator
 
 import argparse
 import json
+import re
 import sys
 import time
 from collections.abc import Callable
+from datetime import datetime
 from functools import partial
 from typing import Any
 from urllib.request import urlopen
@@ -31,6 +33,7 @@ ONE_CELL_HOTSPOT = ("--hot-query-share=0.8", HOT_WRITES)
 MAX_QUERY_P99_MS = 25
 MAX_FAULT_P99_MS = 100
 MAX_WRITE_P99_MS = 100
+MAX_SPLIT_SECONDS = 10
 REACTION_SECONDS = 2
 SECONDS_BEFORE_JUMP = 10
 FAULT_SECOND = 10
@@ -58,7 +61,8 @@ class HotspotTests(QueryBenchmark):
         self.miss_count += not is_met
         print(
             f"{'met ' if is_met else 'MISS'} {test}/{phase['name']} qps={phase['offered_qps']:.0f}",
-            f"failed={phase['error_count']}+{phase['write_error_count']} p99={phase['p99_ms']:.0f}",
+            f"failed={phase['error_count']}+{phase['write_error_count']}",
+            f"p50={phase['p50_ms']:.1f} p99={phase['p99_ms']:.0f}",
             f"worst={max(phase['p99_ms_by_second']):.0f} write_p99={phase['write_p99_ms']:.0f}",
             f"us={1e6 * phase['server_cpu_s'] / max(1, phase['achieved_qps'] * phase['duration_s']):.0f}",
             f"max_cpu={phase['node_cpu_max_cores']:.2f} copied_mb={phase['copied_bytes'] / 1e6:.0f}",
@@ -84,6 +88,22 @@ class HotspotTests(QueryBenchmark):
         seconds = self.arguments.jump_seconds
         phase = self.start_hotspot("hotspot-jump", ONE_CELL_LOAD, *ONE_CELL_HOTSPOT, seconds=seconds).read_phases()[-1]
         self.report_seconds("jump", phase, REACTION_SECONDS, phase["write_p99_ms"] <= MAX_WRITE_P99_MS)
+        durations = self.read_split_seconds()
+        is_met = max(durations, default=0) < MAX_SPLIT_SECONDS
+        self.miss_count += not is_met
+        print(f"{'met ' if is_met else 'MISS'} jump/splits seconds=" + ",".join(f"{value:.1f}" for value in durations))
+
+    def read_split_seconds(self) -> list[float]:
+        """Returns the time from the order to the end of each finished split of an oversized cell."""
+        logs = self.cluster.data_directory.glob("node-*.log")
+        order_times: dict[str, datetime] = {}
+        durations = []
+        for line in sorted(line for log in logs for line in log.read_text().splitlines()):
+            if order := re.match(r"(\S+)Z .* SPLIT of cell (\d+): The cell holds", line):
+                order_times[order[2]] = datetime.fromisoformat(order[1])
+            elif (end := re.match(r"(\S+)Z .* Handoff from cell (\d+) .*: Finish", line)) and end[2] in order_times:
+                durations.append((datetime.fromisoformat(end[1]) - order_times.pop(end[2])).total_seconds())
+        return durations
 
     def run_ramp(self) -> None:
         run = self.start_hotspot("hotspot-ramp", ONE_CELL_LOAD, *ONE_CELL_HOTSPOT, seconds=self.arguments.ramp_seconds)
@@ -133,7 +153,7 @@ class HotspotTests(QueryBenchmark):
 def merge_phases(name: str, phases: list[Phase]) -> Phase:
     """Adds up the counts of `phases`, and keeps the highest of their rates and latencies."""
     counts = ("error_count", "write_error_count", "copied_bytes", "split_count", "server_cpu_s", "duration_s")
-    maxima = ("offered_qps", "achieved_qps", "p99_ms", "write_p99_ms", "node_cpu_max_cores")
+    maxima = ("offered_qps", "achieved_qps", "p50_ms", "p99_ms", "write_p99_ms", "node_cpu_max_cores")
     return {
         "name": name,
         "p99_ms_by_second": [latency for phase in phases for latency in phase["p99_ms_by_second"]],
