@@ -64,8 +64,10 @@ class TransferIT {
             .contains("150,000 points");
         assertThat(backup).isDirectoryNotContaining("glob:**.tmp");
 
-        client.delete(ids);
-        assertThat(findStoredIds(client).cardinality()).isZero();
+        // With a point in the collection, the import sends upserts and counts them in its
+        // checkpoint.
+        client.delete(Arrays.copyOfRange(ids, 1, POINT_COUNT));
+        assertThat(findStoredIds(client).cardinality()).isOne();
         runAndKill(
             cluster,
             checkpoint,
@@ -113,7 +115,7 @@ class TransferIT {
   }
 
   /** Sends SIGKILL to a command as soon as its {@code progressFile} shows progress. */
-  private static void runAndKill(
+  static void runAndKill(
       TestCluster cluster, Path progressFile, Predicate<JsonNode> hasProgress, Object... arguments)
       throws Exception {
     var builder =

@@ -11,7 +11,6 @@ import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -187,6 +186,9 @@ final class AdminSender {
 
   /** Grafts {@code plan} at the root. It has no effect if the root has been divided. */
   CompletableFuture<@Nullable Void> partition(BulkPlan plan) {
+    if (!isUndivided()) {
+      return CompletableFuture.completedFuture(null); // The root's last owner may have retired.
+    }
     var future = new CompletableFuture<@Nullable Void>();
     long label = getRoot().owner();
     caller.callLeader(
@@ -260,7 +262,7 @@ final class AdminSender {
   }
 
   long getRecoveryId() {
-    return map.getRecovery().version() >>> Recovery.STEP_BITS;
+    return map.getRecovery().getRunId();
   }
 
   /** Yields the number of cells that own a leaf, after a sync of the map. */

@@ -1,8 +1,11 @@
 package dev.coppice.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.client.collection.Cosine;
+import dev.coppice.client.ingest.ImportOptions;
+import dev.coppice.client.ingest.ImportSession;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
@@ -33,22 +36,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads many points from one thread: {@link #partition} once, then {@link #add} for each batch,
- * then {@link #finish}. Points are ordinary upserts, so an interrupted import is safe to run again.
- * If an id repeats, its last row wins.
+ * Loads many points from one thread: {@link #tryImportFiles} and {@link #partition} once, then
+ * {@link #add} for each batch, then {@link #finish}. An interrupted import is safe to run again. If
+ * an id repeats, its last row wins.
  *
- * <p>For a cluster with many cells, rows are sorted in a file of up to 4 GiB in {@code
- * java.io.tmpdir}. A failure to write it throws {@link UncheckedIOException}.
+ * <p>Unless {@link #tryImportFiles} has returned true, the points are ordinary upserts. For a
+ * cluster with many cells, rows are sorted in a file of up to 4 GiB in {@code java.io.tmpdir}. A
+ * failure to write it throws {@link UncheckedIOException}.
  *
- * <p>A batch that still fails after 160 s of retries causes a {@link WriteException}. It lists
- * every id whose last row may be missing, also from earlier calls. Those ids count as refused only
- * if the importer has applied no row at all. After any failure other than an invalid argument,
+ * <p>A batch of upserts that still fails after 160 s of retries causes a {@link WriteException}. It
+ * lists every id whose last row may be missing, also from earlier calls. Those ids count as refused
+ * only if the importer has applied no row at all. After any failure other than an invalid argument,
  * {@link #add} and {@link #finish} throw {@link IllegalStateException}; continue with a new
  * importer.
  *
  * <p>All methods block, so they throw {@link IllegalStateException} on the client's I/O thread.
  */
-public final class BulkImporter {
+public final class BulkImporter implements AutoCloseable {
   private interface Step {
     void run() throws IOException;
   }
@@ -80,6 +84,12 @@ public final class BulkImporter {
   private final int dimension;
   private final UploadWindow uploads;
   private final ShardBatcher batcher;
+  private final LongConsumer onAcknowledged;
+
+  /** Present from a successful {@link #tryImportFiles} until the end of that import. */
+  private @Nullable FileImport fileImport;
+
+  private boolean hasRows;
 
   /** Holds the current run, unless its rows go directly to the batcher. */
   private @Nullable CellSorter sorter;
@@ -119,6 +129,7 @@ public final class BulkImporter {
       UploadWindow.Uploader uploader,
       LongConsumer sleepNanos) {
     client = fixedClient;
+    this.onAcknowledged = onAcknowledged;
     dimension = client.getSettings().dimension();
     uploads = new UploadWindow(uploader, onAcknowledged, System::nanoTime, sleepNanos);
     batcher =
@@ -127,6 +138,54 @@ public final class BulkImporter {
             ThreadLocalRandom.current().nextInt(client.getSettings().shardCount()),
             uploads::getBatchRowCount,
             uploads::sendBatch);
+  }
+
+  /**
+   * Begins or joins an import by files, and returns whether it has. That is many times faster than
+   * upserts, but needs an empty collection, more points than fit one cell, and release 0.7.0 on
+   * every node. In any case it first waits for the end of an import with another key.
+   *
+   * <p>The collection then refuses writes, and shows no added row, until {@link #finish}. A failure
+   * or {@link #close} before that stores nothing. The rows wait in a file that takes up to a
+   * quarter of the free space in {@code java.io.tmpdir}.
+   *
+   * @param totalCount the number of rows of all importers
+   */
+  public boolean tryImportFiles(ImportOptions options, long totalCount) {
+    if (hasRows || fileImport != null) {
+      throw new IllegalStateException("tryImportFiles must precede add, and may succeed only once");
+    }
+    client.checkCanBlock();
+    CoppiceClient.await(client.<@Nullable Void>submitAdmin(AdminSender::syncMap));
+    boolean isLarge = totalCount > client.getSettings().maxCellSize();
+    ImportSession session =
+        client.callCore(core -> completedFuture(core.createImportSession(options)));
+    if (client.callCore(
+        core -> session.begin(() -> isLarge ? core.checkMayBeEmpty() : completedFuture(false)))) {
+      fileImport = new FileImport(client, session, TEMPORARY_DIRECTORY, onAcknowledged);
+    }
+    return fileImport != null;
+  }
+
+  /** Returns the id of the running import by files, or 0. */
+  public long getImportId() {
+    return fileImport == null ? 0 : fileImport.getImportId();
+  }
+
+  /**
+   * Returns whether the collection's last import by files is {@code importId}, and has succeeded.
+   */
+  public boolean hasCompleted(ImportOptions options, long importId) {
+    return client.callCore(core -> core.createImportSession(options).checkCompleted(importId));
+  }
+
+  /**
+   * Returns how many of this importer's {@code rowCount} rows an earlier run has sent to the import
+   * by files, or else 0. The next {@link #add} must start after those. Without this call, it starts
+   * at the first row.
+   */
+  public long skipStoredRows(long rowCount) {
+    return fileImport == null ? 0 : fileImport.skipStoredRows(rowCount);
   }
 
   /** Returns how many random rows {@link #partition} needs; 0 if it would have no effect. */
@@ -147,7 +206,8 @@ public final class BulkImporter {
   /**
    * Builds the routing tree for {@code totalCount} points from a uniform sample, and waits until
    * its cells exist, so that each point is written once, to its final cell. Does nothing for a
-   * collection with a partition key, whose tree depends on the payloads.
+   * collection with a partition key, whose tree depends on the payloads. In an import by files, it
+   * returns at once, {@link #finish} waits for the cells, and {@code sample} must not change.
    */
   public void partition(float[] sample, long totalCount) {
     if (client.getSpec().partitionKey() == null) {
@@ -159,9 +219,14 @@ public final class BulkImporter {
   /** Like {@link #partition}, for a sample of the results of {@link #computeRoutingVectors}. */
   public void partitionByRoutingVectors(float[] sample, long totalCount) {
     client.checkCanBlock();
-    if (sample.length == 0) {
-      return;
+    if (sample.length > 0 && fileImport != null && !fileImport.hasFinished()) {
+      fileImport.startPartition(() -> createCells(sample, totalCount));
+    } else if (sample.length > 0 && fileImport == null) {
+      createCells(sample, totalCount);
     }
+  }
+
+  private void createCells(float[] sample, long totalCount) {
     BulkPlan plan =
         BulkPlanner.createPlan(
             client.getSpec().getRoutingDimension(),
@@ -204,9 +269,14 @@ public final class BulkImporter {
     PointBatch points =
         new PointBatch(ids, normalizeVectors(ids, batch.vectors()), batch.payloads())
             .normalizePayloads();
+    hasRows = true;
     runStep(
         ids,
         () -> {
+          if (fileImport != null) {
+            fileImport.add(points);
+            return;
+          }
           if (remainingRunRowCount <= 0
               || (sorter != null && sorter.getByteCount() >= maxRunBytes)) {
             endRun();
@@ -242,15 +312,31 @@ public final class BulkImporter {
         : vectors;
   }
 
-  /** Returns when every added row is durable. More rows may be added afterwards. */
+  /**
+   * Returns when every added row is durable, and in an import by files those of all importers. More
+   * rows may be added afterwards, as upserts.
+   */
   public void finish() {
     runStep(
         new long[0],
         () -> {
+          if (fileImport != null) {
+            fileImport.finish();
+            fileImport = null;
+          }
           endRun();
           batcher.flush();
           uploads.awaitAll();
         });
+  }
+
+  /** Aborts an unfinished import by files, and drops the rows that have not been sent. */
+  @Override
+  public void close() {
+    client.checkCanBlock();
+    if (failure == null) {
+      abortImport(new IllegalStateException("the importer is closed"));
+    }
   }
 
   /**
@@ -313,6 +399,9 @@ public final class BulkImporter {
       if (sorter != null) {
         sorter.close();
       }
+      if (fileImport != null) {
+        fileImport.close();
+      }
     } catch (IOException e) {
       cause.addSuppressed(e);
     }
@@ -371,7 +460,7 @@ public final class BulkImporter {
 
   private static UncheckedIOException createSortError(IOException cause) {
     return new UncheckedIOException(
-        "cannot sort the rows in java.io.tmpdir=%s: %s".formatted(TEMPORARY_DIRECTORY, cause),
+        "cannot keep the rows in java.io.tmpdir=%s: %s".formatted(TEMPORARY_DIRECTORY, cause),
         cause);
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -9,6 +10,8 @@ import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.collection.CollectionRouter;
 import dev.coppice.client.collection.Cosine;
+import dev.coppice.client.ingest.ImportOptions;
+import dev.coppice.client.ingest.ImportSession;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.lookup.ShardLookups;
@@ -237,6 +240,34 @@ public final class ClientCore {
   /** Thread-safe. */
   LatestTokens getLatestTokens() {
     return writeSender.getLatestTokens();
+  }
+
+  /** The client's collection must be {@linkplain #fixCollection fixed}. */
+  public ImportSession createImportSession(ImportOptions options) {
+    return new ImportSession(
+        shared.rpc(),
+        map,
+        synchronizer,
+        caller,
+        requireNonNull(router.getLastRecord()).spec(),
+        options,
+        timeout.toNanos());
+  }
+
+  /**
+   * Yields false if the collection is known to have a point. An import that is filling it also
+   * fails the count, and the caller of this method then meets that import.
+   */
+  public CompletableFuture<Boolean> checkMayBeEmpty() {
+    return countPoints(null, LookupCaller.WAITING)
+        .handle(
+            (count, failure) ->
+                failure == null
+                    ? count == 0
+                    : map.getCollections()
+                        .getRecord(requireNonNull(router.getLastRecord()).getId())
+                        .getImport()
+                        .isRunning());
   }
 
   AdminSender getAdmin() {

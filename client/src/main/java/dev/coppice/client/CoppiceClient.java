@@ -710,6 +710,16 @@ public final class CoppiceClient implements AutoCloseable {
     return submit(() -> start.apply(core.getAdmin()));
   }
 
+  /** Runs {@code start} on the I/O thread, and waits for its result. */
+  <T extends @Nullable Object> T callCore(Function<ClientCore, CompletableFuture<T>> start) {
+    return callBlocking(() -> submitCore(start));
+  }
+
+  <T extends @Nullable Object> CompletableFuture<T> submitCore(
+      Function<ClientCore, CompletableFuture<T>> start) {
+    return submit(() -> start.apply(core));
+  }
+
   private <T extends @Nullable Object> T callBlocking(Supplier<CompletableFuture<T>> start) {
     checkCanBlock();
     return await(start.get());

@@ -37,7 +37,7 @@ public final class PointStore {
   private enum TaskKind {
     FLUSH_OR_SMALL_REWRITE,
     LARGE_REWRITE,
-    FLUSH_WITHOUT_CODES,
+    SEPARATE_FLUSH,
     PURGE
   }
 
@@ -345,7 +345,16 @@ public final class PointStore {
    * a long merge does not let the buffers grow. Pass it to {@link #finishMaintenance}.
    */
   public @Nullable MaintenanceTask startFlush() {
-    if (tasks.containsKey(TaskKind.FLUSH_WITHOUT_CODES)) {
+    return startFlush(/* hasCodes= */ false);
+  }
+
+  /** As {@link #startFlush}, but with codes if the store is searchable, so no rewrite follows. */
+  public @Nullable MaintenanceTask startFinalFlush() {
+    return startFlush(isSearchable);
+  }
+
+  private @Nullable MaintenanceTask startFlush(boolean hasCodes) {
+    if (tasks.containsKey(TaskKind.SEPARATE_FLUSH)) {
       return null;
     }
     removeMembers(member -> member.getLiveRowCount() == 0 && !isTaskInput(member));
@@ -361,7 +370,7 @@ public final class PointStore {
     }
     return buffers.isEmpty()
         ? null
-        : createTask(TaskKind.FLUSH_WITHOUT_CODES, new MaintenancePolicy.Plan(buffers, false));
+        : createTask(TaskKind.SEPARATE_FLUSH, new MaintenancePolicy.Plan(buffers, hasCodes));
   }
 
   /** Starts to take the rows that have been removed so far out of the segment files. */

@@ -28,6 +28,19 @@ public final class RowCursor {
     return false;
   }
 
+  /**
+   * Moves to the row at {@code position}, which is below {@link Snapshot#getEndPosition}. Returns
+   * false if that row is removed.
+   */
+  public boolean seek(long position) {
+    long remaining = position;
+    for (viewIndex = 0; remaining >= views.get(viewIndex).rowCount(); viewIndex++) {
+      remaining -= views.get(viewIndex).rowCount();
+    }
+    row = (int) remaining;
+    return !views.get(viewIndex).deletions().contains(row);
+  }
+
   /** Returns the id of the current row. */
   public long getId() {
     return getSource().getId(row);

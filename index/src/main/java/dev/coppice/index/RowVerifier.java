@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.Segment;
@@ -14,10 +15,14 @@ final class RowVerifier {
    * @throws CorruptSegmentException if the id index or the row is damaged
    */
   int findRow(StoreMember member, long id, long maxVersion) {
-    int row = member.source.findRow(id, maxVersion, member.deletions, checksum);
+    return findRow(member.source, member.deletions, id, maxVersion);
+  }
+
+  int findRow(RowSource source, DeletionBitmap deletions, long id, long maxVersion) {
+    int row = source.findRow(id, maxVersion, deletions, checksum);
     if (row == RowSource.DAMAGED) {
       throw new CorruptSegmentException(
-          ((Segment) member.source).getFileId(),
+          ((Segment) source).getFileId(),
           "the lookup of id=%s fails a checksum".formatted(Long.toUnsignedString(id)));
     }
     return row;

@@ -2,6 +2,7 @@ package dev.coppice.index;
 
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowChecksum;
+import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.payload.Condition;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable view of a store, usable from any thread until it is released. */
@@ -90,6 +92,32 @@ public final class Snapshot {
         }
       }
     }
+  }
+
+  /**
+   * Returns the ids of {@code other} that this snapshot has too. Neither may have buffered rows.
+   *
+   * @throws CorruptSegmentException if a lookup reads damaged bytes
+   */
+  public long[] findSharedIds(Snapshot other) {
+    var sharedIds = LongStream.builder();
+    var verifier = new RowVerifier();
+    for (RowCursor cursor = other.openCursor(); !views.isEmpty() && cursor.next(); ) {
+      long id = cursor.getId();
+      for (RowView view : views) {
+        if (verifier.findRow(view.source(), view.deletions(), id, Long.MAX_VALUE)
+            != RowSource.NO_ROW) {
+          sharedIds.add(id);
+          break;
+        }
+      }
+    }
+    return sharedIds.build().toArray();
+  }
+
+  /** Returns the end of the positions of {@link RowCursor#seek}. Removed rows have one too. */
+  public long getEndPosition() {
+    return views.stream().mapToLong(RowView::rowCount).sum();
   }
 
   /** Returns a cursor positioned before the first row. */

@@ -25,6 +25,8 @@ import dev.coppice.protocol.message.CollectionMessage.CatalogReply;
 import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
 import dev.coppice.protocol.message.CollectionMessage.RecordRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.ImportMessage.ImportChunk;
+import dev.coppice.protocol.message.ImportMessage.ImportControl;
 import dev.coppice.protocol.message.LookupMessage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
@@ -55,6 +57,7 @@ import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.health.StatusSurvey;
 import dev.coppice.server.health.StopGate;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.ingest.ImportService;
 import dev.coppice.server.lookup.ShardReader;
 import dev.coppice.server.loop.OwnerServices;
 import dev.coppice.server.loop.QueryLoops;
@@ -64,6 +67,8 @@ import dev.coppice.server.message.CacheMessage;
 import dev.coppice.server.message.CatalogMessage.CollectionAnnouncement;
 import dev.coppice.server.message.CellWriteMessage.CellWriteBatch;
 import dev.coppice.server.message.CellWriteMessage.MergeableCall;
+import dev.coppice.server.message.FillMessage.FillPull;
+import dev.coppice.server.message.FillMessage.FillRequest;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
 import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
@@ -82,6 +87,8 @@ import dev.coppice.server.message.ReplicationMessage.ReplacementNotice;
 import dev.coppice.server.message.ReplicationMessage.StopNotice;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
+import dev.coppice.server.message.SnapshotMessage.AttachmentNotice;
+import dev.coppice.server.message.SnapshotMessage.AttachmentRequest;
 import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
@@ -143,6 +150,7 @@ final class NodeServices implements GroupFactory {
   private final ProbeResponder probeResponder;
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
+  private final ImportService imports;
   private final CacheManager caches;
   private final MapServer mapServer;
   private final Purger purger;
@@ -190,6 +198,7 @@ final class NodeServices implements GroupFactory {
     probeResponder = new ProbeResponder(replicas.getProbeStates());
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
+    imports = new ImportService(context, replicas);
     purger = new Purger(replicas);
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
@@ -340,6 +349,9 @@ final class NodeServices implements GroupFactory {
       case ClockRequest _ -> request.reply(tokenIssuer.answerClockRequest());
       case MergeableCall call -> writeRelay.addCall(call, request);
       case CellWriteBatch batch -> batchDispatcher.addBatch(batch, request);
+      case ImportChunk chunk -> imports.handleChunk(chunk, request);
+      case FillPull pull -> imports.handlePull(pull, request);
+      case FillRequest fill -> imports.handleFill(fill, request);
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case RelayRequest relay ->
@@ -364,6 +376,7 @@ final class NodeServices implements GroupFactory {
           request.reply(purger.handleRequest(purge.purgeId(), purge.minMapVersion()));
       case CatalogRequest catalog ->
           callDirectory(catalog, DIRECTORY_TIMEOUT_NANOS, request::reply);
+      case ImportControl control -> callDirectory(control, DIRECTORY_TIMEOUT_NANOS, request::reply);
       case RecordRequest read -> readRecord(Ids.getShardGroupId(read.shardIndex()), request);
       case CollectionAnnouncement announcement -> {
         context.map().learnFacts(announcement.facts());
@@ -379,6 +392,8 @@ final class NodeServices implements GroupFactory {
       case CacheMessage cache -> caches.handleRequest(cache, request);
       case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
+      case AttachmentNotice notice -> imports.handleNotice(notice, request);
+      case AttachmentRequest attachment -> snapshotServer.offerAttachment(attachment, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
       case SnapshotRelease release -> snapshotServer.closeSession(release);
       default ->
@@ -439,6 +454,7 @@ final class NodeServices implements GroupFactory {
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());
     replicas.tick();
     caches.tick();
+    imports.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());

@@ -16,8 +16,13 @@ import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
 import dev.coppice.protocol.message.CollectionMessage.RecordRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.ImportMessage;
+import dev.coppice.protocol.message.ImportMessage.ImportChunk;
+import dev.coppice.protocol.message.ImportMessage.ImportControl;
+import dev.coppice.protocol.message.ImportMessage.ImportPart;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
+import dev.coppice.protocol.message.LookupMessage.PointRows;
 import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
@@ -37,7 +42,8 @@ final class RequestValidator {
   static void checkPermission(Message message, Role role) {
     Role required =
         switch (message) {
-          case WriteRequest _, RelayedWrite _, PartitionRequest _ -> Role.READ_WRITE;
+          case WriteRequest _, RelayedWrite _, PartitionRequest _, ImportMessage _ ->
+              Role.READ_WRITE;
           case InitRequest _, DrainRequest _, PurgeRequest _, RecoverRequest _, RecoverPoll _ ->
               Role.ADMIN;
           case CatalogRequest catalog when catalog.operation().isChange() -> Role.READ_WRITE;
@@ -59,6 +65,7 @@ final class RequestValidator {
           Ids.getCollectionId(Ids.getShardGroupId(relayed.write().shardIndex()));
       case ShardLookup lookup -> Ids.getCollectionId(Ids.getShardGroupId(lookup.shardIndex()));
       case PartitionRequest partition -> Ids.getCollectionId(partition.label());
+      case ImportChunk chunk -> Ids.getCollectionId(Ids.getShardGroupId(chunk.shardIndex()));
       default -> request.getCollectionId();
     };
   }
@@ -106,6 +113,10 @@ final class RequestValidator {
           throw Limits.createInvalidArgument(
               "shardIndex=%d does not exist".formatted(read.shardIndex()));
       case PartitionRequest partition -> checkPartition(partition, collection);
+      case ImportControl control ->
+          Limits.checkImporter(
+              control.importerIndex(), control.importerCount(), control.timeoutMillis());
+      case ImportChunk chunk -> checkChunk(chunk, collection);
       default -> {}
     }
   }
@@ -122,13 +133,7 @@ final class RequestValidator {
       Limits.checkPoints(write.ids(), write.vectors(), collection.dimension());
     }
     Limits.checkPayloadSizes(write.ids(), write.vectors(), write.payloads());
-    for (int row = 0; row < write.payloads().size(); row++) {
-      byte[] payload = write.getPayload(row);
-      if (!Arrays.equals(payload, Limits.normalizePayload(write.ids()[row], payload))) {
-        throw Limits.createInvalidArgument(
-            "the payload of row=%d is not normalized".formatted(row));
-      }
-    }
+    checkNormalized(write.ids(), write.payloads());
     Limits.checkCondition(write.deleteCondition());
     if (write.deleteCondition() != null && !write.isDelete()) {
       throw Limits.createInvalidArgument("only a delete may have a condition");
@@ -141,6 +146,39 @@ final class RequestValidator {
     if (!areIdsValid) {
       throw Limits.createInvalidArgument(
           "ids must be one or more distinct ids of shardIndex=" + write.shardIndex());
+    }
+  }
+
+  private static void checkNormalized(long[] ids, List<byte[]> payloads) {
+    for (int row = 0; row < payloads.size(); row++) {
+      byte[] payload = payloads.get(row);
+      if (!Arrays.equals(payload, Limits.normalizePayload(ids[row], payload))) {
+        throw Limits.createInvalidArgument(
+            "the payload of row=%d is not normalized".formatted(row));
+      }
+    }
+  }
+
+  private static void checkChunk(ImportChunk chunk, CollectionSpec collection) {
+    ImportPart part = chunk.part();
+    if (!collection.hasShard(chunk.shardIndex())
+        || part.importerIndex() < 0
+        || part.chunkCount() < 0
+        || part.byteCount() < 0
+        || chunk.chunkIndex() < 0) {
+      throw Limits.createInvalidArgument(
+          "shardIndex=%d does not exist, or chunkIndex=%d or a component of %s is negative"
+              .formatted(chunk.shardIndex(), chunk.chunkIndex(), part));
+    }
+    PointRows rows = chunk.rows();
+    if (rows != null) {
+      Limits.checkVectors(rows.ids(), rows.vectors(), collection.dimension());
+      Limits.checkPayloadSizes(rows.ids(), rows.vectors(), rows.payloads());
+      checkNormalized(rows.ids(), rows.payloads());
+      if (Arrays.stream(rows.ids())
+          .anyMatch(id -> collection.findShardIndex(id) != chunk.shardIndex())) {
+        throw Limits.createInvalidArgument("ids must be of shardIndex=" + chunk.shardIndex());
+      }
     }
   }
 

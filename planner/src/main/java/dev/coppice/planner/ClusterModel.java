@@ -174,7 +174,11 @@ final class ClusterModel {
     }
     HiddenDemand.addTo(this);
     detectImport();
-    groups.forEach(this::refreshGroup);
+    for (GroupModel group : groups) {
+      group.hasRunningImport =
+          group.id != Ids.DIRECTORY && view.hasRunningImport(Ids.getCollectionId(group.id));
+      refreshGroup(group);
+    }
     GroupModel directory = findGroup(Ids.DIRECTORY);
     memberNodeCount =
         (int) records.stream().filter(record -> record.state() != NodeState.REPLACED).count();
@@ -361,7 +365,12 @@ final class ClusterModel {
       group.steadyCores +=
           gain * ((group.servingCount == 0 ? 0 : group.getServableCores()) - group.steadyCores);
       group.steadyRate += gain * (group.scanRate - group.steadyRate);
-      if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
+      if (group.hasRunningImport) {
+        group.peakPointCount = group.pointCount;
+      }
+      if (group.getPlannedCellCount() > 1
+          || group.hasRunningImport
+          || (group.isPlanned && isImporting)) {
         group.isPlanned = true;
         group.lastSplitNanos = nowNanos;
       }

@@ -27,6 +27,11 @@ public interface ClusterView {
 
   RoutingTree getTree(int collectionId);
 
+  /** Returns whether an import by files is running, which leaves the cells empty until its end. */
+  default boolean hasRunningImport(int collectionId) {
+    return false;
+  }
+
   /** Returns a cell number that has never been used, or 0 if none is available right now. */
   long allocateLabel();
 }

@@ -91,6 +91,9 @@ final class GroupModel {
   /** The node that is counted as the leader in the nodes' totals. */
   @Nullable NodeModel targetLeader;
 
+  /** Whether an import by files is running in the group's collection. */
+  boolean hasRunningImport;
+
   // History.
   long peakPointCount;
   boolean isPlanned;

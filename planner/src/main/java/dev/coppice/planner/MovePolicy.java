@@ -95,7 +95,11 @@ final class MovePolicy {
     Set<NodeModel> involvedNodes = new HashSet<>();
     for (GroupModel group : model.groups) {
       NodeModel leader = group.leader;
-      if (leader == null || !isChangeable(group) || involvedNodes.contains(leader)) {
+      // A new leader would repeat the work of an import.
+      if (leader == null
+          || group.hasRunningImport
+          || !isChangeable(group)
+          || involvedNodes.contains(leader)) {
         continue;
       }
       // Only queries cause probes, and only they show which voters belong in blocks.

@@ -1,6 +1,7 @@
 package dev.coppice.planner;
 
 import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -144,6 +145,12 @@ public final class PlannerRunner {
     @Override
     public RoutingTree getTree(int collectionId) {
       return map.getTree(collectionId);
+    }
+
+    @Override
+    public boolean hasRunningImport(int collectionId) {
+      CollectionRecord record = map.getCollections().findRecord(collectionId);
+      return record != null && record.getImport().isRunning();
     }
 
     @Override

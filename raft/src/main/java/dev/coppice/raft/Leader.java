@@ -117,9 +117,10 @@ final class Leader {
     return progress == null ? memberId == replica.memberId : progress.isResponsive(nowNanos);
   }
 
-  long appendEntry(byte[] command, @Nullable Configuration configuration) {
+  long appendEntry(byte[] command, @Nullable Configuration configuration, long attachmentId) {
     long index = replica.log.getLastIndex() + 1;
-    replica.log.append(new Entry(replica.getTerm(), index, command, configuration));
+    replica.log.append(
+        new Entry(replica.getTerm(), index, command, configuration, List.of(), attachmentId));
     return index;
   }
 
@@ -127,7 +128,7 @@ final class Leader {
     if (!canReconfigure() || !isSafeChange(proposed, nowNanos)) {
       return false;
     }
-    appendEntry(Entry.EMPTY_COMMAND, proposed);
+    appendEntry(Entry.EMPTY_COMMAND, proposed, 0);
     replication.updateMembers();
 
     return true;

@@ -97,13 +97,18 @@ public final class RaftNode {
    * @throws IllegalStateException unless {@link #isReadyLeader}
    */
   public long propose(byte[] command) {
+    return propose(command, 0);
+  }
+
+  /** The same, for a command with an {@linkplain Entry#attachmentId attachment}. */
+  public long propose(byte[] command, long attachmentId) {
     Leader leader = roles.getLeader();
     if (leader == null || !leader.isReady()) {
       throw new IllegalStateException(
           "memberId=%d is not a ready leader in term=%d (leaderId=%d)"
               .formatted(replica.memberId, getTerm(), getLeaderId()));
     }
-    return leader.appendEntry(command, null);
+    return leader.appendEntry(command, null, attachmentId);
   }
 
   /**

@@ -164,6 +164,11 @@ final class ManualCluster {
     return await(() -> ClientCore.connect(clientProcess, transport, seeds, Duration.ofSeconds(30)));
   }
 
+  /** Returns the thread of a further client, which can be killed by itself. */
+  SimulatedProcess createProcess() {
+    return new SimulatedProcess(environment);
+  }
+
   /** Sends {@code request} to one node, without retries. */
   CompletableFuture<Message> call(String address, Message request) {
     return call(createClientRpc(), address, request);

@@ -8,14 +8,21 @@ import dev.coppice.bench.report.RunRecord.LoadResult;
 import dev.coppice.client.BulkImporter;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
+import dev.coppice.client.ingest.ImportOptions;
 import dev.coppice.protocol.cluster.Ids;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Loads the base of a workload. */
 public final class BaseLoader {
   private static final int COMPONENTS_PER_CHUNK = 1 << 21;
+
+  /** All generators must start within this time. */
+  private static final Duration SHARED_RESUME_TIMEOUT = Duration.ofMinutes(10);
 
   private final CoppiceClient client;
   private final Points base;
@@ -29,6 +36,25 @@ public final class BaseLoader {
     this.base = base;
     this.log = log;
     importer = new BulkImporter(client, _ -> {});
+  }
+
+  /** Lets the generators share an import by files, if the collection is empty. */
+  public void tryImportFiles(Generator generator, boolean hasPayloads) {
+    declareFields(hasPayloads);
+    // The first and the last row tell the bases of different families and seeds apart.
+    long key =
+        Objects.hash(
+            base.getCount(),
+            hasPayloads,
+            base.getId(0),
+            Arrays.hashCode(base.vectors().readRows(0, 1)),
+            Arrays.hashCode(base.vectors().readRows(base.getCount() - 1, 1)));
+    Duration timeout =
+        generator.count() > 1 ? SHARED_RESUME_TIMEOUT : ImportOptions.DEFAULT_RESUME_TIMEOUT;
+    if (importer.tryImportFiles(
+        new ImportOptions(key, generator.index(), generator.count(), timeout), base.getCount())) {
+      log.accept("Importing by files");
+    }
   }
 
   /** Divides an empty cluster into cells, from one random row of each equal range of the base. */
@@ -52,19 +78,19 @@ public final class BaseLoader {
     log.accept(
         String.format(
             Locale.ROOT,
-            "Partitioned from %,d sampled points in %.1f s",
+            importer.getImportId() == 0
+                ? "Partitioned from %,d sampled points in %.1f s"
+                : "Sampled %,d points in %.1f s",
             sampleSize,
             getElapsedSeconds()));
   }
 
   /**
-   * Upserts the rows of {@code generator}, and returns when they are durable. Generators divide the
+   * Stores the rows of {@code generator}, and returns when they are durable. Generators divide the
    * ids as ID shards do, so that the rows of one shard and one cell meet in one importer.
    */
   public LoadResult loadSlice(Generator generator, boolean hasPayloads) {
-    if (hasPayloads) {
-      client.declareField(IdFilter.FIELD.key(), IdFilter.FIELD.type());
-    }
+    declareFields(hasPayloads);
     long chunkRowCount =
         (long) generator.count() * COMPONENTS_PER_CHUNK / base.vectors().dimension();
     long pointCount = 0;
@@ -93,6 +119,12 @@ public final class BaseLoader {
             seconds,
             result.pointsPerS()));
     return result;
+  }
+
+  private void declareFields(boolean hasPayloads) {
+    if (hasPayloads) {
+      client.declareField(IdFilter.FIELD.key(), IdFilter.FIELD.type());
+    }
   }
 
   private double getElapsedSeconds() {

@@ -271,6 +271,9 @@ public final class BenchCommand implements Callable<Integer> {
         checkNoForeignPoints(client, workload, isPartitionOnly ? Generator.SINGLE : generator);
       }
       var loader = new BaseLoader(client, workload.base(), this::logProgress);
+      if (!isPartitionOnly && !isOnlineLoad) {
+        loader.tryImportFiles(generator, filterPercent != null);
+      }
       if (isPartitionOnly || (generator.count() == 1 && !isOnlineLoad)) {
         loader.partitionCluster();
       }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.client.BulkImporter;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
+import dev.coppice.client.ingest.ImportOptions;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.reader.ImportCheckpoint;
 import dev.coppice.formats.reader.PointSource;
@@ -19,6 +20,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,8 @@ final class ImportRun {
 
   /** A resumed import looks up this many of its last skipped rows per ID shard. */
   private static final long VERIFIED_ROWS_PER_SHARD = 1024;
+
+  private static final long MAX_VALIDATION_ALLOWANCE_NANOS = TimeUnit.HOURS.toNanos(12);
 
   private final CoppiceClient client;
   private final PointSource source;
@@ -56,25 +61,83 @@ final class ImportRun {
     importer = new BulkImporter(client, progress::stepBy, forbidsOverwrite);
   }
 
-  /** Returns the number of rows that the checkpoint let it skip. */
+  /** Returns the number of rows that an earlier run has let it skip. */
   long importPoints() throws IOException {
-    long rowCount = source.getRowCount();
-    progress.setExtraMessage("validating");
-    float[] sample = validateAndSample();
-    // A checkpoint is created only after this check.
-    if (forbidsOverwrite && (checkpointFile == null || !Files.exists(checkpointFile))) {
+    try (importer) {
+      progress.setExtraMessage("validating");
+      long startNanos = System.nanoTime();
+      float[] sample = validateAndSample();
+      // A run that resumes this one validates the input again.
+      Duration resumeTimeout =
+          ImportOptions.DEFAULT_RESUME_TIMEOUT.plusNanos(
+              Math.min(MAX_VALIDATION_ALLOWANCE_NANOS, 2 * (System.nanoTime() - startNanos)));
+      long key = source.getRowCount() << Integer.SIZE | inputChecksum.getValue();
+      long skippedRowCount = storeRows(sample, new ImportOptions(key, 0, 1, resumeTimeout));
+      if (checkpointFile != null) {
+        Files.deleteIfExists(checkpointFile);
+      }
+      return skippedRowCount;
+    }
+  }
+
+  private long storeRows(float[] sample, ImportOptions options) throws IOException {
+    long recoveryId = importer.fetchRecoveryId();
+    ImportCheckpoint saved =
+        checkpointFile != null && Files.exists(checkpointFile)
+            ? openCheckpoint(checkpointFile, recoveryId)
+            : null;
+    for (Field field : source.getFields().list()) {
+      if (client.getFields().find(field.key()) == null) {
+        progress.setExtraMessage("declaring fields");
+        client.declareField(field.key(), field.type());
+      }
+    }
+    progress.setExtraMessage("waiting for the collection");
+    if ((saved == null || saved.storedRowCount() == 0)
+        && importer.tryImportFiles(options, source.getRowCount())) {
+      if (checkpointFile != null) {
+        Json.writeFile(
+            checkpointFile,
+            openCheckpoint(checkpointFile, recoveryId).withImportId(importer.getImportId()));
+      }
+      return importFiles(sample);
+    }
+    if (saved != null
+        && saved.importId() != 0
+        && importer.hasCompleted(options, saved.importId())) {
+      return source.getRowCount();
+    }
+    // The checkpoint of upserts is created only after this check.
+    if (forbidsOverwrite && (saved == null || saved.importId() != 0)) {
       progress.setExtraMessage("checking ids");
       new RowIdChecker(client).checkNoOverwrite(source);
     }
-    long recoveryId = importer.fetchRecoveryId();
+    return upsertRows(sample, recoveryId);
+  }
+
+  private ImportCheckpoint openCheckpoint(Path path, long recoveryId) throws IOException {
+    return ImportCheckpoint.open(
+        path,
+        client.getCollectionKey(),
+        recoveryId,
+        source.getRowCount(),
+        inputChecksum.getValue());
+  }
+
+  private long importFiles(float[] sample) {
+    long skippedRowCount = importer.skipStoredRows(source.getRowCount());
+    importer.partitionByRoutingVectors(sample, source.getRowCount());
+    progress.setExtraMessage("").stepTo(skippedRowCount);
+    source.forEachBatch(skippedRowCount, importer::add);
+    progress.setExtraMessage("filling cells");
+    importer.finish();
+    return skippedRowCount;
+  }
+
+  private long upsertRows(float[] sample, long recoveryId) throws IOException {
+    long rowCount = source.getRowCount();
     if (checkpointFile != null) {
-      checkpoint =
-          ImportCheckpoint.open(
-              checkpointFile,
-              client.getCollectionKey(),
-              recoveryId,
-              rowCount,
-              inputChecksum.getValue());
+      checkpoint = openCheckpoint(checkpointFile, recoveryId).withImportId(0);
       addedRowCount = checkpoint.storedRowCount();
       // An old disk that starts without a recovery lacks the latest rows, but keeps recoveryId.
       long verifiedRowCount = VERIFIED_ROWS_PER_SHARD * client.getSettings().shardCount();
@@ -82,12 +145,6 @@ final class ImportRun {
           .checkRowsAreStored(source, Math.max(0, addedRowCount - verifiedRowCount), addedRowCount);
     }
     long skippedRowCount = addedRowCount;
-    for (Field field : source.getFields().list()) {
-      if (client.getFields().find(field.key()) == null) {
-        progress.setExtraMessage("declaring fields");
-        client.declareField(field.key(), field.type());
-      }
-    }
     progress.setExtraMessage("creating cells");
     importer.partitionByRoutingVectors(sample, rowCount);
     progress.setExtraMessage("").stepTo(skippedRowCount);
@@ -125,9 +182,6 @@ final class ImportRun {
           "a recovery ran during the import, and may have lost its rows; import again from the"
               + " first row");
     }
-    if (checkpointFile != null) {
-      Files.deleteIfExists(checkpointFile);
-    }
     return skippedRowCount;
   }
 
@@ -146,9 +200,7 @@ final class ImportRun {
           Limits.checkFieldTypes(
               batch.ids(), batch.payloads(), fields, client.getSpec().partitionKey());
           sampler.addRows(importer.computeRoutingVectors(batch));
-          if (checkpointFile != null) {
-            updateChecksum(batch);
-          }
+          updateChecksum(batch);
         });
     return sampler.getSample();
   }

@@ -200,18 +200,11 @@ public final class CatalogSender {
             Limits.createInvalidArgument(
                 "collections, aliases and fields need release 0.7.0 on every node; finish the"
                     + " upgrade first"));
-      } else if (reply instanceof ErrorReply error && isFinal(error.code())) {
+      } else if (reply instanceof ErrorReply error && Replies.isFinal(error.code())) {
         future.completeExceptionally(error.toException());
       } else {
         scheduler.schedule(RETRY_DELAY_NANOS, this::sendRequest);
       }
-    }
-
-    private static boolean isFinal(ErrorCode code) {
-      return switch (code) {
-        case UNAVAILABLE, OVERLOADED, DEADLINE_EXCEEDED, OUTCOME_UNKNOWN -> false;
-        default -> true;
-      };
     }
 
     private CoppiceException createTimeoutError() {

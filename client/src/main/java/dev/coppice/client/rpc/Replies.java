@@ -50,6 +50,14 @@ public final class Replies {
             "the node did not serve the request: " + reply.getClass().getSimpleName());
   }
 
+  /** Returns whether a repetition of the request would get the same error. */
+  public static boolean isFinal(ErrorCode code) {
+    return switch (code) {
+      case UNAVAILABLE, OVERLOADED, DEADLINE_EXCEEDED, OUTCOME_UNKNOWN -> false;
+      default -> true;
+    };
+  }
+
   /** Returns the whole milliseconds until {@code deadlineNanos}, at least 1. */
   public static int getRemainingMillis(Scheduler scheduler, long deadlineNanos) {
     return (int) Math.max(1, NANOSECONDS.toMillis(deadlineNanos - scheduler.nanoTime()));

@@ -12,6 +12,7 @@ import java.util.Map;
  * @param recoveryId see {@link dev.coppice.client.BulkImporter#fetchRecoveryId}
  * @param inputChecksum the CRC32C of all ids and vectors, in the order of the {@link PointSource}
  * @param storedRowCount this many leading rows are acknowledged
+ * @param importId that of the import by files that has the rows, or 0
  */
 public record ImportCheckpoint(
     int version,
@@ -19,7 +20,8 @@ public record ImportCheckpoint(
     long recoveryId,
     long rowCount,
     long inputChecksum,
-    long storedRowCount) {
+    long storedRowCount,
+    long importId) {
   private static final int VERSION = 1;
 
   /** Reads {@code path} and checks that it describes this import, or else creates it. */
@@ -28,19 +30,20 @@ public record ImportCheckpoint(
       throws IOException {
     var initial =
         new ImportCheckpoint(
-            VERSION, Long.toHexString(clusterId), recoveryId, rowCount, inputChecksum, 0);
+            VERSION, Long.toHexString(clusterId), recoveryId, rowCount, inputChecksum, 0, 0);
     if (!Files.exists(path)) {
       Json.writeFile(path, initial);
       return initial;
     }
     ImportCheckpoint saved =
-        Json.readVersionedFile(path, VERSION, ImportCheckpoint.class, Map.of("recovery_id", 0));
+        Json.readVersionedFile(
+            path, VERSION, ImportCheckpoint.class, Map.of("recovery_id", 0, "import_id", 0));
     if (saved.clusterId.equals(initial.clusterId) && saved.recoveryId != recoveryId) {
       throw new IllegalArgumentException(
           "--checkpoint=%s precedes a recovery, which may have lost its rows; delete it to import from the first row"
               .formatted(path));
     }
-    if (!saved.withStoredRowCount(0).equals(initial)
+    if (!saved.withStoredRowCount(0).withImportId(0).equals(initial)
         || saved.storedRowCount < 0
         || saved.storedRowCount > rowCount) {
       throw new IllegalArgumentException(
@@ -55,6 +58,12 @@ public record ImportCheckpoint(
   }
 
   public ImportCheckpoint withStoredRowCount(long count) {
-    return new ImportCheckpoint(version, clusterId, recoveryId, rowCount, inputChecksum, count);
+    return new ImportCheckpoint(
+        version, clusterId, recoveryId, rowCount, inputChecksum, count, importId);
+  }
+
+  public ImportCheckpoint withImportId(long newImportId) {
+    return new ImportCheckpoint(
+        version, clusterId, recoveryId, rowCount, inputChecksum, storedRowCount, newImportId);
   }
 }

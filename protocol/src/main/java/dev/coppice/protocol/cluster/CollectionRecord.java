@@ -25,7 +25,8 @@ public record CollectionRecord(
     long settledVersion,
     State state,
     List<NameBinding> names,
-    FieldDeclarations fields)
+    FieldDeclarations fields,
+    @Nullable BulkImport lastImport)
     implements Fact {
   /** The stages of a collection's life. */
   public enum State {
@@ -58,7 +59,8 @@ public record CollectionRecord(
         0,
         State.ACTIVE,
         List.of(new NameBinding(name, version, spec.id())),
-        FieldDeclarations.create(fields));
+        FieldDeclarations.create(fields),
+        null);
   }
 
   /** Returns the one with the higher version. */
@@ -105,12 +107,23 @@ public record CollectionRecord(
         settledVersion,
         binding.name().equals(name) ? State.DELETING : state,
         newNames,
-        fields);
+        fields,
+        lastImport);
   }
 
   public CollectionRecord withFields(long newVersion, FieldDeclarations newFields) {
     return new CollectionRecord(
-        spec, name, newVersion, fenceVersion, settledVersion, state, names, newFields);
+        spec, name, newVersion, fenceVersion, settledVersion, state, names, newFields, lastImport);
+  }
+
+  /** Returns the latest import by files, or {@link BulkImport#NONE}. */
+  public BulkImport getImport() {
+    return lastImport == null ? BulkImport.NONE : lastImport;
+  }
+
+  public CollectionRecord withImport(long newVersion, BulkImport newImport) {
+    return new CollectionRecord(
+        spec, name, newVersion, fenceVersion, settledVersion, state, names, fields, newImport);
   }
 
   /** Returns the record that follows once the groups have committed {@code committedVersion}. */
@@ -124,6 +137,7 @@ public record CollectionRecord(
         committedVersion,
         isGone ? State.DELETED : state,
         names,
-        isGone ? FieldDeclarations.create(Fields.NONE) : fields);
+        isGone ? FieldDeclarations.create(Fields.NONE) : fields,
+        isGone ? null : lastImport);
   }
 }

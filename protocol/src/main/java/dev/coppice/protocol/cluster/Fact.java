@@ -228,6 +228,11 @@ public sealed interface Fact
       this(version, groupIds, readOnlyGroupIds, new long[0], new long[0]);
     }
 
+    /** Identifies the repair. Unlike the version, it stays the same throughout its steps. */
+    public long getRunId() {
+      return version >>> STEP_BITS;
+    }
+
     public boolean isRunning() {
       return groupIds.length > 0;
     }

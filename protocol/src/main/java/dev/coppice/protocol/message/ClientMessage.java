@@ -17,6 +17,7 @@ public sealed interface ClientMessage extends Message
         WriteMessage,
         LookupMessage,
         CollectionMessage,
+        ImportMessage,
         AdminMessage {
   /** The reply to a request that succeeded and has no result. */
   record OkReply() implements ClientMessage {}

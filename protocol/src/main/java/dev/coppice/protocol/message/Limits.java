@@ -8,6 +8,7 @@ import dev.coppice.payload.FieldReader;
 import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.Payloads;
+import dev.coppice.protocol.cluster.BulkImport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +117,23 @@ public final class Limits {
           ErrorCode.TOO_LARGE,
           "the request has %d bytes of vectors and payloads; the limit is %d"
               .formatted(byteCount, MAX_POINT_BYTES_PER_REQUEST));
+    }
+  }
+
+  public static void checkImporter(int importerIndex, int importerCount, long timeoutMillis) {
+    if (importerIndex < 0
+        || importerIndex >= importerCount
+        || importerCount > BulkImport.MAX_IMPORTER_COUNT) {
+      throw createInvalidArgument(
+          "expected 0 <= importerIndex=%d < importerCount=%d <= %d"
+              .formatted(importerIndex, importerCount, BulkImport.MAX_IMPORTER_COUNT));
+    }
+    if (timeoutMillis < BulkImport.MIN_TIMEOUT_MILLIS
+        || timeoutMillis > BulkImport.MAX_TIMEOUT_MILLIS) {
+      throw createInvalidArgument(
+          "the import's timeout of %d ms is outside the range %d to %d"
+              .formatted(
+                  timeoutMillis, BulkImport.MIN_TIMEOUT_MILLIS, BulkImport.MAX_TIMEOUT_MILLIS));
     }
   }
 

@@ -104,6 +104,10 @@ final class CellCache implements GroupCopy {
     try {
       for (Entry entry : entries) {
         if (entry.index() > appliedIndex) {
+          if (entry.attachmentId() != 0) {
+            close(); // A new copy has the rows of the attachment.
+            break;
+          }
           registry.recordEntry(label, entry);
           appliedIndex = entry.index();
           appliedTerm = entry.term();

@@ -8,6 +8,7 @@ import dev.coppice.geometry.LeafSet;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.PointStore;
 import dev.coppice.payload.Fields;
+import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
@@ -70,7 +71,9 @@ public final class Cell implements StateMachine {
       @Nullable IncomingHandoff incoming,
       List<HandoffAttempt> activations,
       boolean isRetired,
-      @Added @Nullable CollectionRecord record) {}
+      @Added @Nullable CollectionRecord record,
+      @Added long fillBeginIndex,
+      @Added long filledImportId) {}
 
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final Message ACCEPTED = new HandoffReply(HandoffStatus.ACCEPTED);
@@ -105,6 +108,11 @@ public final class Cell implements StateMachine {
   /** The latest record of the collection in this log, whose fence the node must enforce. */
   private @Nullable CollectionRecord record;
 
+  /** The index of the last {@code BeginFill}, or 0 if the cell has changed since. */
+  private long fillBeginIndex;
+
+  private long filledImportId;
+
   private Consumer<PointChanges> changeListener = _ -> {};
 
   /**
@@ -132,7 +140,15 @@ public final class Cell implements StateMachine {
     Metadata metadata =
         encodedMetadata.length == 0
             ? new Metadata(
-                CellRegions.createInitial(label), List.of(), null, null, List.of(), false, null)
+                CellRegions.createInitial(label),
+                List.of(),
+                null,
+                null,
+                List.of(),
+                false,
+                null,
+                0,
+                0)
             : METADATA_CODEC.decode(encodedMetadata);
     points = stores.isEmpty() ? context.createStore(collection, true) : stores.get(0);
     handoffs =
@@ -145,6 +161,8 @@ public final class Cell implements StateMachine {
     watermarks.merge(metadata.watermarks());
     isRetired = metadata.isRetired();
     record = metadata.record();
+    fillBeginIndex = metadata.fillBeginIndex();
+    filledImportId = metadata.filledImportId();
     activationGate =
         new ActivationGate(
             context.scheduler(),
@@ -259,13 +277,24 @@ public final class Cell implements StateMachine {
   }
 
   @Override
+  public Message apply(long index, byte[] encodedCommand, PointStore attachment) {
+    changeChain.invalidateViews(index);
+    return applyFill((CellCommand.Fill) CellCommand.CODEC.decode(encodedCommand), attachment);
+  }
+
+  @Override
   public Message apply(long index, byte[] encodedCommand) {
     CellCommand command = CellCommand.CODEC.decode(encodedCommand);
     if (!(command instanceof Write)) {
       changeChain.invalidateViews(index);
     }
+    if (!(command instanceof CellCommand.StoreRecord || command instanceof CellCommand.Fill)) {
+      fillBeginIndex = 0;
+    }
     return switch (command) {
       case Write write -> applyWrite(index, write);
+      case CellCommand.BeginFill begin -> applyBeginFill(index, begin.record());
+      case CellCommand.Fill fill -> applyFill(fill, context.createStore(collection, true));
       case Reshape reshape -> applyReshape(reshape);
       case Begin begin -> applyBegin(index, begin);
       case Freeze freeze -> applyFreeze(freeze.handoffId());
@@ -304,7 +333,9 @@ public final class Cell implements StateMachine {
             getIncoming(),
             handoffs.getActivations(),
             isRetired,
-            record));
+            record,
+            fillBeginIndex,
+            filledImportId));
   }
 
   @Override
@@ -418,6 +449,53 @@ public final class Cell implements StateMachine {
 
   boolean isWritable(long leafId) {
     return regions.ownsLeaf(leafId) && !handoffs.isReadOnly(leafId);
+  }
+
+  /** Returns the index that a {@code Fill} must name, or 0 if none can take effect. */
+  public long getFillBeginIndex() {
+    return fillBeginIndex;
+  }
+
+  /** Returns the id of the last import whose rows the cell has copied, or 0. */
+  public long getFilledImportId() {
+    return filledImportId;
+  }
+
+  /**
+   * Returns whether the node knows of an import that is filling the collection's cells. No handoff
+   * may begin then, because a cell that has its rows must not exchange leaves with one that lacks
+   * them.
+   */
+  public boolean isImportFilling() {
+    return context.map().getCollections().getRecord(collection.id()).getImport().stage()
+        == BulkImport.Stage.FILLING;
+  }
+
+  /** Returns the answer to a request of {@code attempt} that is not proposed. */
+  public HandoffStatus rejectAttempt(HandoffAttempt attempt) {
+    return handoffs.rejectAttempt(attempt);
+  }
+
+  private Message applyBeginFill(long index, CollectionRecord newRecord) {
+    if (hasUnfinishedWork() || regions.leafIds().length == 0) {
+      return REFUSED;
+    }
+    record = CollectionRecord.chooseLater(record, newRecord);
+    publishFacts();
+    fillBeginIndex = index;
+    return ACCEPTED;
+  }
+
+  private Message applyFill(CellCommand.Fill fill, PointStore rows) {
+    if (fill.beginIndex() != fillBeginIndex) {
+      return REFUSED;
+    }
+    points.close();
+    points.absorb(rows);
+    watermarks.merge(fill.watermarks());
+    fillBeginIndex = 0;
+    filledImportId = fill.importId();
+    return ACCEPTED;
   }
 
   private Message applyReshape(Reshape reshape) {

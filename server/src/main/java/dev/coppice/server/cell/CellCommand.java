@@ -58,6 +58,17 @@ public sealed interface CellCommand {
   @Added
   record StoreRecord(CollectionRecord record) implements CellCommand {}
 
+  /** A cell without a handoff starts to copy its rows of the import in {@code record}. */
+  @Added
+  record BeginFill(CollectionRecord record) implements CellCommand {}
+
+  /**
+   * Replaces all points by the entry's attachment, if the cell has not changed since the {@link
+   * BeginFill} at {@code beginIndex}. It can only have had some of these rows, from a repair.
+   */
+  @Added
+  record Fill(long importId, long beginIndex, List<Watermark> watermarks) implements CellCommand {}
+
   /** A cell without leaves, and without a handoff, retires. */
   record Retire() implements CellCommand {}
 

@@ -8,9 +8,11 @@ import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.message.HandoffMessage.HandoffActivate;
 import dev.coppice.server.message.HandoffMessage.QuerySampleUpdate;
+import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
+import java.util.List;
 
 /** The leader role of a cell. It takes the writes, and delegates changes of the cell's leaves. */
 public final class CellLeader implements LeaderRole {
@@ -32,6 +34,11 @@ public final class CellLeader implements LeaderRole {
     this.replica = replica;
     this.operations = operations;
     proposer = new WriteProposer(context, replica, cell);
+  }
+
+  /** Call it before proposing an entry with {@code watermarks} that is no write or activation. */
+  public void addWatermarks(List<Watermark> watermarks) {
+    proposer.addWatermarks(watermarks);
   }
 
   public Operations getOperations() {

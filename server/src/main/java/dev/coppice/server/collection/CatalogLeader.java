@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Field;
+import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionTable;
@@ -19,6 +20,7 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.CollectionMessage.CatalogReply;
 import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.ImportMessage.ImportControl;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
@@ -60,6 +62,7 @@ public final class CatalogLeader {
   private final CollectionTable collections;
   private final Log log;
   private final CollectionFounder founder;
+  private final ImportCoordinator imports;
   private final List<HeldRequest> heldRequests = new ArrayList<>();
   private final Map<Integer, RecordBroadcast> broadcastsById = new TreeMap<>();
   private final Map<Integer, RecordBroadcast> fieldChecksById = new TreeMap<>();
@@ -77,6 +80,7 @@ public final class CatalogLeader {
     this.log = log;
     collections = map.getCollections();
     founder = new CollectionFounder(context, map);
+    imports = new ImportCoordinator(context, map, this::tryCommitImport);
     collections.streamRecords().forEach(this::startBroadcasts);
   }
 
@@ -99,6 +103,11 @@ public final class CatalogLeader {
     }
   }
 
+  /** The same, for the request of an importer. */
+  public void handleImport(ImportControl message, Request request) {
+    request.reply(isClosed ? new RedirectReply(0, null) : imports.handleControl(message));
+  }
+
   /** Call it periodically. */
   public void tick() {
     advanceAll();
@@ -106,6 +115,7 @@ public final class CatalogLeader {
 
   public void close() {
     isClosed = true;
+    imports.close();
     broadcastsById.values().forEach(RecordBroadcast::cancel);
     fieldChecksById.values().forEach(RecordBroadcast::cancel);
     heldRequests.forEach(held -> held.request().reply(new RedirectReply(0, null)));
@@ -122,6 +132,7 @@ public final class CatalogLeader {
         commitRecords(List.of(record));
       }
     }
+    imports.advanceAll();
     List<HeldRequest> requests = List.copyOf(heldRequests);
     heldRequests.clear();
     requests.stream().filter(held -> !advanceRequest(held)).forEach(heldRequests::add);
@@ -216,6 +227,15 @@ public final class CatalogLeader {
     }
   }
 
+  private void tryCommitImport(int collectionId, LongFunction<BulkImport> createState) {
+    if (canChange()) {
+      long version = getNextVersion();
+      commitRecords(
+          List.of(
+              collections.getRecord(collectionId).withImport(version, createState.apply(version))));
+    }
+  }
+
   private void commitRecords(List<CollectionRecord> records) {
     // If the proposal has failed, the broadcast that led to it starts again.
     commitFacts(
@@ -245,6 +265,7 @@ public final class CatalogLeader {
     if (isClosed) {
       return;
     }
+    imports.trackImport(record);
     if (record.state() != CollectionRecord.State.ACTIVE && fieldChecksById.containsKey(id)) {
       fieldChecksById.remove(id).cancel();
     }
@@ -274,7 +295,7 @@ public final class CatalogLeader {
       Map<Integer, RecordBroadcast> runningById,
       CollectionRecord record,
       Scope scope,
-      BiFunction<Long, @Nullable FieldConflict, @Nullable CollectionRecord> createNextRecord) {
+      BiFunction<Long, @Nullable Message, @Nullable CollectionRecord> createNextRecord) {
     var broadcast =
         new RecordBroadcast(
             context,
@@ -293,12 +314,12 @@ public final class CatalogLeader {
   }
 
   private @Nullable CollectionRecord endDeclaration(
-      int collectionId, Field field, long version, @Nullable FieldConflict conflict) {
+      int collectionId, Field field, long version, @Nullable Message outcome) {
     CollectionRecord record = collections.getRecord(collectionId);
     if (record.state() != CollectionRecord.State.ACTIVE) {
       return null;
     }
-    if (conflict == null) {
+    if (!(outcome instanceof FieldConflict conflict)) {
       return record.withFields(version, record.fields().acceptPending(version));
     }
     String message =

@@ -160,6 +160,12 @@ final class CatalogRules {
     if (declared != null) {
       return new Finish();
     }
+    if (record.getImport().canAbort()) {
+      // The check of the stored payloads would miss the staged ones.
+      return refuseAsConflict(
+          "an import is loading collection %s; declare field %s when that has ended",
+          record.name(), field.key());
+    }
     Conflict conflict = fields.conflict();
     if (conflict != null && conflict.field().equals(field) && conflict.version() > startVersion) {
       return new Refuse(ErrorCode.CONFLICT, conflict.message());

@@ -8,11 +8,16 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Backoff;
+import dev.coppice.server.message.CatalogMessage.FenceConflict;
 import dev.coppice.server.message.CatalogMessage.FieldConflict;
 import dev.coppice.server.message.CatalogMessage.RecordCommitted;
 import dev.coppice.server.message.CatalogMessage.RecordUpdate;
+import dev.coppice.server.message.FillMessage.FillRequest;
+import dev.coppice.server.message.FillMessage.FillRunning;
+import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -36,7 +41,11 @@ final class RecordBroadcast {
   enum Scope {
     ALL_GROUPS,
     ID_SHARDS,
-    FIELD_CHECK
+    FIELD_CHECK,
+    /** The ID shards must also have the fence of the record's import. */
+    IMPORT_FENCE,
+    /** Only the cells answer, once they have their rows of the record's import. */
+    IMPORT_FILL
   }
 
   private static final int MAX_CALL_COUNT = 256;
@@ -44,10 +53,13 @@ final class RecordBroadcast {
   private static final long MIN_ROUND_DELAY_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_ROUND_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** A fill takes minutes, and its rounds must leave the node time for other work. */
+  private static final long FILL_DELAY_NANOS_PER_CELL = 100_000;
+
   private final CollectionRecord record;
   private final NodeContext context;
   private final Scope scope;
-  private final Consumer<@Nullable FieldConflict> onDone;
+  private final Consumer<@Nullable Message> onDone;
   private final LongSet committedShardIds = new LongOpenHashSet();
   private final LongSet coveredLeafIds = new LongOpenHashSet();
   private final Deque<Long> waitingGroupIds = new ArrayDeque<>();
@@ -55,16 +67,23 @@ final class RecordBroadcast {
   private int callCount;
   private boolean isEnded;
 
-  /** {@code onDone} receives the first conflict of a field check, or else null. */
+  /** The last time at which a group has answered, or a round has ended without a failure. */
+  private long progressNanos;
+
+  private String lastFailure = "";
+  private boolean hasRoundFailed;
+
+  /** {@code onDone} receives the first conflict of a check, or else null. */
   RecordBroadcast(
       NodeContext context,
       CollectionRecord record,
       Scope scope,
-      Consumer<@Nullable FieldConflict> onDone) {
+      Consumer<@Nullable Message> onDone) {
     this.context = context;
     this.record = record;
     this.scope = scope;
     this.onDone = onDone;
+    progressNanos = context.nanoTime();
   }
 
   void start() {
@@ -76,15 +95,24 @@ final class RecordBroadcast {
     isEnded = true;
   }
 
+  /** Returns for how long {@link #getLastFailure} has kept the broadcast from advancing. */
+  long getStallNanos() {
+    return lastFailure.isEmpty() ? 0 : context.nanoTime() - progressNanos;
+  }
+
+  String getLastFailure() {
+    return lastFailure;
+  }
+
   private Set<Long> findRemainingGroupIds() {
     var groupIds = new LinkedHashSet<Long>();
     record
         .spec()
         .streamShardIndexes()
         .mapToLong(Ids::getShardGroupId)
-        .filter(groupId -> !committedShardIds.contains(groupId))
+        .filter(groupId -> scope != Scope.IMPORT_FILL && !committedShardIds.contains(groupId))
         .forEach(groupIds::add);
-    if (scope == Scope.ALL_GROUPS) {
+    if (scope == Scope.ALL_GROUPS || scope == Scope.IMPORT_FILL) {
       RoutingTree tree = context.map().getTree(record.getId());
       var nodeIds = LongArrayList.of(TreeNode.ROOT_ID);
       while (!nodeIds.isEmpty()) {
@@ -100,7 +128,12 @@ final class RecordBroadcast {
 
   private void sendUpdates() {
     while (!isEnded && callCount < MAX_CALL_COUNT && !waitingGroupIds.isEmpty()) {
-      var update = new RecordUpdate(waitingGroupIds.remove(), record, scope == Scope.FIELD_CHECK);
+      long groupId = waitingGroupIds.remove();
+      LeaderRequest update =
+          scope == Scope.IMPORT_FILL
+              ? new FillRequest(groupId, record)
+              : new RecordUpdate(
+                  groupId, record, scope == Scope.FIELD_CHECK, scope == Scope.IMPORT_FENCE);
       callCount++;
       context
           .caller()
@@ -114,8 +147,9 @@ final class RecordBroadcast {
 
   private void handleReply(long groupId, Message reply) {
     callCount--;
-    if (reply instanceof FieldConflict conflict) {
-      finish(conflict);
+    recordOutcome(reply);
+    if (reply instanceof FieldConflict || reply instanceof FenceConflict) {
+      finish(reply);
     } else if (reply instanceof RecordCommitted && Ids.isShard(groupId)) {
       committedShardIds.add(groupId);
     } else if (reply instanceof RecordCommitted committed) {
@@ -125,12 +159,34 @@ final class RecordBroadcast {
     if (callCount > 0 || isEnded) {
       return;
     }
-    if (findRemainingGroupIds().isEmpty()) {
+    if (!hasRoundFailed) {
+      lastFailure = "";
+      progressNanos = context.nanoTime();
+    }
+    hasRoundFailed = false;
+    int remainingCount = findRemainingGroupIds().size();
+    if (remainingCount == 0) {
       finish(null);
     } else {
-      context
-          .scheduler()
-          .schedule(backoff.recordFailure(context.scheduler().getRandom()), this::startNextRound);
+      long delayNanos =
+          backoff.recordFailure(context.scheduler().getRandom())
+              + (scope == Scope.IMPORT_FILL ? remainingCount * FILL_DELAY_NANOS_PER_CELL : 0);
+      context.scheduler().schedule(delayNanos, this::startNextRound);
+    }
+  }
+
+  private void recordOutcome(Message reply) {
+    String failure =
+        switch (reply) {
+          case ErrorReply error -> error.message();
+          case FillRunning running -> running.lastFailure();
+          default -> "";
+        };
+    if (!failure.isEmpty()) {
+      lastFailure = failure;
+      hasRoundFailed = true;
+    } else if (reply instanceof RecordCommitted) {
+      progressNanos = context.nanoTime();
     }
   }
 
@@ -141,7 +197,7 @@ final class RecordBroadcast {
     }
   }
 
-  private void finish(@Nullable FieldConflict conflict) {
+  private void finish(@Nullable Message conflict) {
     if (!isEnded) {
       isEnded = true;
       onDone.accept(conflict);

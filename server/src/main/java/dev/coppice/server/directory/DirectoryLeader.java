@@ -20,6 +20,7 @@ import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.ImportMessage.ImportControl;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.MapServer;
@@ -120,6 +121,10 @@ public final class DirectoryLeader implements LeaderRole {
           replica.read(
               request,
               () -> context.scheduler().defer(() -> catalog.handleRequest(message, request)));
+      case DirectoryRequest(ImportControl message) ->
+          replica.read(
+              request,
+              () -> context.scheduler().defer(() -> catalog.handleImport(message, request)));
       case DirectoryRequest(DrainRequest drain) -> drainNode(drain, request);
       case DirectoryRequest(StatusRequest(boolean isSummary)) ->
           status.addRequest(isSummary, request::reply);

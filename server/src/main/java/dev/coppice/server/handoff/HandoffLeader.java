@@ -86,6 +86,11 @@ public final class HandoffLeader implements CellLeader.Operations {
   @Override
   public void handleRequest(Request request) {
     switch (request.getMessage()) {
+      case HandoffStage stage
+          when cell.isImportFilling()
+              && cell.getIncoming() == null
+              && cell.getRegions().leafIds().length > 0 ->
+          request.reply(new HandoffReply(cell.rejectAttempt(stage.attempt())));
       case HandoffStage stage -> proposeStaging(new Stage(stage.attempt()), request);
       case HandoffChunk chunk ->
           proposeStaging(

@@ -237,9 +237,11 @@ final class OperationStarter {
     }
   }
 
-  /** A recovery relies on the owners of all leaves staying as they are. */
+  /**
+   * A recovery, and the fill of an import, rely on the owners of all leaves staying as they are.
+   */
   private void proposeCommand(CellCommand command) {
-    if (context.map().getRecovery().isRunning()) {
+    if (context.map().getRecovery().isRunning() || cell.isImportFilling()) {
       endOperation();
     } else {
       replica.propose(command.encode(), _ -> endOperation());

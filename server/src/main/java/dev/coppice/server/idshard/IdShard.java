@@ -6,11 +6,14 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
 import dev.coppice.payload.Fields;
+import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.schema.Added;
@@ -48,14 +51,18 @@ public final class IdShard implements StateMachine {
       List<Intent> openIntents,
       SessionTable.Image sessions,
       @Added long writeEndIndex,
-      @Added @Nullable CollectionRecord record) {}
+      @Added @Nullable CollectionRecord record,
+      @Added ShardImport.@Nullable Image fence) {}
 
   /** The shards of a collection share this fraction of the write memory for surplus sessions. */
   private static final int SESSION_MEMORY_DIVISOR = 4;
 
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final OkReply OK = new OkReply();
+  private static final ErrorReply OUTDATED_STEP =
+      new ErrorReply(ErrorCode.CONFLICT, "the import has ended, or has stored another part");
 
+  private final NodeContext context;
   private final CollectionSpec collection;
   private final int shardIndex;
   private final ClusterMap map;
@@ -71,6 +78,7 @@ public final class IdShard implements StateMachine {
   private final Long2ObjectMap<Intent> openById = new Long2ObjectOpenHashMap<>();
   private Consumer<Intent> intentListener = _ -> {};
   private @Nullable CollectionRecord record;
+  private @Nullable ShardImport runningImport;
   private Fields enforcedFields;
   private long lastVersion;
   private long intentBytes;
@@ -81,6 +89,7 @@ public final class IdShard implements StateMachine {
       int shardIndex,
       byte[] encodedMetadata,
       List<PointStore> stores) {
+    this.context = context;
     this.collection = collection;
     this.shardIndex = shardIndex;
     map = context.map();
@@ -101,6 +110,13 @@ public final class IdShard implements StateMachine {
       metadata.openIntents().forEach(this::openIntent);
       sessions.load(metadata.sessions());
       storeRecord(metadata.record());
+      ShardImport.Image fence = metadata.fence();
+      if (fence != null) {
+        runningImport =
+            new ShardImport(
+                fence,
+                stores.isEmpty() ? context.createStore(collection, false) : stores.getLast());
+      }
     }
   }
 
@@ -140,6 +156,42 @@ public final class IdShard implements StateMachine {
       enforcedFields = newRecord.fields().getEnforced();
       map.learnFacts(List.of(newRecord));
     }
+  }
+
+  /** Returns the import that fences the shard, if any. */
+  public @Nullable ShardImport getImport() {
+    return runningImport;
+  }
+
+  /** Returns the version of all rows of the running import, until it is committed. */
+  public long getImportVersion() {
+    return lastVersion + 1;
+  }
+
+  /** Brings the shard to the stage of the import in its record. */
+  private void followImport(long index) {
+    BulkImport state = record == null ? BulkImport.NONE : record.getImport();
+    ShardImport current = runningImport;
+    boolean isFilling = state.stage() == BulkImport.Stage.FILLING;
+    if (current != null
+        && (current.getImportId() != state.id() || !(state.canAbort() || isFilling))) {
+      current.getStagedRows().close();
+      if (current.isCommitted() && current.getImportId() == state.id() && state.isAborted()) {
+        rows.close(); // A rebuilt directory did not know of the commit, and so no cell was filled.
+      }
+      current = null;
+    }
+    // A shard that a repair has rebuilt first meets the import in any stage.
+    if (current == null
+        && (isFilling || (state.canAbort() && rows.getRowCount() == 0 && openById.isEmpty()))) {
+      current = ShardImport.create(state, context.createStore(collection, false));
+    }
+    if (current != null && isFilling && !current.isCommitted()) {
+      current.commitRows(rows);
+      lastVersion = getImportVersion();
+      order.recordImport(index);
+    }
+    runningImport = current;
   }
 
   public int getShardIndex() {
@@ -184,11 +236,28 @@ public final class IdShard implements StateMachine {
   }
 
   @Override
+  public Message apply(long index, byte[] command, PointStore attachment) {
+    return applyImportStep(
+        requireNonNull(ShardBatch.CODEC.decode(command).importStep()), attachment);
+  }
+
+  private Message applyImportStep(ImportStep step, @Nullable PointStore partRows) {
+    return runningImport != null && runningImport.applyStep(step, partRows, getImportVersion())
+        ? OK
+        : OUTDATED_STEP;
+  }
+
+  @Override
   public Message apply(long index, byte[] command) {
     ShardBatch batch = ShardBatch.CODEC.decode(command);
+    ImportStep importStep = batch.importStep();
+    if (importStep != null) {
+      return applyImportStep(importStep, null);
+    }
     storeRecord(batch.record());
     Refill refill = batch.refill();
     if (refill != null) {
+      followImport(index);
       lastVersion = Math.max(lastVersion, refill.maxVersion());
       order.recordRestoredRows(lastVersion);
 
@@ -229,6 +298,9 @@ public final class IdShard implements StateMachine {
         }
       }
     }
+    if (batch.record() != null) {
+      followImport(index);
+    }
     order.recordEffects(index, lastVersion, deletedIds.toLongArray(), unchangedIds.toLongArray());
     return OK;
   }
@@ -248,12 +320,13 @@ public final class IdShard implements StateMachine {
                 ? sessions.save()
                 : sessions.save().withoutExpiredSessions(),
             order.getWriteEndIndex(),
-            record));
+            record,
+            runningImport == null ? null : runningImport.save()));
   }
 
   @Override
   public List<PointStore> getStores() {
-    return List.of(rows);
+    return runningImport == null ? List.of(rows) : List.of(rows, runningImport.getStagedRows());
   }
 
   @Override

@@ -16,13 +16,24 @@ import org.jspecify.annotations.Nullable;
  * @param completedVersions intents that the cells have applied; they close before any new one opens
  * @param refill the only content of an entry of a recovery, apart from {@code record}
  * @param record of the collection; it holds for the admissions of later batches
+ * @param importStep the only content of an entry of an import, which is proposed beside the batches
  */
 public record ShardBatch(
     long elapsedMillis,
     long[] completedVersions,
     List<Admission> admissions,
     @Nullable Refill refill,
-    @Added @Nullable CollectionRecord record) {
+    @Added @Nullable CollectionRecord record,
+    @Added @Nullable ImportStep importStep) {
+  public ShardBatch(
+      long elapsedMillis,
+      long[] completedVersions,
+      List<Admission> admissions,
+      @Nullable Refill refill,
+      @Nullable CollectionRecord record) {
+    this(elapsedMillis, completedVersions, admissions, refill, record, null);
+  }
+
   public ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> admissions) {
     this(elapsedMillis, completedVersions, admissions, null, null);
   }

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Collects the requested parts of the points of one reply, until it has about {@code maxBytes}. */
-final class PointRowsBuilder {
+public final class PointRowsBuilder {
   private final Projection projection;
   private final int maxBytes;
   private final LongArrayList ids = new LongArrayList();
@@ -17,16 +17,16 @@ final class PointRowsBuilder {
   private final List<byte[]> payloads = new ArrayList<>();
   private long byteCount;
 
-  PointRowsBuilder(Projection projection, int maxBytes) {
+  public PointRowsBuilder(Projection projection, int maxBytes) {
     this.projection = projection;
     this.maxBytes = maxBytes;
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return byteCount >= maxBytes;
   }
 
-  void addPoint(long id, float[] vector, byte[] payload) {
+  public void addPoint(long id, float[] vector, byte[] payload) {
     ids.add(id);
     byteCount += Long.BYTES;
     if (projection.withVector()) {
@@ -41,7 +41,7 @@ final class PointRowsBuilder {
     }
   }
 
-  PointRows build() {
+  public PointRows build() {
     return new PointRows(ids.toLongArray(), vectors.toFloatArray(), payloads);
   }
 }

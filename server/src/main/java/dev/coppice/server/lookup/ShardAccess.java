@@ -9,6 +9,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.idshard.ShardImport;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
@@ -34,6 +35,14 @@ final class ShardAccess {
       replica.read(
           request,
           () -> {
+            ShardImport fence = ((IdShard) replica.getMachine()).getImport();
+            if (fence != null && fence.isCommitted()) {
+              // As with an open intent, a search could miss a row that this read has returned.
+              request.replyError(
+                  ErrorCode.OVERLOADED,
+                  "an import is filling the collection's cells; retry when it has ended");
+              return;
+            }
             try {
               onReady.accept(replica);
             } catch (CorruptSegmentException corruption) {

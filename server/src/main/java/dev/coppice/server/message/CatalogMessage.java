@@ -15,9 +15,11 @@ public sealed interface CatalogMessage extends NodeMessage {
    * Asks a group to commit {@code record}, unless it has that or a later one.
    *
    * @param checksField an ID shard then also checks its payloads against the pending field
+   * @param checksFence an ID shard then also checks that it has the fence of the record's import
    */
   @Added
-  record RecordUpdate(long groupId, CollectionRecord record, boolean checksField)
+  record RecordUpdate(
+      long groupId, CollectionRecord record, boolean checksField, boolean checksFence)
       implements CatalogMessage, LeaderRequest {}
 
   /**
@@ -35,4 +37,8 @@ public sealed interface CatalogMessage extends NodeMessage {
   /** The payload of {@code pointId} has a value of another type than the pending field. */
   @Added
   record FieldConflict(long pointId) implements CatalogMessage {}
+
+  /** The ID shard has points or open intents, and so has no fence for the import. */
+  @Added
+  record FenceConflict() implements CatalogMessage {}
 }

@@ -7,6 +7,8 @@ public sealed interface LeaderRequest extends NodeMessage
         CellWriteMessage.CellWriteBatch,
         TokenMessage.TokenRefresh,
         CatalogMessage.RecordUpdate,
+        FillMessage.FillRequest,
+        FillMessage.FillPull,
         HandoffMessage.HandoffStage,
         HandoffMessage.HandoffChunk,
         HandoffMessage.HandoffActivate,

@@ -15,6 +15,7 @@ public sealed interface NodeMessage extends Message
         HandoffMessage,
         RepairMessage,
         CatalogMessage,
+        FillMessage,
         LeaderRequest {
   @Override
   default boolean allowsFragments() {

@@ -24,6 +24,16 @@ public sealed interface SnapshotMessage extends NodeMessage {
   record SnapshotRequest(long groupId, long minIndex, boolean allowsRelay, @Added long nodeId)
       implements SnapshotMessage {}
 
+  /** Asks a member to copy the attachment of a future entry from the leader, and then to reply. */
+  @Added
+  record AttachmentNotice(long groupId, long attachmentId, long leaderNodeId)
+      implements SnapshotMessage {}
+
+  /** Asks a leader for an attachment, which it offers to {@code nodeId} like a snapshot. */
+  @Added
+  record AttachmentRequest(long groupId, long attachmentId, long nodeId)
+      implements SnapshotMessage {}
+
   /** A pinned snapshot. {@code fileSizes} follows the order of {@code image.getFileIds()}. */
   record SnapshotOffer(
       long sessionId, SnapshotMetadata metadata, MachineImage image, long[] fileSizes)

@@ -104,7 +104,11 @@ public final class RecoveredState {
               replica.sequence(),
               replica.byteCount(),
               new ReplicaCheckpoint(
-                  old.groupId(), old.memberId(), replica.replayer().getState(), old.image())));
+                  old.groupId(),
+                  old.memberId(),
+                  replica.replayer().getState(),
+                  old.image(),
+                  old.attachmentIds())));
     }
     replicas.clear();
     return recovered;

@@ -57,9 +57,24 @@ public sealed interface WalRecord {
   /** Only decoded, from the logs of 0.3.0 and earlier. */
   record WitnessChange(List<DiskPosition> positions) implements WalRecord {}
 
-  /** The whole state of one replica. */
-  record ReplicaCheckpoint(long groupId, long memberId, PersistentState raft, MachineImage image)
-      implements WalRecord {}
+  /**
+   * The whole state of one replica.
+   *
+   * @param attachmentIds those of the last stores of {@code image}, which are not the state
+   *     machine's
+   */
+  record ReplicaCheckpoint(
+      long groupId,
+      long memberId,
+      PersistentState raft,
+      MachineImage image,
+      @Added long[] attachmentIds)
+      implements WalRecord {
+    public ReplicaCheckpoint(
+        long groupId, long memberId, PersistentState raft, MachineImage image) {
+      this(groupId, memberId, raft, image, new long[0]);
+    }
+  }
 
   /** A change to a replica's hard state and log. */
   record ReplicaAppend(long groupId, HardState hardState, List<Entry> entries)

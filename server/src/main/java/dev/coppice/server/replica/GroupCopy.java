@@ -1,8 +1,10 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentStorage;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.raft.SnapshotMetadata;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The state of a group on this node: a {@link Replica}, or a cache, which is no member. */
@@ -10,6 +12,11 @@ public interface GroupCopy {
   long getGroupId();
 
   StateMachine getMachine();
+
+  /** Returns all stores whose files the copy needs, starting with those of its state machine. */
+  default List<PointStore> getStores() {
+    return getMachine().getStores();
+  }
 
   long getAppliedIndex();
 

@@ -147,7 +147,9 @@ public final class GroupReplacer {
       }
       existing.close();
     }
-    Replica replica = replicas.startReplica(groupId, memberId, state, new byte[0], List.of());
+    Replica replica =
+        replicas.startReplica(
+            groupId, memberId, state, new byte[0], List.of(), Attachments.Stores.NONE);
     replica.writeCheckpoint();
     if (isIntact) {
       replica.trustDisk();

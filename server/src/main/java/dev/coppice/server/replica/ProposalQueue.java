@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /** A leader's proposals, from their submission until they may be acknowledged. */
 final class ProposalQueue {
-  private record Waiting(byte[] command, Consumer<Message> onReply) {}
+  private record Waiting(byte[] command, long attachmentId, Consumer<Message> onReply) {}
 
   private record Submitted(long term, long index, long timeNanos, Consumer<Message> onReply) {}
 
@@ -40,8 +40,8 @@ final class ProposalQueue {
     this.raft = raft;
   }
 
-  void add(byte[] command, Consumer<Message> onReply) {
-    waiting.add(new Waiting(command, onReply));
+  void add(byte[] command, long attachmentId, Consumer<Message> onReply) {
+    waiting.add(new Waiting(command, attachmentId, onReply));
   }
 
   /**
@@ -63,7 +63,7 @@ final class ProposalQueue {
       submitted.add(
           new Submitted(
               raft.getTerm(),
-              raft.propose(proposal.command()),
+              raft.propose(proposal.command(), proposal.attachmentId()),
               scheduler.nanoTime(),
               proposal.onReply()));
     }

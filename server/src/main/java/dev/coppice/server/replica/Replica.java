@@ -36,6 +36,7 @@ import dev.coppice.server.storage.CommitPositions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ public final class Replica implements GroupCopy {
   private final ProposalQueue proposals;
   private final Leadership leadership;
   private final DeadlineTimer timer;
+  private final Attachments attachments;
   private StateMachine machine;
   private @Nullable SnapshotFetch snapshotFetch;
 
@@ -68,11 +70,17 @@ public final class Replica implements GroupCopy {
   private long[] absentVoters = {};
 
   Replica(
-      ReplicaSet owner, long groupId, long memberId, PersistentState state, StateMachine machine) {
+      ReplicaSet owner,
+      long groupId,
+      long memberId,
+      PersistentState state,
+      StateMachine machine,
+      Attachments.Stores attachedStores) {
     this.owner = owner;
     this.context = owner.context;
     this.groupId = groupId;
     this.machine = machine;
+    attachments = new Attachments(owner, this, attachedStores);
     raft =
         new RaftNode(
             memberId, state, context.tuning().raft(), new Host(), context.scheduler().getRandom());
@@ -221,8 +229,15 @@ public final class Replica implements GroupCopy {
    * is applied, or {@code OUTCOME_UNKNOWN} if the term ends first.
    */
   public void propose(byte[] command, Consumer<Message> onReply) {
+    propose(command, 0, onReply);
+  }
+
+  /**
+   * The same, for a command that applies one of the {@link #getAttachments}, unless that id is 0.
+   */
+  public void propose(byte[] command, long attachmentId, Consumer<Message> onReply) {
     checkState(getLeaderRole() != null, "proposal without a leader role (groupId)", groupId);
-    proposals.add(command, onReply);
+    proposals.add(command, attachmentId, onReply);
     scheduleFlush();
   }
 
@@ -312,6 +327,24 @@ public final class Replica implements GroupCopy {
     }
   }
 
+  /** Steps a message, or drops it if it has an entry whose attachment has yet to be copied. */
+  void stepRaft(long fromMemberId, RaftMessage message) {
+    if (!(message instanceof RaftMessage.AppendRequest append)
+        || attachments.admitAppend(append, Ids.getNodeId(fromMemberId))) {
+      updateRaft(node -> node.step(fromMemberId, message));
+    }
+  }
+
+  public Attachments getAttachments() {
+    return attachments;
+  }
+
+  @Override
+  public List<PointStore> getStores() {
+    return Stream.concat(machine.getStores().stream(), attachments.getStores().stores().stream())
+        .toList();
+  }
+
   public void probeLeader() {
     if (!raft.isLeader()) {
       updateRaft(RaftNode::probeLeader);
@@ -320,6 +353,7 @@ public final class Replica implements GroupCopy {
 
   void tick() {
     leadership.tick();
+    attachments.dropUnused();
     LeaderRole leaderRole = getLeaderRole();
     if (leaderRole != null) {
       leaderRole.tick();
@@ -333,11 +367,15 @@ public final class Replica implements GroupCopy {
 
   /** Writes the whole state to the WAL, and returns the record's sequence. */
   public long writeCheckpoint() {
-    try (var pinned = new PinnedImage(machine)) {
+    try (var pinned = new PinnedImage(machine.saveMetadata(), getStores())) {
       context.counters().increment(Counter.CHECKPOINTS);
       return owner.store.checkpointReplica(
           new ReplicaCheckpoint(
-              groupId, raft.getMemberId(), raft.getPersistentState(), pinned.getImage()));
+              groupId,
+              raft.getMemberId(),
+              raft.getPersistentState(),
+              pinned.getImage(),
+              attachments.getStores().ids()));
     }
   }
 
@@ -385,6 +423,7 @@ public final class Replica implements GroupCopy {
     readBarrier.failAll();
     owner.getCacheRegistry().dropBuffer(groupId);
     machine.close();
+    attachments.close();
     owner.onCopyChanged(this);
   }
 
@@ -521,7 +560,11 @@ public final class Replica implements GroupCopy {
         publishPlacement(entry.configuration());
         owner.onStructureChanged();
       } else if (entry.command().length > 0) {
-        proposals.recordReply(entry, machine.apply(entry.index(), entry.command()));
+        proposals.recordReply(
+            entry,
+            entry.attachmentId() == 0
+                ? machine.apply(entry.index(), entry.command())
+                : attachments.applyEntry(entry));
         owner.onStoresChanged(Replica.this);
       }
     }

@@ -436,7 +436,7 @@ public final class ReplicaSet {
                     .flatMapToLong(Arrays::stream)
                     .toArray()
                 : new long[0],
-        () -> replica.updateRaft(raft -> raft.step(packet.fromMemberId(), packet.message())));
+        () -> replica.stepRaft(packet.fromMemberId(), packet.message()));
   }
 
   public void onCollectionChanged(CollectionRecord collection) {
@@ -708,7 +708,8 @@ public final class ReplicaSet {
   }
 
   private Replica startWithoutData(long groupId, long memberId, PersistentState state) {
-    Replica replica = startReplica(groupId, memberId, state, new byte[0], List.of());
+    Replica replica =
+        startReplica(groupId, memberId, state, new byte[0], List.of(), Attachments.Stores.NONE);
     replica.writeCheckpoint();
     return replica;
   }
@@ -718,11 +719,17 @@ public final class ReplicaSet {
       long memberId,
       PersistentState state,
       byte[] metadata,
-      List<PointStore> stores) {
+      List<PointStore> stores,
+      Attachments.Stores attachments) {
     cacheRegistry.dropCopyState(groupId);
     var replica =
         new Replica(
-            this, groupId, memberId, state, factory.createMachine(groupId, metadata, stores));
+            this,
+            groupId,
+            memberId,
+            state,
+            factory.createMachine(groupId, metadata, stores),
+            attachments);
     replicas.put(groupId, replica);
     replica.updateRaft(_ -> {});
     onStoresChanged(replica);

@@ -11,6 +11,12 @@ public interface StateMachine {
   /** Applies a committed command, and returns the reply for its proposer. */
   Message apply(long index, byte[] command);
 
+  /** The same for an entry with an attachment, whose rows the state machine may absorb. */
+  default Message apply(long index, byte[] command, PointStore attachment) {
+    throw new UnsupportedOperationException(
+        "the entry at index=%d has an attachment".formatted(index));
+  }
+
   /** Notes that the log has new entries from {@code firstIndex} on, before any is applied. */
   default void recordAppend(long firstIndex) {}
 

@@ -122,6 +122,7 @@ final class AdmissionRound {
     boolean isDone =
         write.resolveEarlierAttempts()
             || write.refuseIfFenced()
+            || write.refuseIfImporting()
             || write.refuseSessionGrowth()
             || write.refuseIfInvalid()
             || admitRows(write, isPartialAdmissionDue);

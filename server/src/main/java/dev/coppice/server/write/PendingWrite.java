@@ -437,6 +437,18 @@ public final class PendingWrite implements IdReservations.Attempt {
     return true;
   }
 
+  /** Refuses the remaining rows, and returns true, if an import fences the shard. */
+  boolean refuseIfImporting() {
+    if (view.getShard().getImport() == null) {
+      return false;
+    }
+    refusalReason =
+        "the collection takes no writes while an import fills it; retry when that has ended";
+    releaseReservations();
+    finishAdmission();
+    return true;
+  }
+
   /** Refuses a write that would enlarge the shard's sessions beyond their memory. */
   boolean refuseSessionGrowth() {
     SessionTable sessions = view.getShard().getSessions();

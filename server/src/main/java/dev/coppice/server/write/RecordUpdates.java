@@ -13,6 +13,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.message.CatalogMessage.FenceConflict;
 import dev.coppice.server.message.CatalogMessage.FieldCheckRunning;
 import dev.coppice.server.message.CatalogMessage.FieldConflict;
 import dev.coppice.server.message.CatalogMessage.RecordCommitted;
@@ -102,6 +103,8 @@ final class RecordUpdates {
       iterator.remove();
       if (waiter.update().checksField()) {
         checkField(waiter.update().record().fields(), committed.fields(), waiter.request());
+      } else if (waiter.update().checksFence() && shard.getImport() == null) {
+        waiter.request().reply(new FenceConflict());
       } else {
         waiter.request().reply(COMMITTED);
       }

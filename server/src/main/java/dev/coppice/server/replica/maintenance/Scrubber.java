@@ -137,6 +137,6 @@ public final class Scrubber {
   }
 
   private static LongStream getFileIds(GroupCopy copy) {
-    return copy.getMachine().getStores().stream().flatMapToLong(PointStore::getFileIds);
+    return copy.getStores().stream().flatMapToLong(PointStore::getFileIds);
   }
 }

@@ -193,7 +193,8 @@ public final class StoreMaintainer {
             });
   }
 
-  static Optional<RuntimeException> tryRun(MaintenanceTask task) {
+  /** Runs {@code task}, and returns the failure of the disk or of an input, if any. */
+  public static Optional<RuntimeException> tryRun(MaintenanceTask task) {
     try {
       task.run();
       return Optional.empty();

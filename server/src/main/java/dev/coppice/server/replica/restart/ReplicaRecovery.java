@@ -4,6 +4,8 @@ import dev.coppice.index.PointStore;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.Entry;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.replica.Attachments;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.replica.maintenance.Scrubber;
 import java.util.Arrays;
@@ -81,14 +83,17 @@ public final class ReplicaRecovery {
       if (stores != null) {
         // After a split, a dropped replica may have released files that this one shares.
         Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::retainFile);
-        replicas
-            .startReplica(
+        int machineStoreCount = stores.size() - checkpoint.attachmentIds().length;
+        Replica replica =
+            replicas.startReplica(
                 checkpoint.groupId(),
                 checkpoint.memberId(),
                 checkpoint.raft(),
                 checkpoint.image().metadata(),
-                stores)
-            .probeLeader();
+                stores.subList(0, machineStoreCount),
+                new Attachments.Stores(
+                    checkpoint.attachmentIds(), stores.subList(machineStoreCount, stores.size())));
+        replica.probeLeader();
       } else if (!isSoleCopy(checkpoint)) {
         replicas.startEmptyReplica(checkpoint.groupId(), checkpoint.memberId());
       }

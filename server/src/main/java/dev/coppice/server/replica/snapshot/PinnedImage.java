@@ -12,10 +12,12 @@ public final class PinnedImage implements AutoCloseable {
   private final MachineImage image;
 
   public PinnedImage(StateMachine machine) {
-    snapshots = machine.getStores().stream().map(PointStore::acquireSnapshot).toList();
-    image =
-        new MachineImage(
-            machine.saveMetadata(), snapshots.stream().map(Snapshot::createManifest).toList());
+    this(machine.saveMetadata(), machine.getStores());
+  }
+
+  public PinnedImage(byte[] metadata, List<PointStore> stores) {
+    snapshots = stores.stream().map(PointStore::acquireSnapshot).toList();
+    image = new MachineImage(metadata, snapshots.stream().map(Snapshot::createManifest).toList());
   }
 
   public MachineImage getImage() {

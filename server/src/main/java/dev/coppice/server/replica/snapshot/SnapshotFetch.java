@@ -69,6 +69,11 @@ public abstract class SnapshotFetch {
     return false;
   }
 
+  /** Returns whether other nodes may copy the snapshot from this one while it arrives. */
+  protected boolean mayRelay() {
+    return true;
+  }
+
   /** Passes the sources to {@code onSources}, best first. */
   protected abstract void findSources(Consumer<List<Source>> onSources);
 
@@ -163,7 +168,8 @@ public abstract class SnapshotFetch {
   }
 
   private void downloadSnapshot(String source, SnapshotOffer offer) {
-    SnapshotRelay newRelay = SnapshotRelay.tryCreate(offer, replicas.snapshotBudget.relayBytes);
+    SnapshotRelay newRelay =
+        mayRelay() ? SnapshotRelay.tryCreate(offer, replicas.snapshotBudget.relayBytes) : null;
     relay = newRelay;
     // No child can ask after this time, so a relay without children then frees its chunks.
     context

@@ -12,6 +12,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.MachineImage;
+import dev.coppice.server.message.SnapshotMessage.AttachmentRequest;
 import dev.coppice.server.message.SnapshotMessage.ChunkReply;
 import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
@@ -33,6 +34,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -178,7 +180,26 @@ public final class SnapshotServer {
 
   /** Pins the state of {@code copy}, and offers it. */
   public void offerCopy(GroupCopy copy, long receiverNodeId, Request request) {
-    var pinned = new PinnedImage(copy.getMachine());
+    offerImage(copy, new PinnedImage(copy.getMachine()), receiverNodeId, request);
+  }
+
+  /** Offers an attachment. A member that needs an applied one gets a snapshot instead. */
+  public void offerAttachment(AttachmentRequest message, Request request) {
+    Replica replica = replicas.find(message.groupId());
+    PointStore store =
+        replica == null ? null : replica.getAttachments().findStore(message.attachmentId());
+    if (replica != null && store != null) {
+      offerImage(replica, new PinnedImage(new byte[0], List.of(store)), message.nodeId(), request);
+      return;
+    }
+    if (replica != null) {
+      replica.updateRaft(raft -> raft.trimLog(0));
+    }
+    request.replyError(ErrorCode.NOT_FOUND, "the attachment has been applied or dropped");
+  }
+
+  private void offerImage(
+      GroupCopy copy, PinnedImage pinned, long receiverNodeId, Request request) {
     long[] fileIds = pinned.getImage().getFileIds();
     long[] holderNodeIds =
         sessions.values().stream()

@@ -64,6 +64,10 @@ public final class WriteOrder {
 
   private final List<WriteTable.Entry> lastBatchEntries = new ArrayList<>();
   private long writeEndIndex = FIRST_LOG_INDEX;
+
+  /** The last import may have written any id. It had started by this position. */
+  private Position importPosition = new Position(NO_COUNTER, NO_LOG_INDEX);
+
   private long lastLogIndex;
   private long lastAppendCounter;
 
@@ -139,6 +143,14 @@ public final class WriteOrder {
     positionsByVersion.addSample(lastVersion, new Position(NO_COUNTER, NO_LOG_INDEX));
   }
 
+  /** Records that the entry at {@code logIndex} has committed an import. */
+  public void recordImport(long logIndex) {
+    if (logIndex != 0) {
+      importPosition = new Position(counter.nextValue(), logIndex);
+      writeEndIndex = logIndex + 1;
+    }
+  }
+
   /** Follows {@link #recordBatch} with what the batch did. */
   public void recordEffects(
       long logIndex, long lastVersion, long[] deletedIds, long[] unchangedIds) {
@@ -192,6 +204,7 @@ public final class WriteOrder {
   public boolean isStale(WritePrecondition precondition, long id) {
     Position token = findPosition(precondition);
     if (hasLaterEntry(token, id, recentWrites.allWrites)
+        || token.mayPrecede(importPosition.counter(), importPosition.logIndex())
         || (!precondition.isFinal() && precedesHorizon(token, recentWrites.allWrites))) {
       return true;
     }

@@ -1,0 +1,324 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.client.SearchResult;
+import dev.coppice.client.ingest.ImportOptions;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
+import dev.coppice.protocol.cluster.BulkImport;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.CatalogOperation.DeclareField;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.directory.DirectoryLeader;
+import dev.coppice.server.replica.GroupCopy;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.simulation.ManualCluster.Server;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An import by files, and what happens around it. {@link ImportCrashTest} has the crashes. */
+final class ImportTest {
+  @Test
+  void importersShareOneLoad() {
+    var test = new ImportCluster(1, 5, /* hasChurn= */ false);
+    IntFunction<SimulatedImporter> startImporter =
+        index ->
+            test.startImporter(
+                new ImportOptions(7, index, 3, Duration.ofSeconds(30)),
+                test.rows.stream().filter(row -> row.id() % 3 == index).toList());
+    List<SimulatedImporter> importers =
+        new ArrayList<>(List.of(startImporter.apply(0), startImporter.apply(1)));
+    test.cluster.runSeconds(20);
+
+    assertThat(importers).noneMatch(importer -> importer.result.isDone());
+    assertThat(test.countPoints()).isZero();
+    assertThat(test.cluster.await(test::startSearchOfAllPoints).neighbors()).isEmpty();
+    importers.add(startImporter.apply(2));
+
+    assertThat(importers).allMatch(test::awaitResult);
+    test.checkPoints();
+  }
+
+  @Test
+  void restartedImporterSkipsTheStoredRows() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    startPartialImport(test).kill();
+    test.cluster.runSeconds(60);
+
+    SimulatedImporter second = test.startImporter();
+
+    assertThat(test.awaitResult(second)).isTrue();
+    assertThat(second.storedPosition).isEqualTo(100);
+    test.checkPoints();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedImportStoresNothingAndReleasesItsFence(boolean isKilled) {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    SimulatedImporter importer = startPartialImport(test);
+    test.cluster.runSeconds(100);
+    assertThatThrownBy(() -> test.cluster.await(() -> test.startUpsert(test.createRow(1))))
+        .hasMessageContaining("takes no writes while an import fills it");
+    assertThatThrownBy(
+            () ->
+                test.cluster.await(
+                    () ->
+                        test.client.changeCatalog(
+                            new DeclareField("default", new Field("key", FieldType.KEYWORD)))))
+        .hasMessageContaining("an import is loading");
+
+    if (isKilled) {
+      importer.kill();
+    } else {
+      importer.abort();
+    }
+    test.cluster.runSeconds(isKilled ? 85 : 2);
+
+    test.checkDeletion();
+    test.checkFilesAreDeleted();
+    assertThat(test.awaitResult(test.startImporter())).isTrue();
+    test.checkPoints();
+  }
+
+  @Test
+  void importWithAnotherKeyWaitsAndThenFindsPoints() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    SimulatedImporter first = test.startImporter();
+    test.cluster.waitUntil(first.begun::isDone);
+
+    assertThat(test.awaitResult(test.startImporter(ImportOptions.create(8), test.rows))).isFalse();
+    assertThat(test.awaitResult(first)).isTrue();
+    test.checkPoints();
+  }
+
+  @Test
+  void writeBetweenTheCountAndTheFenceEndsTheImport() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    test.cluster.network.addRule(
+        (_, _, type) -> type.equals("RecordUpdate") ? SimulatedNetwork.Rule.DROP : 0,
+        SECONDS.toNanos(3));
+    SimulatedImporter importer = test.startImporter();
+    test.cluster.runSeconds(1);
+    // The directory's leader reaches the shards that it leads without the network.
+    Server directoryLeader = ReplicaFinder.findLeader(test.servers, Ids.DIRECTORY);
+    Row row =
+        test.rows.stream()
+            .filter(
+                each ->
+                    ReplicaFinder.findLeader(
+                            test.servers,
+                            Ids.getShardGroupId(test.collection.findShardIndex(each.id())))
+                        != directoryLeader)
+            .findFirst()
+            .orElseThrow();
+    test.cluster.await(() -> test.startUpsert(row));
+
+    assertThat(test.awaitResult(importer)).isFalse();
+    assertThat(test.getImport().abortReason()).contains("not empty");
+    test.expectedById.clear();
+    test.expectedById.put(row.id(), row);
+    test.checkPoints();
+    test.checkDeletion();
+  }
+
+  @Test
+  void lateDeleteDoesNotRemoveAnImportedPoint() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    test.checkDeletion();
+    test.cluster.network.addRule(
+        (_, _, type) -> type.contains("Write") ? SECONDS.toNanos(100) : 0, SECONDS.toNanos(31));
+    assertThatThrownBy(() -> test.cluster.await(() -> test.client.delete(new long[] {1}, null)))
+        .hasMessageContaining("unknown outcome");
+
+    assertThat(test.awaitResult(test.startImporter())).isTrue();
+    test.cluster.runSeconds(110);
+
+    test.checkPoints();
+    assertThat(sumCounters(test, Counter.WRITES_STALE)).isPositive();
+  }
+
+  @Test
+  void importedVersionsFollowTheWatermarksOfEarlierWrites() {
+    var test = new ImportCluster(1, 3, /* hasChurn= */ false);
+    test.rows.stream().limit(20).forEach(row -> test.cluster.await(() -> test.startUpsert(row)));
+    test.checkDeletion();
+
+    assertThat(test.awaitResult(test.startImporter())).isTrue();
+
+    for (Row row : test.rows.subList(0, 20)) {
+      test.cluster.await(() -> test.startUpsert(row));
+      test.expectedById.put(row.id(), row);
+    }
+    test.checkPoints();
+    test.checkDeletion();
+  }
+
+  /** Without the other follower, the commit needs it. With that one, it gets a snapshot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerThatMissesTheNoticeAppendsTheEntryOnlyWithItsAttachment(boolean killsOther) {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    long groupId = Ids.getShardGroupId(0);
+    Server leader = ReplicaFinder.findLeader(test.servers, groupId);
+    List<Server> followers = test.servers.stream().filter(server -> server != leader).toList();
+    Replica replica = ReplicaFinder.findReplica(leader, groupId).orElseThrow();
+    Server other = followers.getLast();
+    test.cluster.network.addRule(
+        (source, destination, type) ->
+            source.equals(leader.address)
+                    && !destination.equals(other.address)
+                    && type.equals("AttachmentNotice")
+                ? SimulatedNetwork.Rule.DROP
+                : 0,
+        SECONDS.toNanos(10));
+    var entryIndex = new AtomicLong();
+    test.cluster.network.setSendListener(
+        (_, _, _) -> {
+          if (entryIndex.get() == 0
+              && replica.getRaft().getPersistentState().entries().stream()
+                  .anyMatch(entry -> entry.attachmentId() != 0)) {
+            entryIndex.set(replica.getRaft().getLastIndex());
+            if (killsOther) {
+              other.process.kill();
+            }
+          }
+        });
+    SimulatedImporter importer = test.startImporter();
+
+    test.cluster.waitUntil(
+        () -> entryIndex.get() > 0 && replica.getAppliedIndex() >= entryIndex.get());
+    if (killsOther) {
+      test.restartServer(other, other.disk);
+    }
+
+    assertThat(test.awaitResult(importer)).isTrue();
+    test.checkPoints();
+  }
+
+  @Test
+  void cacheIsCopiedAgainAfterTheFill() {
+    var test = new ImportCluster(2, 5, /* hasChurn= */ false);
+    SimulatedImporter importer = startPartialImport(test);
+    test.cluster.runSeconds(10);
+    Server host =
+        test.servers.stream()
+            .filter(server -> ReplicaFinder.findReplica(server, Ids.FIRST_LABEL).isEmpty())
+            .findFirst()
+            .orElseThrow();
+    Server leader = ReplicaFinder.findLeader(test.servers, Ids.DIRECTORY);
+    var directory =
+        (DirectoryLeader)
+            ReplicaFinder.findReplica(leader, Ids.DIRECTORY).orElseThrow().getLeaderRole();
+    leader.process.execute(
+        () -> directory.setCaches(Ids.FIRST_LABEL, new long[] {host.getNodeId()}));
+    test.cluster.waitUntil(() -> host.node.getCaches().stream().anyMatch(GroupCopy::isServing));
+    GroupCopy emptyCache = host.node.getCaches().getFirst();
+    importer.kill();
+
+    assertThat(test.awaitResult(test.startImporter())).isTrue();
+
+    test.checkPoints();
+    assertThat(emptyCache.isClosed()).isTrue();
+  }
+
+  /** {@code lostKinds} has bit 0 for a cell, bit 1 for an ID shard, and bit 2 for the directory. */
+  @ParameterizedTest
+  @CsvSource({
+    "LOADING, 2",
+    "FILLING, 1",
+    "FILLING, 2",
+    "FILLING, 3",
+    "FILLING, 4",
+    "ENDED, 1",
+    "ENDED, 2",
+    "ENDED, 3"
+  })
+  void repairLeavesTheCellsAndTheShardsWithTheSameRows(BulkImport.Stage stage, int lostKinds) {
+    var test =
+        new ImportCluster(
+            Long.getLong("coppice.firstSeed", 0) + lostKinds, 3, /* hasChurn= */ false);
+    SimulatedImporter importer = test.startImporter();
+    test.cluster.waitUntil(
+        () ->
+            switch (stage) {
+              case LOADING -> importer.sentPosition > 0;
+              case FILLING ->
+                  test.servers.stream()
+                      .flatMap(server -> server.node.getReplicas().stream())
+                      .anyMatch(
+                          replica ->
+                              replica.getMachine() instanceof Cell cell
+                                  && cell.getFilledImportId() != 0);
+              default -> importer.result.isDone();
+            });
+    long[] groupIds = {
+      Arrays.stream(test.getMap().getTree(test.collection.id()).findOwners(TreeNode.ROOT_ID))
+          .max()
+          .orElseThrow(),
+      Ids.getShardGroupId(test.collection.getFirstShardIndex()),
+      Ids.DIRECTORY
+    };
+    test.cluster.haltGroups(
+        test.addresses,
+        IntStream.range(0, 3)
+            .filter(bit -> (lostKinds >> bit & 1) != 0)
+            .mapToLong(bit -> groupIds[bit])
+            .toArray());
+
+    assertThat(test.cluster.runRepair(test.addresses).state())
+        .isEqualTo(RecoveryReport.State.SUCCEEDED);
+    test.cluster.waitForReadOnlyPeriod();
+
+    assertThat(test.getImport().isRunning()).isFalse();
+    assertThat(importer.result.isCompletedExceptionally())
+        .isEqualTo(stage != BulkImport.Stage.ENDED);
+    if (stage == BulkImport.Stage.LOADING) {
+      test.expectedById.clear();
+    } else if (stage == BulkImport.Stage.FILLING && (lostKinds & 2) != 0) {
+      // The lost shard's rows remain as far as the cells had them.
+      List<Long> foundIds =
+          test.cluster.await(test::startSearchOfAllPoints).neighbors().stream()
+              .map(SearchResult.Neighbor::id)
+              .toList();
+      test.expectedById
+          .keySet()
+          .removeIf(
+              id ->
+                  test.collection.findShardIndex(id) == test.collection.getFirstShardIndex()
+                      && !foundIds.contains(id));
+    }
+    test.checkPoints();
+    test.checkDeletion();
+  }
+
+  /** Returns an importer that has stored 100 rows, and sends no more. */
+  private static SimulatedImporter startPartialImport(ImportCluster test) {
+    SimulatedImporter importer = test.startImporter();
+    importer.maxPosition = 100;
+    test.cluster.waitUntil(() -> importer.sentPosition == 100);
+    return importer;
+  }
+
+  private static long sumCounters(ImportCluster test, Counter counter) {
+    return test.servers.stream()
+        .mapToLong(server -> server.node.getContext().counters().get(counter))
+        .sum();
+  }
+}
