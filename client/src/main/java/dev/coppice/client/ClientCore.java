@@ -126,7 +126,7 @@ public final class ClientCore {
             caller,
             catalog,
             new OverlappingWrites(),
-            new FailureReporter(rpc, map),
+            new FailureReporter(rpc, map, synchronizer),
             timeout,
             new ConcurrentHashMap<>());
     CollectionRecord record = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);

@@ -3,17 +3,16 @@ package dev.coppice.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.AdminMessage.FailureReport;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +34,7 @@ final class FailureReporter {
 
   private final Rpc rpc;
   private final ClusterMap map;
+  private final MapSynchronizer synchronizer;
   private final Scheduler scheduler;
 
   /** While it is positive, a report is scheduled or in flight. */
@@ -42,12 +42,10 @@ final class FailureReporter {
 
   private long firstFailureNanos;
 
-  /** Selects the recipient, and advances past one that does not answer. */
-  private int nodeIndex;
-
-  FailureReporter(Rpc rpc, ClusterMap map) {
+  FailureReporter(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
     this.map = map;
+    this.synchronizer = synchronizer;
     scheduler = rpc.getScheduler();
   }
 
@@ -71,23 +69,16 @@ final class FailureReporter {
   }
 
   private void sendReport() {
-    List<NodeRecord> nodes = List.copyOf(map.getNodes());
-    if (nodeIndex == 0) {
-      // Clients spread over the nodes.
-      nodeIndex = Long.hashCode(firstFailureNanos);
-    }
     long sendNanos = scheduler.nanoTime();
     long count = Math.min(unreportedCount, Integer.MAX_VALUE);
     rpc.call(
-        nodes.get(Math.floorMod(nodeIndex, nodes.size())).address(),
+        synchronizer.chooseAnyAddress(),
         new FailureReport(count, NANOSECONDS.toMillis(sendNanos - firstFailureNanos) / 2),
         INTERVAL_NANOS,
         reply -> {
           if (reply instanceof OkReply) {
             unreportedCount -= count;
             firstFailureNanos = sendNanos;
-          } else {
-            nodeIndex++;
           }
           if (unreportedCount > 0) {
             scheduler.schedule(INTERVAL_NANOS, this::sendReport);

@@ -106,7 +106,8 @@ final class HttpTokenTest {
     HttpToken token = cluster.await(() -> gateway.issueFreshToken(IDS));
     cluster.await(() -> client.upsert(IDS, new float[] {2}, new WriteIdentity("caller", 2)));
     long[] otherIds = {findOtherIdOfShard()};
-    for (int index = 0; index < 300; index++) {
+    // The shard also keeps the sequences of 2,048 expired clients.
+    for (int index = 0; index < 2100; index++) {
       var identity = new WriteIdentity("other" + index, 1);
       cluster.await(() -> client.delete(otherIds, identity));
     }
