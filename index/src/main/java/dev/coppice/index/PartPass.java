@@ -14,7 +14,7 @@ final class PartPass {
   private static final int MAX_UNFILTERED_ROW_COUNT = 48;
 
   /** Re-ranking one row costs about as much as scoring the codes of this many. */
-  private static final int ROWS_PER_DIRECT_ROW = 32;
+  static final int ROWS_PER_DIRECT_ROW = 32;
 
   /** Up to this many rows, all stages of byte codes cost less than preparing other codes. */
   private static final int MAX_NEAR_BYTE_CODE_ROW_COUNT = 192;

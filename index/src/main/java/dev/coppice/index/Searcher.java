@@ -255,8 +255,10 @@ public final class Searcher {
       for (int from = 0; joinedCount > 0 && from < view.rowCount(); from += rangeRowCount) {
         int to = Math.min(view.rowCount(), from + rangeRowCount);
         for (int index = 0; index < joinedCount; index++) {
-          scannedCount += partScans[index].getMask().selectRows(viewIndex, from, to);
-          if (view.source() instanceof WriteBuffer buffer) {
+          int matchCount = partScans[index].getMask().selectRows(viewIndex, from, to);
+          scannedCount += matchCount;
+          if (view.source() instanceof WriteBuffer buffer
+              && matchCount * PartPass.ROWS_PER_DIRECT_ROW >= to - from) {
             byteCodeScanner.scanBuffer(partScans[index], buffer, viewIndex, from, to);
           } else {
             reranker.rerankRange(partScans[index], view.source(), viewIndex, from, to);

@@ -1,6 +1,7 @@
 package dev.coppice.index.filter;
 
 import dev.coppice.index.column.BufferColumn;
+import dev.coppice.index.column.BufferCondition;
 import dev.coppice.index.column.GeoColumn;
 import dev.coppice.index.column.OmittedColumn;
 import dev.coppice.index.column.SortedColumn;
@@ -12,7 +13,6 @@ import dev.coppice.index.segment.SegmentColumns;
 import dev.coppice.index.segment.WriteBuffer;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.ConditionEvaluator;
-import dev.coppice.payload.ValuePredicate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the matcher of a condition on one field. What it derives from the condition is kept. */
 final class FieldBinder implements FilterPlan.Binder {
   private final Condition.OnField condition;
-  private @Nullable ValuePredicate valuePredicate;
+  private @Nullable BufferCondition bufferCondition;
   private @Nullable List<Keyword> keywords;
   private @Nullable Region region;
   private @Nullable ConditionEvaluator evaluator;
@@ -39,11 +39,11 @@ final class FieldBinder implements FilterPlan.Binder {
     }
     return switch (source) {
       case WriteBuffer buffer -> {
-        if (valuePredicate == null) {
-          valuePredicate = ValuePredicate.compile(condition);
+        if (bufferCondition == null) {
+          bufferCondition = BufferCondition.compile(condition);
         }
         yield new BufferMatcher(
-            buffer.getColumn(condition.field()), valuePredicate, context.view().rowCount());
+            buffer.getColumn(condition.field()), bufferCondition, context.view().rowCount());
       }
       case Segment segment -> bindColumn(context, segment.getColumns());
     };
@@ -118,7 +118,7 @@ final class FieldBinder implements FilterPlan.Binder {
     return evaluator.matches(0, payload);
   }
 
-  private record BufferMatcher(BufferColumn column, ValuePredicate test, int rowCount)
+  private record BufferMatcher(BufferColumn column, BufferCondition test, int rowCount)
       implements Matcher {
     @Override
     public long getMaxCount() {
