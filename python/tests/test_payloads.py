@@ -115,6 +115,15 @@ def test_http_accepts_exactly_the_json_that_nodes_can_read(cluster: LocalCluster
     assert points.get_points([9]).payloads == [payload]
 
 
+def test_json_vectors_survive_a_reader_that_parses_float64(cluster: LocalCluster, points: Client) -> None:
+    vectors = np.array([[0, 0], [0.1, 1e-45]], np.float32)
+    vectors[0] = np.array([0x15AE43FD, 0x95AE43FD], np.uint32).view(np.float32)
+    points.upsert([1, 2], vectors)
+    returned = [point["vector"] for point in post(cluster, "get", {"ids": [1, 2]}).json()["points"]]
+    assert np.array(returned, np.float32).tolist() == vectors.tolist()
+    assert returned[1][0] == 0.1
+
+
 def test_arrow_columns_are_input(points: Client) -> None:
     time = datetime.datetime(2026, 3, 1, 0, 30, tzinfo=datetime.UTC)
     table = pa.table(

@@ -11,10 +11,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.io.NumberInput;
 
 /** The bodies of gets, counts and scrolls, and their responses. */
 public final class PointJson {
+  /**
+   * A reader that parses the shortest decimal of this float32 as a float64, and then rounds, gets
+   * another value. A test of all float32 values finds no other.
+   */
+  private static final float DOUBLE_ROUNDED_COMPONENT = 7.038531E-26f;
+
   /** A batch get. */
   public record Get(long[] ids, Projection projection) {}
 
@@ -148,7 +153,7 @@ public final class PointJson {
       json.writeArrayPropertyStart("vector");
       int dimension = points.getRowLength();
       for (int index = row * dimension; index < (row + 1) * dimension; index++) {
-        json.writeNumber(formatComponent(points.vectors()[index]));
+        writeComponent(json, points.vectors()[index]);
       }
       json.writeEndArray();
     }
@@ -158,14 +163,11 @@ public final class PointJson {
     json.writeEndObject();
   }
 
-  /**
-   * Returns the shortest decimal of the float32, unless a reader that parses it as a float64 and
-   * then rounds would get another one, as with 7.038531E-26.
-   */
-  private static String formatComponent(float component) {
-    String shortest = Float.toString(component);
-    return (float) NumberInput.parseDouble(shortest, /* useFastParser= */ true) == component
-        ? shortest
-        : Double.toString(component);
+  private static void writeComponent(JsonGenerator json, float component) {
+    if (Math.abs(component) == DOUBLE_ROUNDED_COMPONENT) {
+      json.writeNumber((double) component);
+    } else {
+      json.writeNumber(component);
+    }
   }
 }
