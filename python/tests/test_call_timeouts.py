@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import UserDict
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -62,6 +63,21 @@ def test_expired_write_lists_sent_ids_as_unknown_and_others_as_refused(server: S
     assert time.monotonic() - start_time >= 2.5, "the call's timeout_s replaces the client's timeout_s=2"
     assert failure.value.unknown_ids.tolist() == list(range(10_000))
     assert failure.value.refused_ids.tolist() == [10_000, 10_001]
+
+
+def test_deadline_ends_the_encoding_of_payloads(server: ScriptedServer) -> None:
+    class SlowPayload(UserDict[str, int]):
+        def __getitem__(self, key: str) -> int:
+            time.sleep(0.001)
+            return 1
+
+    client = server.connect_client().get_collection("tiles")
+    start_time = time.monotonic()
+    with pytest.raises(coppice.WriteError, match="timeout_s") as failure:
+        client.upsert(np.arange(20_000)[::-1], np.zeros((20_000, 1)), [SlowPayload(a=1)] * 20_000, timeout_s=TIMEOUT_S)
+    assert time.monotonic() - start_time < MAX_ELAPSED_S
+    assert (failure.value.refused_ids.tolist(), len(failure.value.unknown_ids)) == (list(range(20_000)), 0)
+    assert server.bodies == []
 
 
 def test_deadline_does_not_outlast_its_call(server: ScriptedServer) -> None:

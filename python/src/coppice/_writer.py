@@ -155,6 +155,8 @@ class Writer:
         After an earlier batch has waited in vain for a lost cell, this one asks only a second node.
         """
         ids = write.ids[rows]
+        if (scope := get_scope()).has_ended():
+            return _Incomplete(scope.create_error("before a request"), ids, _NO_IDS)
         body = stream.encode_next_batch(write, rows)
         body_row_count = len(rows)
         id_failure_count = 0
@@ -219,6 +221,8 @@ class Writer:
                 # so a new sequence cannot apply them twice.
                 body = stream.encode_next_batch(write, rows[np.isin(ids, pending_ids)])
                 body_row_count = len(pending_ids)
+        if uncertain_ids is ids:  # After a deadline, comparing the ids would delay the error.
+            return _Incomplete(error, _NO_IDS, pending_ids, allows_further_batches)
         is_uncertain = np.isin(pending_ids, uncertain_ids)
         return _Incomplete(error, pending_ids[~is_uncertain], pending_ids[is_uncertain], allows_further_batches)
 
