@@ -177,10 +177,19 @@ def test_pages_neither_skip_nor_repeat_ties(create_collection: CreateCollection,
 
 
 def test_max_cells_bounds_the_work(line: coppice.Client) -> None:
-    result = line.search(ORIGIN, filter=Field("t") > 99_990, allow_partial=True, max_cells=2, profile=True)
-    assert (result.stats.cells_visited, len(result.ids), result.next_cursor) == (2, 0, None)
+    # The second cell may have any points, because its region can include empty space near the query.
+    ids = range(0, LINE_POINT_COUNT, 100)
+    first, result = (
+        line.search(ORIGIN, len(ids), filter=Filter.has_id(ids), allow_partial=True, max_cells=count, profile=True)
+        for count in (1, 2)
+    )
+    assert (first.stats.cells_visited, result.stats.cells_visited, result.next_cursor) == (1, 2, None)
+    distance = result.partial[0].exact_within_distance
+    assert first.partial[0].exact_within_distance <= distance
+    assert {point_id for point_id in ids if point_id < distance} <= set(result.ids.tolist()) < set(ids)
+    assert first.ids[0] == 0
     assert len({scan["cell"] for scan in result.profile or []}) >= 2
-    assert 0 < result.partial[0].exact_within_distance < 99_990
+    assert 0 < distance < 99_990
     assert not line.search(ORIGIN, 1, allow_partial=True, max_cells=2).partial
 
 
