@@ -38,6 +38,8 @@ Parsing grows with the collection, and columns with the matches, so shards now h
   had 1,130 and 1,047 samples in the node's Java code, and 29% more time in the JIT compiler for this release. The cause is not isolated further.
 - **Vectors as text** were the slowest way in and out. Jackson's parser for decimals replaced the JDK's, after agreeing with it on a million random and halfway inputs. An import of 100,000
   JSON lines went from 12.0, 16.3 and 15.3 s to 13.9, 13.6 and 13.8 s, and a JSON page of 10,000 vectors from 312, 347 and 318 ms to 284, 321 and 287 ms. The first is within the noise; formatting dominates the second.
+- **Vectors in JSON responses** were parsed again after formatting, to find the values that a reader with float64 would round wrongly. A test of all 2^31 magnitudes found one, 7.038531E-26, so
+  the gateway now compares with that. A JSON page of 10,000 points takes 2.1 times as long as the Java client's. The gain was not measured by itself.
 - **Large payloads.** One node with a heap of 512 MiB stored 14,000 payloads of 60 kB, split its cell, and returned each of them in a scroll.
 
 ## Checking

@@ -32,3 +32,16 @@ searches wait for one that needs a lost cell. The cost is that an error for the 
 
 A thread cannot be cancelled. If it went on retrying, it could fetch a new write token after its call had ended, and replace a later write. So the cancellation sets a flag before
 the caller sees it, and the transport checks that flag after an attempt's token is chosen and before the attempt is sent.
+
+## Deadlines of large writes
+
+A write checked its vectors, encoded its payloads and divided its ids before it looked at the deadline, and sorted all ids for its error afterwards. Now those loops check the deadline,
+and the error sorts its ids when they are first read. Against a server that never answers, with `timeout_s=0.05`, five calls each ended this much late:
+
+| Rows of 64 dimensions | Before | After |
+|---|---|---|
+| 200,000 | 132 to 263% | 6 to 13% |
+| 200,000 with payloads | 946 to 1,268% | 1% |
+| 1 million | 879 to 1,963% | 5 to 17% |
+
+What remains is the batches that the threads are encoding at the deadline. Beside a busy node on the same cores, calls with `timeout_s=0.2` ended 1 to 8% late.

@@ -21,4 +21,9 @@ Queries and scans have separate budgets, since queries would otherwise take the 
 
 - **Dropping all payloads at the limit** refused searches whose result was small, because a cell that was scanned early had large payloads that the result did not need.
   Now the farthest give way. A neighbor of the final result then lacks its payload only if the nearer ones, which are in the result too, fill the limit.
-- **Refusing a scan that found no memory** wasted the scans of its query on the other nodes. With 21 cells, 2 of 49 searches with 7 MB of payloads succeeded. Now a scan waits up to 300 ms.
+- **Refusing a scan that found no memory** wasted the scans of its query on the other nodes. With 21 cells, 2 of 49 searches with 7 MB of payloads succeeded. Now a scan waits up to 300 ms, and 18 of 51 do.
+
+## Result
+
+The same load ends no node, and with one cell no search fails except for its size. These runs had three nodes and 48 clients on three busy cores, so their rates say little.
+A slow client's replies are bounded as before, by closing its connection.
