@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * {@link DamagedDataException}.
  */
 public abstract sealed class Column permits SortedColumn, GeoColumn, OmittedColumn {
-  static final int LEAVES_PER_GROUP = 32;
+  public static final int LEAVES_PER_GROUP = BoxList.BLOCK_SIZE;
 
   final Chunks chunks;
   final ColumnLayout layout;

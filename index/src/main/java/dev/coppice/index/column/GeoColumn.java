@@ -1,7 +1,5 @@
 package dev.coppice.index.column;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-
 /** A column of quantized locations, whose leaves are those of a k-d tree. */
 public final class GeoColumn extends Column {
   private final BoxList groupBoxes;
@@ -12,8 +10,8 @@ public final class GeoColumn extends Column {
     int[] latitudes = new int[Chunks.SIZE];
     int[] longitudes = new int[Chunks.SIZE];
     leafBoxes = new BoxList(layout.getLeafCount());
-    groupBoxes = new BoxList(Math.ceilDiv(leafBoxes.size(), LEAVES_PER_GROUP));
-    for (int leaf = 0; leaf < leafBoxes.size(); leaf++) {
+    groupBoxes = new BoxList(leafBoxes.getBlockCount());
+    for (int leaf = 0; leaf < layout.getLeafCount(); leaf++) {
       readKeys(leaf, latitudes, longitudes);
       for (int index = 0; index < Chunks.SIZE; index++) {
         leafBoxes.include(leaf, latitudes[index], longitudes[index]);
@@ -28,23 +26,20 @@ public final class GeoColumn extends Column {
     chunks.read(layout.getCodeChunk(word) + 1, longitudes);
   }
 
-  public BoxList getLeafBoxes() {
-    return leafBoxes;
-  }
-
-  /** Returns the leaves whose bounds meet {@code box}. */
-  public IntArrayList findLeaves(QuantizedBox box) {
-    var leaves = new IntArrayList();
-    for (int group = 0; group < groupBoxes.size(); group++) {
-      if (groupBoxes.intersects(group, box)) {
-        int end = Math.min(leafBoxes.size(), (group + 1) * LEAVES_PER_GROUP);
-        for (int leaf = group * LEAVES_PER_GROUP; leaf < end; leaf++) {
-          if (leafBoxes.intersects(leaf, box)) {
-            leaves.add(leaf);
-          }
-        }
+  /** Returns, for each group of leaves, a bit for each leaf whose bounds meet {@code box}. */
+  public int[] findLeaves(QuantizedBox box) {
+    int[] leavesByGroup = new int[leafBoxes.getBlockCount()];
+    for (int block = 0; block < groupBoxes.getBlockCount(); block++) {
+      for (int bits = groupBoxes.findIntersecting(block, box); bits != 0; bits &= bits - 1) {
+        int group = block * BoxList.BLOCK_SIZE + Integer.numberOfTrailingZeros(bits);
+        leavesByGroup[group] = leafBoxes.findIntersecting(group, box);
       }
     }
-    return leaves;
+    return leavesByGroup;
+  }
+
+  /** Returns those of the {@code leaves} of a group whose bounds lie within {@code box}. */
+  public int findLeavesWithin(int group, int leaves, QuantizedBox box) {
+    return leaves == 0 ? 0 : leaves & leafBoxes.findWithin(group, box);
   }
 }

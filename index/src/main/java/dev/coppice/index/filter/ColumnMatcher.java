@@ -17,8 +17,6 @@ abstract class ColumnMatcher extends ListingMatcher {
   private static final int WORD_COST = 2;
   private static final int WORDS_PER_CLEARING_COST = 8;
 
-  static final int PREFETCHED_LEAF_COUNT = 8;
-
   /** Receives {@code rows[i]} for each bit {@code i} of {@code slots}. */
   interface RowSink {
     void addRows(int[] rows, long slots);

@@ -41,6 +41,18 @@ final class LeafSet {
     }
   }
 
+  /** Does the same for the leaf {@code firstLeaf + i} of each bit {@code i}. */
+  void addBits(int firstLeaf, int bits) {
+    // The lowest bit's carry clears its run, and sets the bit after it.
+    for (long rest = Integer.toUnsignedLong(bits);
+        rest != 0;
+        rest &= rest + Long.lowestOneBit(rest)) {
+      addRange(
+          firstLeaf + Long.numberOfTrailingZeros(rest),
+          firstLeaf + Long.numberOfTrailingZeros(rest + Long.lowestOneBit(rest)));
+    }
+  }
+
   int getRangeCount() {
     return ranges.size() / 2;
   }

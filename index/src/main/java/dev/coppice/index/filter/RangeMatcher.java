@@ -11,6 +11,8 @@ final class RangeMatcher extends ColumnMatcher {
   /** Up to this many comparisons of a chunk cost less than looking up each of its codes. */
   private static final int MAX_COMPARED_RANGE_COUNT = 8;
 
+  private static final int PREFETCHED_LEAF_COUNT = 8;
+
   private final SortedColumn column;
 
   /** The start and the end of each range, ascending. */

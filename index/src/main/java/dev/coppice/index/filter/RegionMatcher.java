@@ -1,8 +1,8 @@
 package dev.coppice.index.filter;
 
 import dev.coppice.index.column.Chunks;
+import dev.coppice.index.column.Column;
 import dev.coppice.index.column.GeoColumn;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
@@ -12,55 +12,66 @@ final class RegionMatcher extends ColumnMatcher {
 
   private final GeoColumn column;
   private final Region region;
-  private final IntArrayList leaves;
+
+  /** See {@link GeoColumn#findLeaves}. */
+  private final int[] leavesByGroup;
+
   private final IntPredicate matchesPayload;
 
   private RegionMatcher(
       MatchContext context,
       GeoColumn column,
       Region region,
-      IntArrayList leaves,
+      int[] leavesByGroup,
       IntPredicate matchesPayload) {
-    super(context, column, (long) leaves.size() * Chunks.SIZE);
+    super(context, column, (long) countLeaves(leavesByGroup) * Chunks.SIZE);
     this.column = column;
     this.region = region;
-    this.leaves = leaves;
+    this.leavesByGroup = leavesByGroup;
     this.matchesPayload = matchesPayload;
   }
 
   /** {@code matchesPayload} decides for a row whose location is too near the boundary. */
   static Matcher create(
       MatchContext context, GeoColumn column, Region region, IntPredicate matchesPayload) {
-    IntArrayList leaves = column.findLeaves(region.outer());
+    int[] leavesByGroup = column.findLeaves(region.outer());
     // Most leaves that span the space between clusters of locations have none in the region.
-    if (leaves.size() <= MAX_INSPECTED_LEAF_COUNT) {
+    if (countLeaves(leavesByGroup) <= MAX_INSPECTED_LEAF_COUNT) {
       FilterBuffers buffers = context.buffers();
-      leaves.removeIf(
-          (int leaf) -> {
-            column.readKeys(leaf, buffers.highWords, buffers.lowWords);
-            return region.outer().findLocations(buffers.highWords, buffers.lowWords) == 0;
-          });
+      for (int group = 0; group < leavesByGroup.length; group++) {
+        for (int bits = leavesByGroup[group]; bits != 0; bits &= bits - 1) {
+          column.readKeys(getLeaf(group, bits), buffers.highWords, buffers.lowWords);
+          if (region.outer().findLocations(buffers.highWords, buffers.lowWords) == 0) {
+            leavesByGroup[group] &= ~Integer.lowestOneBit(bits);
+          }
+        }
+      }
     }
-    return leaves.isEmpty()
+    return countLeaves(leavesByGroup) == 0
         ? Constant.NONE
-        : new RegionMatcher(context, column, region, leaves, matchesPayload);
+        : new RegionMatcher(context, column, region, leavesByGroup, matchesPayload);
+  }
+
+  private static int countLeaves(int[] leavesByGroup) {
+    int count = 0;
+    for (int leaves : leavesByGroup) {
+      count += Integer.bitCount(leaves);
+    }
+    return count;
+  }
+
+  /** Returns the leaf of the lowest of {@code bits}. */
+  private static int getLeaf(int group, int bits) {
+    return group * Column.LEAVES_PER_GROUP + Integer.numberOfTrailingZeros(bits);
   }
 
   @Override
   void classifyLeaves(LeafSet outer, LeafSet inner) {
-    int[] sorted = leaves.elements();
-    for (int index = 0; index < leaves.size(); ) {
-      int start = sorted[index];
-      int innerStart = start;
-      int leaf = start;
-      for (; index < leaves.size() && sorted[index] == leaf; index++, leaf++) {
-        if (!column.getLeafBoxes().isWithin(leaf, region.inner())) {
-          inner.addRange(innerStart, leaf);
-          innerStart = leaf + 1;
-        }
-      }
-      inner.addRange(innerStart, leaf);
-      outer.addRange(start, leaf);
+    for (int group = 0; group < leavesByGroup.length; group++) {
+      int firstLeaf = group * Column.LEAVES_PER_GROUP;
+      outer.addBits(firstLeaf, leavesByGroup[group]);
+      inner.addBits(
+          firstLeaf, column.findLeavesWithin(group, leavesByGroup[group], region.inner()));
     }
   }
 
@@ -72,27 +83,28 @@ final class RegionMatcher extends ColumnMatcher {
 
   @Override
   void listMatches(RowSink sink) {
-    for (int index = 0; index < leaves.size(); index++) {
-      if (index % PREFETCHED_LEAF_COUNT == 0) {
-        prefetchLeaves(index, Math.min(leaves.size(), index + PREFETCHED_LEAF_COUNT));
+    for (int group = 0; group < leavesByGroup.length; group++) {
+      int leaves = leavesByGroup[group];
+      int boundaryLeaves = leaves & ~column.findLeavesWithin(group, leaves, region.inner());
+      for (int bits = leaves; bits != 0; bits &= bits - 1) {
+        buffers.prefetchSum +=
+            column.prefetchLeaf(
+                getLeaf(group, bits), (boundaryLeaves & Integer.lowestOneBit(bits)) != 0);
       }
-      int leaf = leaves.getInt(index);
-      int[] rows = column.readRows(leaf, buffers.rows);
-      long slots = -1L >>> -Math.min(Chunks.SIZE, column.getEntryCount() - leaf * Chunks.SIZE);
-      if (!column.getLeafBoxes().isWithin(leaf, region.inner())) {
-        column.readKeys(leaf, buffers.highWords, buffers.lowWords);
-        slots = testLocations(slots, slot -> rows[slot]);
+      for (int bits = leaves; bits != 0; bits &= bits - 1) {
+        listLeaf(getLeaf(group, bits), (boundaryLeaves & Integer.lowestOneBit(bits)) != 0, sink);
       }
-      sink.addRows(rows, slots);
     }
   }
 
-  private void prefetchLeaves(int from, int to) {
-    for (int index = from; index < to; index++) {
-      int leaf = leaves.getInt(index);
-      buffers.prefetchSum +=
-          column.prefetchLeaf(leaf, !column.getLeafBoxes().isWithin(leaf, region.inner()));
+  private void listLeaf(int leaf, boolean isOnBoundary, RowSink sink) {
+    int[] rows = column.readRows(leaf, buffers.rows);
+    long slots = -1L >>> -Math.min(Chunks.SIZE, column.getEntryCount() - leaf * Chunks.SIZE);
+    if (isOnBoundary) {
+      column.readKeys(leaf, buffers.highWords, buffers.lowWords);
+      slots = testLocations(slots, slot -> rows[slot]);
     }
+    sink.addRows(rows, slots);
   }
 
   /** Returns those of the {@code candidates} among the locations in the buffers that match. */
