@@ -209,12 +209,11 @@ final class Endpoints {
             request.getCollectionName(),
             cluster -> {
               search.checkArguments(cluster.getDimension());
-              return cluster.search(search);
+              // Before the result waits for a thread, where no budget would count it.
+              return cluster.search(search).thenApply(memory::reservePayloads);
             })
         .thenApplyAsync(
-            result ->
-                Response.createJson(JsonResponses.encodeResult(memory.reservePayloads(result))),
-            executor);
+            result -> Response.createJson(JsonResponses.encodeResult(result)), executor);
   }
 
   private CompletableFuture<Response> searchBatch(Request request, List<Search> searches) {

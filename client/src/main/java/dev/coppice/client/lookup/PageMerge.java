@@ -30,8 +30,7 @@ final class PageMerge {
   /** The shards that have more rows, and the first id that each has not examined. */
   private final Map<Integer, Long> nextIdsByShard = new TreeMap<>();
 
-  private final NavigableMap<Long, PointReference> pointsById =
-      new TreeMap<>(Long::compareUnsigned);
+  private final NavigableMap<Long, FoundPoint> pointsById = new TreeMap<>(Long::compareUnsigned);
   private long byteCount;
 
   /** The lowest match that is not in the page, if one is known. */
@@ -60,7 +59,7 @@ final class PageMerge {
     if (shardIndexes.isEmpty()) {
       return CompletableFuture.completedFuture(
           new ScrollReply(
-              PointReference.copyPoints(pointsById.values()),
+              FoundPoint.joinPoints(pointsById.values()),
               endId != null,
               endId == null ? 0 : endId));
     }
@@ -89,13 +88,13 @@ final class PageMerge {
     }
     long[] ids = reply.points().ids();
     for (int row = 0; row < ids.length && isBeforeEnd(ids[row]); row++) {
-      var point = new PointReference(reply.points(), row);
-      pointsById.put(point.getId(), point);
+      var point = FoundPoint.copyRow(reply.points(), row);
+      pointsById.put(point.id(), point);
       byteCount += point.getByteCount();
       while (pointsById.size() > limit || byteCount > MAX_PAGE_BYTES) {
-        PointReference last = pointsById.pollLastEntry().getValue();
+        FoundPoint last = pointsById.pollLastEntry().getValue();
         byteCount -= last.getByteCount();
-        endId = last.getId();
+        endId = last.id();
       }
     }
     caller.reserveMemory(byteCount);

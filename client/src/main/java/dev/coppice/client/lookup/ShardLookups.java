@@ -45,7 +45,7 @@ public final class ShardLookups {
   private final CollectionRoute route;
   private final Duration timeout;
   private final LookupCaller caller;
-  private final Long2ObjectMap<PointReference> foundPoints = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<FoundPoint> foundPoints = new Long2ObjectOpenHashMap<>();
   private long foundBytes;
   private long matchCount;
 
@@ -76,7 +76,7 @@ public final class ShardLookups {
             entry -> getShardPoints(entry.getKey(), entry.getValue(), 0, projection))
         .thenApply(
             _ ->
-                PointReference.copyPoints(
+                FoundPoint.joinPoints(
                     distinctIds
                         .longStream()
                         .mapToObj(foundPoints::get)
@@ -106,8 +106,8 @@ public final class ShardLookups {
     return future.<@Nullable Void>thenCompose(
         reply -> {
           for (int row = 0; row < reply.points().ids().length; row++) {
-            var point = new PointReference(reply.points(), row);
-            foundPoints.put(point.getId(), point);
+            var point = FoundPoint.copyRow(reply.points(), row);
+            foundPoints.put(point.id(), point);
             foundBytes += point.getByteCount();
           }
           caller.reserveMemory(foundBytes);
