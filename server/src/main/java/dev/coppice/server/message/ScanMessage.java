@@ -73,6 +73,7 @@ public sealed interface ScanMessage extends NodeMessage {
    * @param hasAllDepartures {@code departures} reaches back to a cursor of the request's window
    * @param payloads one for each neighbor, or none if they are not selected or too large
    * @param matchingCellIndexes the request's cells that were read and owned the expected leaves
+   * @param prunedCellCount the cells whose bounds have saved a pass
    */
   record ScanReply(
       List<CellOutcome> cells,
@@ -87,7 +88,8 @@ public sealed interface ScanMessage extends NodeMessage {
       @Added boolean hasAllDepartures,
       @Added List<byte[]> payloads,
       @Added List<CellProfile> profiles,
-      @Added int[] matchingCellIndexes)
+      @Added int[] matchingCellIndexes,
+      @Added int prunedCellCount)
       implements ScanMessage {
     public int getCellCount() {
       return cells.size() + matchingCellIndexes.length;

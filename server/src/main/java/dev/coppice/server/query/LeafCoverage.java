@@ -251,6 +251,13 @@ final class LeafCoverage implements OwnerVisitor {
     return null;
   }
 
+  /** Takes the candidates that the caller has just listed, as {@link #findCandidates} would. */
+  void setCandidates(List<CellCandidate> listedCandidates, double squaredRadius) {
+    candidatesSquaredRadius = squaredRadius;
+    candidatesTreeChangeCount = map.getTreeChangeCount(collectionId);
+    laterCandidates.addAll(listedCandidates);
+  }
+
   private void findCandidates(double squaredRadius) {
     candidatesSquaredRadius = squaredRadius;
     candidatesTreeChangeCount = map.getTreeChangeCount(collectionId);

@@ -25,6 +25,9 @@ final class NodeCover {
   /** The most that a scan saves on the replica that all coordinators prefer, by sharing a pass. */
   private static final double AFFINITY_SAVING = 0.8;
 
+  /** Up to this, a local scan costs this node less than its share of a request to another. */
+  private static final long MAX_UNSHARED_SCAN_NANOS = CostClass.MESSAGE_NANOS / 4;
+
   /** The reads that one node gets in one request. */
   static final class Assignment {
     final PeerState peer;
@@ -33,9 +36,6 @@ final class NodeCover {
 
     /** False if the node is the local one, and itself redirects each read that stalls. */
     boolean needsTimer;
-
-    /** Null if the reply must be confirmed. */
-    @Nullable ProvisionalReply provisionalReply;
 
     private double waitMicros;
     private double sustainedWaitMicros;
@@ -85,19 +85,40 @@ final class NodeCover {
     this.localScanner = localScanner;
     this.nowNanos = nowNanos;
     selector = context.caller().getSelector();
-    var hostsByRead = new ArrayList<List<Assignment>>(reads.size());
+    var otherReads = new ArrayList<CellRead>(0);
+    var hostsByRead = new ArrayList<List<Assignment>>(0);
     for (CellRead read : reads) {
-      var hosts = new ArrayList<Assignment>(4);
       read.hasOverloadedReplica = false;
+      if (scanNanos <= MAX_UNSHARED_SCAN_NANOS && tryAssignLocally(read)) {
+        continue;
+      }
+      otherReads.add(read);
+      var hosts = new ArrayList<Assignment>(4);
       Placement placement = context.map().getPlacement(read.label);
       if (placement != null) {
         addHosts(read, placement, hosts);
       }
       hostsByRead.add(hosts);
     }
-    for (int index = 0; index < reads.size(); index++) {
-      assignRead(reads.get(index), hostsByRead.get(index), scanNanos / 1e3);
+    for (int index = 0; index < otherReads.size(); index++) {
+      assignRead(otherReads.get(index), hostsByRead.get(index), scanNanos / 1e3);
     }
+  }
+
+  private boolean tryAssignLocally(CellRead read) {
+    if (read.isRetry || !read.triedPeers.isEmpty()) {
+      return false;
+    }
+    read.localReadiness = localScanner.getReadiness(read.label);
+    Assignment local = read.localReadiness == Readiness.READY ? findHost(context.nodeId()) : null;
+    if (local == null) {
+      return false;
+    }
+    if (local.reads.isEmpty()) {
+      assignments.add(local);
+    }
+    local.addRead(read);
+    return true;
   }
 
   private void addHosts(CellRead read, Placement placement, List<Assignment> hosts) {

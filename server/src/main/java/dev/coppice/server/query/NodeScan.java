@@ -154,6 +154,9 @@ final class NodeScan {
   /** The pruned cells that still count as remaining, until a deferred task ends them together. */
   private int prunedCount;
 
+  /** The pruned cells that have ended. */
+  private int endedPrunedCount;
+
   /** The cells that have neither been confirmed nor failed, and those of them with a result. */
   private int unconfirmedCount;
 
@@ -261,6 +264,7 @@ final class NodeScan {
     context.counters().add(Counter.SCANS, prunedCount);
     context.counters().add(Counter.SCANS_PRUNED, prunedCount);
     remainingCount -= prunedCount;
+    endedPrunedCount += prunedCount;
     prunedCount = 0;
     finishIfDone();
   }
@@ -435,6 +439,7 @@ final class NodeScan {
   private void scanAgain() {
     outcomes.removeIf(outcome -> outcome.failure() == null);
     matchingCellIndexes.clear();
+    endedPrunedCount = 0;
     neighbors = new NeighborMerger(request.k(), request.squaredRadius(), payloads);
     departures = ReplyDepartures.create(context, request, arrivalNanos);
     long nowNanos = context.nanoTime();
@@ -463,7 +468,8 @@ final class NodeScan {
             departures.isComplete(),
             neighbors.getPayloads(),
             profiles,
-            matchingCellIndexes.toIntArray()));
+            matchingCellIndexes.toIntArray(),
+            endedPrunedCount));
     releasePayloads();
   }
 }

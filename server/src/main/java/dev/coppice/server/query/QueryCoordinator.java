@@ -15,7 +15,6 @@ import dev.coppice.protocol.message.SearchMessage.BusyReply;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.server.departure.PeerCursors;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ public final class QueryCoordinator {
   private final NodeContext context;
   private final LocalScanner localScanner;
   private final Admission admission;
-  private final PeerCursors peerCursors = new PeerCursors();
+  private final CoordinatorState shared;
   private final SlowQueryLog slowQueryLog;
   private final long maxActiveBytes;
   private long activeBytes;
@@ -51,6 +50,7 @@ public final class QueryCoordinator {
     this.context = context;
     this.localScanner = localScanner;
     this.admission = admission;
+    shared = new CoordinatorState(context, localScanner);
     slowQueryLog = new SlowQueryLog(LOGGER::info, context.nanoTime());
     maxActiveBytes = MAX_ACTIVE_BYTES_PER_CORE * context.workers().getCoreCount();
   }
@@ -104,7 +104,7 @@ public final class QueryCoordinator {
         && FeatureLevel.getClusterLevel(context.map().getNodes()) < FeatureLevel.CLOCK_FREE;
   }
 
-  private final class ActiveQuery implements QueryExecution.Listener {
+  private final class ActiveQuery implements QueryListener {
     final long byteCount;
     private final Request request;
     private final SearchRequest message;
@@ -128,14 +128,16 @@ public final class QueryCoordinator {
     }
 
     void startAttempt(SearchRequest attempt, long nowNanos) {
-      QueryExecution.start(
-          context,
-          localScanner,
-          peerCursors,
-          request.getCollectionId(),
-          request.getRouteVersion(),
-          attempt,
-          this,
+      HomeScan.start(
+          QueryAttempt.create(
+              shared,
+              request.getCollectionId(),
+              request.getRouteVersion(),
+              attempt,
+              this,
+              nowNanos),
+          attempt.demandCount(),
+          new ProvisionalReply(),
           nowNanos);
     }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.CellProfile;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
@@ -18,12 +17,12 @@ import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Outages;
+import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.server.confirmation.ScanConfirmer;
-import dev.coppice.server.departure.PeerCursors;
-import dev.coppice.server.departure.QueryWindow;
 import dev.coppice.server.message.ScanMessage.RoutedScan;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
+import dev.coppice.server.query.QueryAttempt.RequestedCells;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
@@ -36,18 +35,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to answer one query.
+ * The scans of a query that a {@link HomeScan} cannot answer alone.
  *
  * <p>It scans the home cell, then the owners of the other leaves that the ball meets, nearest
  * first. The result is complete when {@link LeafCoverage} needs no more cells.
  */
 final class QueryExecution implements ScanDispatcher.Owner {
-  /**
-   * The reply goes out at this share of the client's timeout, so that a partial result arrives in
-   * time.
-   */
-  private static final double REPLY_TIME_SHARE = 0.9;
-
   private static final long MAX_STALE_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   /**
@@ -77,45 +70,29 @@ final class QueryExecution implements ScanDispatcher.Owner {
   /** Limits the demand that one query, which may be untypical, ascribes to its other cells. */
   private static final int MAX_SECONDARY_DEMAND_COUNT = 16;
 
-  /** Receives the end of a query. */
-  interface Listener {
-    /** Returns the feedback for the reply to a query with this cost and queueing delay. */
-    Admission.Feedback createFeedback(long queryNanos, long delayNanos, boolean isRefused);
-
-    /** Returns the memory for the payloads of the result, or null if the query selects none. */
-    @Nullable NeighborPayloads getPayloads();
-
-    /** Receives the end of an attempt whose payloads have exceeded their limit. */
-    void onPayloadsDropped();
-
-    void onReply(Message reply);
-  }
-
+  private final QueryAttempt attempt;
   private final NodeContext context;
-  private final LocalScanner localScanner;
-  private final int collectionId;
-  private final long routeVersion;
   private final SearchRequest message;
-  private final Listener listener;
-  private final long startNanos;
-  private final long startRoundCount;
-
-  private long startBallChangeCount;
+  private final QueryListener listener;
   private final long deadlineNanos;
-  private final QueryWindow window;
+  private final long homeLabel;
   private final NeighborMerger neighbors;
-  private final QueryRegion region;
+
   private final LeafCoverage coverage;
-  private final CellTimeouts timeouts;
+
   private final ScanDispatcher dispatcher;
   private final List<CellProfile> profiles = new ArrayList<>(0);
 
   private ProvisionalReply homeReply = new ProvisionalReply();
-  private long homeLabel;
+
+  /** The cells that the home scan has listed, until its reply is merged. */
+  private @Nullable List<CellCandidate> firstCandidates;
+
   private int demandCount;
   private int staleRoundCount;
   private int pendingSyncCount;
   private int scannedCellCount;
+  private int prunedCellCount;
   private long vectorsScanned;
   private long scanNanos;
 
@@ -126,6 +103,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private long homeDelayNanos;
   private long maxDelayNanos;
 
+  /** That of rounds like the latest, or null if that was the home scan or had no radius. */
+  private @Nullable MovingAverage prunedShare;
+
   private boolean hasProbed;
   private boolean isCellLimitReached;
 
@@ -135,97 +115,67 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private boolean isWaiting;
   private boolean isDone;
 
-  private QueryExecution(
-      NodeContext context,
-      LocalScanner localScanner,
-      int collectionId,
-      long routeVersion,
-      SearchRequest message,
-      long deadlineNanos,
-      CellTimeouts timeouts,
-      QueryWindow window,
-      Listener listener,
-      long nowNanos) {
-    this.context = context;
-    this.localScanner = localScanner;
-    this.collectionId = collectionId;
-    this.routeVersion = routeVersion;
-    this.message = message;
-    this.deadlineNanos = deadlineNanos;
-    this.timeouts = timeouts;
-    this.window = window;
-    this.listener = listener;
+  QueryExecution(QueryAttempt attempt, TreeNode homeLeaf, int demandCount) {
+    this.attempt = attempt;
+    this.demandCount = demandCount;
+    context = attempt.shared().context();
+    message = attempt.message();
+    listener = attempt.listener();
+    deadlineNanos = attempt.deadlineNanos();
+    homeLabel = homeLeaf.owner();
     isPartialPossible = message.allowPartial();
-    startNanos = nowNanos;
-    startRoundCount = localScanner.getRoundCount();
-    startBallChangeCount = context.map().getTree(collectionId).getBallChangeCount();
     neighbors =
         new NeighborMerger(
-            message.k(), computeSquaredRadius(message.maxDistance()), listener.getPayloads());
-    CollectionSpec collection = context.map().getCollections().getRecord(collectionId).spec();
-    region = QueryRegion.create(collection, message.vector(), message.getOptions().filter());
-    coverage = new LeafCoverage(context.map(), collectionId, message.vector(), region);
-    dispatcher =
-        new ScanDispatcher(context, localScanner, this, coverage, timeouts, window, deadlineNanos);
+            message.k(),
+            QueryAttempt.computeSquaredRadius(message.maxDistance()),
+            listener.getPayloads());
+    coverage =
+        new LeafCoverage(context.map(), attempt.collectionId(), message.vector(), attempt.region());
+    coverage.setHomeLeaf(homeLeaf);
+    dispatcher = new ScanDispatcher(attempt, this, coverage);
+    queryNanos = getScanNanos();
   }
 
-  static void start(
-      NodeContext context,
-      LocalScanner localScanner,
-      PeerCursors peerCursors,
-      int collectionId,
-      long routeVersion,
-      SearchRequest message,
-      Listener listener,
-      long nowNanos) {
-    long deadlineNanos =
-        nowNanos + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
+  /**
+   * Goes on as if it had sent the home scan itself.
+   *
+   * @param otherCells the cells that the ball of {@code reply} meets, if they are known
+   */
+  static void continueQuery(
+      HomeScan home, Message reply, @Nullable List<CellCandidate> otherCells) {
     var execution =
         new QueryExecution(
-            context,
-            localScanner,
-            collectionId,
-            routeVersion,
-            message,
-            deadlineNanos,
-            new CellTimeouts(context, message, deadlineNanos),
-            new QueryWindow(context, peerCursors, nowNanos),
-            listener,
-            nowNanos);
-    execution.demandCount = message.demandCount();
-
-    execution.scanHomeCell();
+            home.attempt, home.leaf, Math.min(home.demandCount, MAX_SECONDARY_DEMAND_COUNT));
+    execution.homeReply = home.provisionalReply;
+    execution.firstCandidates = otherCells;
+    execution.dispatcher.adoptHomeRead(
+        execution.coverage.startRead(execution.homeLabel, 0), home, reply);
   }
 
-  /** Returns the largest value whose square root, as reported to the user, is within the limit. */
-  static double computeSquaredRadius(double maxDistance) {
-    double squaredRadius = maxDistance * maxDistance;
-    while (Double.isFinite(squaredRadius) && Math.sqrt(Math.nextUp(squaredRadius)) <= maxDistance) {
-      squaredRadius = Math.nextUp(squaredRadius);
+  /** Scans again, because the reply of {@code home} is outdated or a ball has been dropped. */
+  static void repeatQuery(HomeScan home) {
+    var execution = new QueryExecution(home.attempt, home.leaf, 0);
+    if (home.provisionalReply.isOutdated()) {
+      execution.homeReply = home.provisionalReply;
+      execution.repeatScans();
+    } else {
+      execution.restartQuery(Long2DoubleMaps.EMPTY_MAP);
     }
-    return squaredRadius;
   }
 
-  private void scanHomeCell() {
-    TreeNode homeLeaf =
-        context
-            .map()
-            .getTree(collectionId)
-            .resolveLikelyLeaf(region.getHomeVector(), message.likelyLeafId());
-    homeLabel = homeLeaf.owner();
-    coverage.setHomeLeaf(homeLeaf);
-    queryNanos = getScanNanos();
+  /** Starts without a {@link HomeScan}. */
+  void scanHomeCell(long startNanos) {
     if (isUnreadyLearner(homeLabel)) {
-      localScanner.recordDemand(homeLabel, demandCount);
+      attempt.shared().localScanner().recordDemand(homeLabel, demandCount);
       close();
       listener.onReply(new BusyReply(/* pauseMicros= */ 0, /* isReplicaUnready= */ true));
-    } else if (timeouts.isCutOffVoter(homeLabel, startNanos)) {
+    } else if (attempt.timeouts().isCutOffVoter(homeLabel, startNanos)) {
       // A wait would leave a query with a short timeout no time for another coordinator.
       close();
       context.synchronizer().refresh(null);
       failQuery(Outages.createUnavailableError(context.map(), context.rpc(), homeLabel));
     } else if (coverage.getRead(homeLabel) == null) {
-      dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), homeReply, startNanos);
+      dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), startNanos);
     } else {
       advanceQuery();
     }
@@ -240,7 +190,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     Placement placement = context.map().getPlacement(label);
     return placement != null
         && LongArrayList.wrap(placement.learnerNodeIds()).contains(context.nodeId())
-        && localScanner.getReadiness(label) == LocalScanner.Readiness.NOT_READY;
+        && attempt.shared().localScanner().getReadiness(label) == LocalScanner.Readiness.NOT_READY;
   }
 
   @Override
@@ -261,38 +211,32 @@ final class QueryExecution implements ScanDispatcher.Owner {
         return ScanConfirmer.NEW_ROUND;
       }
     }
-    return coverage.hasDeparture() ? ScanConfirmer.NEW_ROUND : startRoundCount;
+    return coverage.hasDeparture() ? ScanConfirmer.NEW_ROUND : attempt.roundCount();
+  }
+
+  @Override
+  public long estimateRoundScanNanos() {
+    if (prunedShare == null || prunedCellCount == scannedCellCount) {
+      return getScanNanos();
+    }
+    long passNanos = scanNanos / (scannedCellCount - prunedCellCount);
+    return passNanos - (long) (prunedShare.getMean() * (passNanos - CostClass.PRUNED_SCAN_NANOS));
   }
 
   @Override
   public ScanRequest createRequest(
-      String address,
-      long[] labels,
-      double[] lowerBounds,
-      long[] leafDigests,
-      boolean isRetry,
-      long nowNanos) {
-    int costClass = CostClass.classify(queryNanos, message);
-    return new ScanRequest(
-        labels,
-        lowerBounds,
-        message.vector(),
-        message.k(),
-        neighbors.getSquaredRadius(),
-        window.computeLookbackNanos(CostClass.isMostExpensive(costClass), nowNanos),
-        deadlineNanos - nowNanos,
-        costClass,
-        isRetry ? 0 : demandCount,
-        isRetry,
-        /* isLeaseForbidden= */ true,
-        window.getCursors(address),
-        message.options(),
-        leafDigests);
+      String address, RequestedCells cells, boolean isRetry, long nowNanos) {
+    return attempt.createScanRequest(
+        address, cells, neighbors.getSquaredRadius(), queryNanos, demandCount, isRetry, nowNanos);
   }
 
   @Override
   public void mergeReply(ScanReply reply, long nowNanos) {
     neighbors.addNeighbors(reply.ids(), reply.squaredDistances(), reply.payloads());
+    if (firstCandidates != null) {
+      coverage.setCandidates(firstCandidates, neighbors.getSquaredRadius());
+      firstCandidates = null;
+    }
     profiles.addAll(reply.profiles());
     vectorsScanned += reply.vectorsScanned();
     scanNanos += reply.scanNanos();
@@ -302,6 +246,11 @@ final class QueryExecution implements ScanDispatcher.Owner {
       maxDelayNanos = Math.max(maxDelayNanos, reply.delayNanos());
     }
     scannedCellCount += reply.getCellCount();
+    prunedCellCount += reply.prunedCellCount();
+    if (prunedShare != null && reply.getCellCount() > 0) {
+      prunedShare.addSample(
+          (double) reply.prunedCellCount() / reply.getCellCount(), reply.getCellCount());
+    }
     reply.departures().forEach(coverage::recordDeparture);
   }
 
@@ -372,8 +321,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (read == null
         || read.failure == null
         || coverage.getScanCount() > 1
-        || context.map().getTree(collectionId).findLeaf(region.getHomeVector()).owner()
-            != homeLabel) {
+        || attempt.getTree().findLeaf(attempt.region().getHomeVector()).owner() != homeLabel) {
       return false;
     }
     isPartialPossible &= read.failure.code() != ErrorCode.OVERLOADED;
@@ -382,9 +330,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   @Override
   public Message addRoute(ScanRequest request) {
-    return routeVersion == 0 && collectionId == CollectionSpec.DEFAULT_ID
+    return attempt.routeVersion() == 0 && attempt.collectionId() == CollectionSpec.DEFAULT_ID
         ? request
-        : new RoutedScan(collectionId, routeVersion, request);
+        : new RoutedScan(attempt.collectionId(), attempt.routeVersion(), request);
   }
 
   @Override
@@ -458,6 +406,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (CostClass.isMostExpensive(CostClass.classify(queryNanos))) {
       demandCount = Math.min(demandCount, 1);
     }
+    prunedShare =
+        neighbors.isUnbounded()
+            ? null
+            : attempt.shared().prunedShares().getShare(/* isFirstRound= */ scannedCellCount <= 1);
     int maxNodeCount = message.isWide() ? Integer.MAX_VALUE : MAX_NARROW_NODE_COUNT;
     if (!dispatcher.startReads(reads, maxNodeCount, nowNanos)) {
       close();
@@ -530,7 +482,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
       return;
     }
     // One scan is an atomic read; several need the departures since the query started.
-    boolean hasOutdatedReads = (window.hasGap() && coverage.getScanCount() > 1) || hasDroppedBall();
+    boolean hasOutdatedReads =
+        (attempt.window().hasGap() && coverage.getScanCount() > 1)
+            || attempt.hasDroppedBall(neighbors.getSquaredRadius());
     if (hasOutdatedReads && (missingCells.isEmpty() || isPartialPossible)) {
       restartQuery(missingCells);
     } else if (missingCells.isEmpty()) {
@@ -555,27 +509,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       failQuery(createDeadlineError());
       return;
     }
-    var next =
-        new QueryExecution(
-            context,
-            localScanner,
-            collectionId,
-            routeVersion,
-            message,
-            deadlineNanos,
-            timeouts,
-            window,
-            listener,
-            nowNanos);
-    next.startBallChangeCount = startBallChangeCount;
-    next.homeReply = homeReply.createSuccessor();
-    next.scanHomeCell();
-  }
-
-  /** A dropped ball enlarges other leaves, which a read from before that does not cover. */
-  private boolean hasDroppedBall() {
-    return region.hasEnlargedLeaves(
-        context.map().getTree(collectionId), startBallChangeCount, neighbors.getSquaredRadius());
+    HomeScan.start(attempt, /* demandCount= */ 0, homeReply.createSuccessor(), nowNanos);
   }
 
   private ErrorReply findFailure(Long2DoubleMap missingCells) {
@@ -601,23 +535,14 @@ final class QueryExecution implements ScanDispatcher.Owner {
           long nowNanos = context.nanoTime();
           var next =
               new QueryExecution(
-                  context,
-                  localScanner,
-                  collectionId,
-                  routeVersion,
-                  message,
-                  deadlineNanos,
-                  timeouts,
-                  window.createNextWindow(nowNanos),
-                  listener,
-                  nowNanos);
+                  attempt.createSuccessor(nowNanos), attempt.findHomeLeaf(), /* demandCount= */ 0);
           for (long label : missingCells.keySet()) {
             CellRead read = coverage.getRead(label);
             if (read != null && read.failure != null) {
               next.coverage.recordFailure(label, read.failure);
             }
           }
-          next.scanHomeCell();
+          next.scanHomeCell(nowNanos);
         };
     context.scheduler().schedule(MILLISECONDS.toNanos(1), start);
   }

@@ -21,6 +21,7 @@ import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.LocalScanner.Readiness;
 import dev.coppice.server.query.NodeCover.Assignment;
+import dev.coppice.server.query.QueryAttempt.RequestedCells;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -32,13 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanDispatcher {
   /** The query. The dispatcher never calls it from within {@link #startReads}, except to ask. */
   interface Owner {
-    ScanRequest createRequest(
-        String address,
-        long[] labels,
-        double[] lowerBounds,
-        long[] leafDigests,
-        boolean isRetry,
-        long nowNanos);
+    ScanRequest createRequest(String address, RequestedCells cells, boolean isRetry, long nowNanos);
 
     /** Returns the estimated CPU time of one scan. */
     long getScanNanos();
@@ -47,6 +42,9 @@ final class ScanDispatcher {
      * Returns the {@code earlierRoundCount} of {@link LocalScanner#startScan} for {@code reads}.
      */
     long getEarlierRoundCount(List<CellRead> reads);
+
+    /** Returns the same for a scan of the latest round, which may well be pruned. */
+    long estimateRoundScanNanos();
 
     /** Takes the neighbors and departures of a reply, whichever reads it ends. */
     void mergeReply(ScanReply reply, long nowNanos);
@@ -105,22 +103,15 @@ final class ScanDispatcher {
     }
   }
 
-  ScanDispatcher(
-      NodeContext context,
-      LocalScanner localScanner,
-      Owner owner,
-      LeafCoverage coverage,
-      CellTimeouts timeouts,
-      QueryWindow window,
-      long deadlineNanos) {
-    this.context = context;
+  ScanDispatcher(QueryAttempt query, Owner owner, LeafCoverage coverage) {
+    context = query.shared().context();
     caller = context.caller();
-    this.localScanner = localScanner;
+    localScanner = query.shared().localScanner();
     this.owner = owner;
     this.coverage = coverage;
-    this.timeouts = timeouts;
-    this.window = window;
-    this.deadlineNanos = deadlineNanos;
+    timeouts = query.timeouts();
+    window = query.window();
+    deadlineNanos = query.deadlineNanos();
   }
 
   /** Returns whether more than {@code count} requests still have reads that may be needed. */
@@ -146,19 +137,30 @@ final class ScanDispatcher {
   }
 
   /** Reads the home cell locally if possible, because the client has chosen this node by load. */
-  void startHomeRead(CellRead read, @Nullable ProvisionalReply provisionalReply, long nowNanos) {
+  void startHomeRead(CellRead read, long nowNanos) {
     read.localReadiness = localScanner.getReadiness(read.label);
     if (read.localReadiness == Readiness.NOT_READY) {
       startReads(List.of(read), Integer.MAX_VALUE, nowNanos);
       return;
     }
+    sendRequest(assignLocally(read, nowNanos), nowNanos);
+  }
+
+  /** Handles {@code reply} as that to a request for {@code read}. */
+  void adoptHomeRead(CellRead read, HomeScan home, Message reply) {
+    read.localReadiness = Readiness.READY;
+    Attempt attempt = openAttempt(assignLocally(read, home.startNanos), home.startNanos);
+    attempt.expectedLeaves[0] = home.expectedLeaves;
+    handleReply(attempt, reply);
+  }
+
+  private Assignment assignLocally(CellRead read, long nowNanos) {
     prepareRead(read, nowNanos);
     var local =
         new Assignment(
             context.rpc().getPeer(requireNonNull(context.rpc().getLocalAddress())), true);
     local.addRead(read);
-    local.provisionalReply = local.needsTimer ? null : provisionalReply;
-    sendRequest(local, nowNanos);
+    return local;
   }
 
   /** Starts {@code reads}, or returns false if they need more than {@code maxNodeCount} nodes. */
@@ -194,7 +196,8 @@ final class ScanDispatcher {
   }
 
   private NodeCover createCover(List<CellRead> reads, long nowNanos) {
-    return new NodeCover(context, localScanner, reads, owner.getScanNanos(), true, nowNanos);
+    return new NodeCover(
+        context, localScanner, reads, owner.estimateRoundScanNanos(), true, nowNanos);
   }
 
   private void sendAll(NodeCover cover, long nowNanos) {
@@ -246,8 +249,20 @@ final class ScanDispatcher {
     }
   }
 
-  private void sendRequest(Assignment assignment, long nowNanos) {
+  private Attempt openAttempt(Assignment assignment, long nowNanos) {
     var attempt = new Attempt(assignment, nowNanos);
+    for (int index = 0; index < attempt.scanNumbers.length; index++) {
+      CellRead read = assignment.reads.get(index);
+      attempt.scanNumbers[index] = read.inFlightScanNumber;
+      read.triedPeers.add(assignment.peer);
+      read.openAttemptCount++;
+    }
+    openAttempts.add(attempt);
+    return attempt;
+  }
+
+  private void sendRequest(Assignment assignment, long nowNanos) {
+    Attempt attempt = openAttempt(assignment, nowNanos);
     int count = assignment.reads.size();
     long[] labels = new long[count];
     double[] lowerBounds = new double[count];
@@ -258,18 +273,17 @@ final class ScanDispatcher {
       CellRead read = assignment.reads.get(index);
       labels[index] = read.label;
       lowerBounds[index] = read.lowerBound;
-      attempt.scanNumbers[index] = read.inFlightScanNumber;
       attempt.expectedLeaves[index] = coverage.getExpectedLeaves(read.label);
       leafDigests[index] = attempt.expectedLeaves[index].getDigest();
-      read.triedPeers.add(assignment.peer);
-      read.openAttemptCount++;
       isRetry |= read.isRetry;
       noReplyCount = Math.max(noReplyCount, read.noReplyCount);
     }
-    openAttempts.add(attempt);
     ScanRequest request =
         owner.createRequest(
-            assignment.peer.getAddress(), labels, lowerBounds, leafDigests, isRetry, nowNanos);
+            assignment.peer.getAddress(),
+            new RequestedCells(labels, lowerBounds, leafDigests),
+            isRetry,
+            nowNanos);
     attempt.costClass = request.costClass();
     if (assignment.needsTimer) {
       setTimer(
@@ -281,7 +295,7 @@ final class ScanDispatcher {
       attempt.canceller =
           localScanner.startScan(
               request,
-              assignment.provisionalReply,
+              /* provisionalReply= */ null,
               isRetry ? ScanConfirmer.NEW_ROUND : owner.getEarlierRoundCount(assignment.reads),
               reply -> handleReply(attempt, reply));
     } else {
@@ -342,7 +356,7 @@ final class ScanDispatcher {
               context,
               localScanner,
               reads,
-              owner.getScanNanos(),
+              owner.estimateRoundScanNanos(),
               /* mayConnect= */ isStopped,
               nowNanos);
       if (!cover.assignments.isEmpty() && (isStopped || policy.tryAcquireToken())) {

@@ -23,6 +23,10 @@ final class ScanQueue<C> {
   private final int maxBatchSize;
   private final LinkedHashMap<C, Deque<QueuedScan>> scansByCell = new LinkedHashMap<>();
   private int scanCount;
+
+  /** When the first scan of the first cell was queued. */
+  private long oldestQueuedNanos;
+
   private int lastTaskQueueLength;
   private final MovingAverage scanNanos;
 
@@ -40,7 +44,9 @@ final class ScanQueue<C> {
 
   void add(C cell, QueuedScan scan) {
     scansByCell.computeIfAbsent(cell, _ -> new ArrayDeque<>()).add(scan);
-    scanCount++;
+    if (scanCount++ == 0) {
+      oldestQueuedNanos = scan.queuedNanos();
+    }
   }
 
   boolean isEmpty() {
@@ -65,9 +71,9 @@ final class ScanQueue<C> {
     if (scanCount == 0) {
       return 0;
     }
-    QueuedScan oldest = requireNonNull(scansByCell.firstEntry()).getValue().element();
+
     return Math.max(
-        nowNanos - oldest.queuedNanos(), (long) (scanCount * serviceNanos.getMean() / parallelism));
+        nowNanos - oldestQueuedNanos, (long) (scanCount * serviceNanos.getMean() / parallelism));
   }
 
   void recordTask(int taskScanCount, long taskScanNanos, long taskServiceNanos) {
@@ -97,6 +103,10 @@ final class ScanQueue<C> {
       }
       scanCount -= batchSize;
       takenNanos += batchSize * scanNanos.getMean();
+      if (scanCount > 0) {
+        oldestQueuedNanos =
+            requireNonNull(scansByCell.firstEntry()).getValue().element().queuedNanos();
+      }
       onBatch.accept(entry.getKey(), batch);
     } while (scanCount > 0 && takenNanos < budgetNanos);
   }

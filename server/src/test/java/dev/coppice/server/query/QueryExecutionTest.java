@@ -49,6 +49,7 @@ class QueryExecutionTest {
   private double maxDistance = Double.POSITIVE_INFINITY;
   private int timeoutMillis = 10_000;
   private final PeerCursors peerCursors = new PeerCursors();
+  private final PrunedShares prunedShares = new PrunedShares();
 
   @Test
   void scansOnlyTheCellsThatTheBallMeets() {
@@ -274,6 +275,24 @@ class QueryExecutionTest {
   }
 
   @Test
+  void sendsCellsThatAreUsuallyPrunedToOneNode() {
+    replaceCluster(16);
+    cluster.scanNanos = 200_000;
+    cluster.prunesLargeRequests = true;
+    for (long label = 2; label <= 16; label++) {
+      cluster.map.publishFacts(List.of(new Placement(label, 2, new long[] {4, 5, 6}, new long[0])));
+    }
+    assertThat(((SearchReply) runQuery(false, false)).nodesVisited()).isGreaterThan(2);
+
+    for (int index = 0; index < 300; index++) {
+      var _ = startQuery(false, false);
+      cluster.scheduler.advanceMillis(3);
+    }
+
+    assertThat(((SearchReply) runQuery(false, false)).nodesVisited()).isEqualTo(2);
+  }
+
+  @Test
   void scansOnlyTheCellsWithinTheMaximumDistance() {
     maxDistance = 2;
     cluster.scanSquaredDistance = 4;
@@ -286,7 +305,7 @@ class QueryExecutionTest {
         .doubles(10_000, 0, 1000)
         .forEach(
             distance -> {
-              double squaredRadius = QueryExecution.computeSquaredRadius(distance);
+              double squaredRadius = QueryAttempt.computeSquaredRadius(distance);
               assertThat(Math.sqrt(squaredRadius)).isLessThanOrEqualTo(distance);
               assertThat(Math.sqrt(Math.nextUp(squaredRadius))).isGreaterThan(distance);
             });
@@ -393,7 +412,7 @@ class QueryExecutionTest {
         new SearchRequest(
             new float[1], 1, allowPartial, timeoutMillis, isWide, 1, false, maxDistance, 0);
     var listener =
-        new QueryExecution.Listener() {
+        new QueryListener() {
           @Override
           public NeighborPayloads getPayloads() {
             return null;
@@ -415,14 +434,16 @@ class QueryExecutionTest {
             reply.complete(message);
           }
         };
-    QueryExecution.start(
-        context,
-        new NoReplicas(),
-        peerCursors,
-        CollectionSpec.DEFAULT_ID,
-        0,
-        request,
-        listener,
+    HomeScan.start(
+        QueryAttempt.create(
+            new CoordinatorState(context, new NoReplicas(), peerCursors, prunedShares),
+            CollectionSpec.DEFAULT_ID,
+            0,
+            request,
+            listener,
+            context.nanoTime()),
+        request.demandCount(),
+        new ProvisionalReply(),
         context.nanoTime());
     return reply;
   }

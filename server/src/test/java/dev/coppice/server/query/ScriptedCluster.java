@@ -67,6 +67,9 @@ final class ScriptedCluster implements Transport {
   /** The CPU time that a node reports for each scan request. */
   long scanNanos = 1;
 
+  /** The nodes report all cells as pruned, unless a request has only one. */
+  boolean prunesLargeRequests;
+
   /** If positive, each cell takes this long, and a node with a long queue refuses scans. */
   long cellScanNanos;
 
@@ -236,7 +239,8 @@ final class ScriptedCluster implements Transport {
               !hasTimedDepartures && hasAllDepartures(scan),
               List.of(),
               List.of(),
-              new int[0]);
+              new int[0],
+              prunesLargeRequests && scan.labels().length > 1 ? scan.labels().length : 0);
         }
         default -> new OkReply();
       };
