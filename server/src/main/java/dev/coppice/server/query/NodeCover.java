@@ -28,6 +28,12 @@ final class NodeCover {
   /** Up to this, a local scan costs this node less than its share of a request to another. */
   private static final long MAX_UNSHARED_SCAN_NANOS = CostClass.MESSAGE_NANOS / 4;
 
+  /**
+   * The scans of one request narrow each other's ball, so a further node also costs about one scan.
+   * The limit leaves expensive scans on their affine replicas, where they save more.
+   */
+  private static final long MAX_SEPARATION_NANOS = 3 * CostClass.MESSAGE_NANOS;
+
   /** The reads that one node gets in one request. */
   static final class Assignment {
     final PeerState peer;
@@ -100,8 +106,9 @@ final class NodeCover {
       }
       hostsByRead.add(hosts);
     }
+    long nodeNanos = CostClass.MESSAGE_NANOS + (reads.size() > 1 ? Math.min(scanNanos, MAX_SEPARATION_NANOS) : 0);
     for (int index = 0; index < otherReads.size(); index++) {
-      assignRead(otherReads.get(index), hostsByRead.get(index), scanNanos / 1e3);
+      assignRead(otherReads.get(index), hostsByRead.get(index), scanNanos / 1e3, nodeNanos / 1e3);
     }
   }
 
@@ -185,7 +192,7 @@ final class NodeCover {
         peer.estimateSustainedWaitMicros(nowNanos) * (1 + jitter / 3) + handshakeMicros;
   }
 
-  private void assignRead(CellRead read, List<Assignment> hosts, double scanMicros) {
+  private void assignRead(CellRead read, List<Assignment> hosts, double scanMicros, double nodeMicros) {
     Assignment affine = findAffineHost(read.label, hosts);
     // A scan that costs less than a message gains too little from sharing to wait for it.
     boolean isPassShared = affine != null && scanMicros > CostClass.MESSAGE_NANOS / 1e3;
@@ -197,7 +204,7 @@ final class NodeCover {
           (waitMicros + host.reads.size() * scanMicros) / WAIT_PER_CPU
               + (host.isLocal || !host.reads.isEmpty()
                   ? 0
-                  : CostClass.MESSAGE_NANOS / 1e3 / host.hostedCount)
+                  : nodeMicros / host.hostedCount)
               + (affine == null || host.equals(affine)
                   ? 0
                   : AFFINITY_SAVING
