@@ -37,6 +37,9 @@ public final class ScanConfirmer {
 
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
+  /** A finished round is kept for the further scans of the queries that were waiting in a queue. */
+  private static final long ROUND_RETENTION_NANOS = MILLISECONDS.toNanos(20);
+
   // The ages, in hedge delays, at which a round falls back to ReadIndex, and counts as stalled.
   private static final int FALLBACK_DELAY_FACTOR = 2;
   private static final int STALL_DELAY_FACTOR = 4;
@@ -50,6 +53,12 @@ public final class ScanConfirmer {
 
     /** The number of the latest round that a pull has confirmed, or 0. */
     long pulledRoundNumber;
+
+    // The same for probes, with that round's target index.
+    long probedRoundNumber;
+    long probedTargetIndex;
+
+    long lastStartNanos;
 
     CellRounds(long label) {
       this.label = label;
@@ -107,18 +116,21 @@ public final class ScanConfirmer {
   /**
    * Confirms {@code read} by a round that has started since {@link #getRoundCount} returned {@code
    * earlierRoundCount}, or that starts later. That may happen within this call.
-   *
-   * <p>Only a cache has so many rounds, and such slow ones, that looking for one is worthwhile.
    */
   public void addRead(long label, PendingRead read, long earlierRoundCount) {
     CellRounds cell = earlierRoundCount < roundCount ? cellsByLabel.get(label) : null;
-    if (cell != null && isCached(label)) {
-      if (cell.pulledRoundNumber > earlierRoundCount) {
-        read.onConfirmed(Long.MAX_VALUE);
+    if (cell != null) {
+      boolean isCached = isCached(label);
+      // The replica may have been replaced since the probes, by one that has applied less.
+      if (isCached
+          ? cell.pulledRoundNumber > earlierRoundCount
+          : cell.probedRoundNumber > earlierRoundCount
+              && read.getAppliedIndex() >= cell.probedTargetIndex) {
+        read.onConfirmed(isCached ? Long.MAX_VALUE : cell.probedTargetIndex);
         return;
       }
       for (Round round : cell.startedRounds) {
-        if (round.isPull && round.number > earlierRoundCount) {
+        if (round.isPull == isCached && round.number > earlierRoundCount) {
           round.reads.add(read);
           return;
         }
@@ -212,7 +224,13 @@ public final class ScanConfirmer {
   private void checkRounds() {
     isCheckScheduled = false;
     long nowNanos = context.nanoTime();
-    cellsByLabel.values().removeIf(cell -> cell.startedRounds.isEmpty() && cell.nextRound == null);
+    cellsByLabel
+        .values()
+        .removeIf(
+            cell ->
+                cell.startedRounds.isEmpty()
+                    && cell.nextRound == null
+                    && nowNanos - cell.lastStartNanos > ROUND_RETENTION_NANOS);
     for (CellRounds cell : cellsByLabel.values()) {
       for (Round round : cell.startedRounds) {
         round.checkAge(nowNanos);
@@ -246,6 +264,7 @@ public final class ScanConfirmer {
 
     void start(@Nullable ProbeState state, long nowNanos) {
       number = ++roundCount;
+      cell.lastStartNanos = nowNanos;
       startNanos = nowNanos;
       cell.nextRound = null;
       cell.startedRounds.add(this);
@@ -328,6 +347,9 @@ public final class ScanConfirmer {
         hedgePolicy.recordAnswer(context.nanoTime() - startNanos);
         if (isPull) {
           cell.pulledRoundNumber = number;
+        } else {
+          cell.probedRoundNumber = number;
+          cell.probedTargetIndex = targetIndex;
         }
         endRounds(read -> read.onConfirmed(targetIndex));
       }

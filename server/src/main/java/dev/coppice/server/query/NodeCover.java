@@ -106,7 +106,9 @@ final class NodeCover {
       }
       hostsByRead.add(hosts);
     }
-    long nodeNanos = CostClass.MESSAGE_NANOS + (reads.size() > 1 ? Math.min(scanNanos, MAX_SEPARATION_NANOS) : 0);
+    long nodeNanos =
+        CostClass.MESSAGE_NANOS
+            + (reads.size() > 1 ? Math.min(scanNanos, MAX_SEPARATION_NANOS) : 0);
     for (int index = 0; index < otherReads.size(); index++) {
       assignRead(otherReads.get(index), hostsByRead.get(index), scanNanos / 1e3, nodeNanos / 1e3);
     }
@@ -192,7 +194,8 @@ final class NodeCover {
         peer.estimateSustainedWaitMicros(nowNanos) * (1 + jitter / 3) + handshakeMicros;
   }
 
-  private void assignRead(CellRead read, List<Assignment> hosts, double scanMicros, double nodeMicros) {
+  private void assignRead(
+      CellRead read, List<Assignment> hosts, double scanMicros, double nodeMicros) {
     Assignment affine = findAffineHost(read.label, hosts);
     // A scan that costs less than a message gains too little from sharing to wait for it.
     boolean isPassShared = affine != null && scanMicros > CostClass.MESSAGE_NANOS / 1e3;
@@ -202,9 +205,7 @@ final class NodeCover {
       double waitMicros = isPassShared ? host.sustainedWaitMicros : host.waitMicros;
       double costMicros =
           (waitMicros + host.reads.size() * scanMicros) / WAIT_PER_CPU
-              + (host.isLocal || !host.reads.isEmpty()
-                  ? 0
-                  : nodeMicros / host.hostedCount)
+              + (host.isLocal || !host.reads.isEmpty() ? 0 : nodeMicros / host.hostedCount)
               + (affine == null || host.equals(affine)
                   ? 0
                   : AFFINITY_SAVING
