@@ -2,7 +2,6 @@ package dev.coppice.index;
 
 import dev.coppice.index.part.ScoreBound;
 import dev.coppice.index.segment.RowView;
-import dev.coppice.index.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
 import java.util.Arrays;
@@ -58,18 +57,24 @@ final class DeferredRows {
   /** Re-ranks every row that may still be within the radius, and removes all rows. */
   void rerankRows(QueryScan scan, List<RowView> views, Reranker reranker) {
     int start = 0;
+    int count = 0;
     for (int index = 0; index < runCount; index++) {
       Run run = runs[index];
-      int count = moveToFront(start, run.end, run.bound.getThreshold(scan.getSquaredRadius()));
-      var segment = (Segment) views.get(run.viewIndex).source();
-      reranker.rerankRows(scan, segment, run.viewIndex, rows, count);
+      count = moveToFront(start, run.end, run.bound.getThreshold(scan.getSquaredRadius()), count);
       start = run.end;
+      // Short runs of one view wait for memory together.
+      if (count >= Shortlist.BATCH_SIZE
+          || index + 1 == runCount
+          || runs[index + 1].viewIndex != run.viewIndex) {
+        reranker.rerankRows(scan, views.get(run.viewIndex).source(), run.viewIndex, rows, count);
+        count = 0;
+      }
     }
     clear();
   }
 
-  private int moveToFront(int from, int to, int threshold) {
-    int count = 0;
+  private int moveToFront(int from, int to, int threshold, int frontCount) {
+    int count = frontCount;
     for (int index = from; index < to; index++) {
       rows[count] = rows[index];
       count += (scores[index] - threshold - 1) >>> 31;

@@ -2,6 +2,7 @@ package dev.coppice.index;
 
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.part.BlockVerifier;
+import dev.coppice.index.part.LookupCodes;
 import dev.coppice.index.part.PartModel;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
@@ -27,12 +28,15 @@ final class PartPass {
   private final BlockVerifier blockVerifier = new BlockVerifier();
   private final Reranker reranker;
   private final ByteCodeScanner byteCodeScanner;
+  private final LookupScanner lookupScanner;
+  private final QueryScan[] lookupScans = new QueryScan[Searcher.MAX_QUERY_COUNT];
   private final PartScanner firstScanner;
   private final PartScanner secondScanner;
 
   PartPass(int dimension, Reranker reranker, ByteCodeScanner byteCodeScanner) {
     this.byteCodeScanner = byteCodeScanner;
     this.reranker = reranker;
+    lookupScanner = new LookupScanner(dimension, reranker);
     firstScanner = new PartScanner(dimension, reranker, blockVerifier);
     secondScanner = new PartScanner(dimension, reranker, blockVerifier);
   }
@@ -48,11 +52,17 @@ final class PartPass {
 
     long scannedCount = 0;
     int remainingCount = 0;
+    LookupCodes lookupCodes = part.lookupCodes();
+    int lookupCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
       RowMask mask = scan.getMask();
       ByteCodes byteCodes = chooseByteCodes(scan, part);
       boolean hasCodes = !part.isSortedTie() && byteCodes == null;
+      if (hasCodes && lookupCodes != null && LookupScanner.canScan(scan, viewIndex)) {
+        lookupScans[lookupCount++] = scan;
+        continue;
+      }
       // The bounds of a part with codes exclude most of its rows before the filter must test them.
       int matchCount = mask.estimateMatchCount(viewIndex, rowCount);
       if (!hasCodes || matchCount <= MAX_UNFILTERED_ROW_COUNT) {
@@ -71,6 +81,10 @@ final class PartPass {
         scans[index] = scans[remainingCount];
         scans[remainingCount++] = scan;
       }
+    }
+    if (lookupCodes != null) {
+      scannedCount +=
+          lookupScanner.scanPart(lookupScans, lookupCount, view, viewIndex, part, lookupCodes);
     }
     return scannedCount
         + (remainingCount == 0 ? 0 : scanCodes(scans, remainingCount, view, viewIndex, part));

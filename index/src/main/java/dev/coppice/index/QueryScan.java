@@ -18,6 +18,7 @@ final class QueryScan {
   private float[] query = new float[0];
   private NeighborCollector collector = new NeighborCollector(1);
   private boolean needsSeeding;
+  private boolean hasCoarseRadius;
   private int blockLimit;
 
   void start(ScanQuery scanQuery, List<RowView> views) {
@@ -41,6 +42,7 @@ final class QueryScan {
   /** The radius of a round shrinks to that of the {@code rank} nearest rows. */
   private void startRound(int rank) {
     needsSeeding = collector.getSquaredRadius() == Double.POSITIVE_INFINITY;
+    hasCoarseRadius = needsSeeding;
     blockLimit = needsSeeding ? Math.max(MIN_BLOCK_LIMIT, rank / 4) : MAX_BLOCK_LIMIT;
     deferredRows.clear();
     shortlist.reset(rank, query.length);
@@ -110,7 +112,13 @@ final class QueryScan {
     return blockLimit;
   }
 
+  /** Returns whether the query came without a radius, and no large part has given it one yet. */
+  boolean hasCoarseRadius() {
+    return hasCoarseRadius;
+  }
+
   void raiseBlockLimit() {
+    hasCoarseRadius = false;
     blockLimit = Math.min(MAX_BLOCK_LIMIT, 16 * blockLimit);
   }
 }

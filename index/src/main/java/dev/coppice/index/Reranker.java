@@ -4,6 +4,7 @@ import static dev.coppice.index.Shortlist.BATCH_SIZE;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.NeighborPosition;
+import dev.coppice.index.kernel.ExactDistances;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowSource;
@@ -24,14 +25,15 @@ final class Reranker {
   private final float[] estimates = new float[BATCH_SIZE];
   private final long[] ids = new long[BATCH_SIZE];
   private final int[] liveRows = new int[BATCH_SIZE];
-  private final double[] squaredDistances = new double[Distance.GROUP_SIZE];
-  private final float[] vectors;
+  private final ExactDistances exactDistances;
+  private final float[] vector;
 
   private final RowVerifier verifier = new RowVerifier();
   private List<RowView> views = List.of();
 
   Reranker(int dimension) {
-    vectors = new float[Distance.GROUP_SIZE * dimension];
+    exactDistances = new ExactDistances(dimension);
+    vector = new float[dimension];
   }
 
   /** Sets the views to which view indexes refer. */
@@ -46,14 +48,14 @@ final class Reranker {
     for (int from = 0; from < count; from += BATCH_SIZE) {
       int to = Math.min(count, from + BATCH_SIZE);
       if (source instanceof Segment segment) {
-        if (!FloatKernels.estimateSquaredDistances(
-            scan.getQuery(), segment.getCheckedVectors(), rows, from, to, estimates)) {
-          throw new CorruptSegmentException(segment.getFileId(), "a vector fails its checksum");
+        if (!segment.getCheckedRows().readRows(scan.getQuery(), rows, from, to, estimates, ids)) {
+          throw new CorruptSegmentException(segment.getFileId(), "a row fails its checksum");
         }
       } else {
         for (int index = from; index < to; index++) {
           estimates[index - from] =
               ((WriteBuffer) source).estimateSquaredDistance(scan.getQuery(), rows[index]);
+          ids[index - from] = source.getId(rows[index]);
         }
       }
       addToShortlist(scan, viewIndex, rows, from, to);
@@ -96,7 +98,7 @@ final class Reranker {
     for (int row = mask.findRow(part.firstRow(), end);
         row < end;
         row = mask.findRow(row + 1, end)) {
-      verifier.copyVector(view.source(), row, vectors, 0);
+      verifier.copyVector(view.source(), row, vector, 0);
       long id = view.source().getId(row);
       if (!scan.getCollector().isCandidate(id, squaredDistance)) {
         return;
@@ -115,7 +117,8 @@ final class Reranker {
     if (scan.getAfter().squaredDistance() >= 0) {
       end = dropPrecedingRows(scan, viewIndex, rows, from, end);
     }
-    scan.getShortlist().addRows(viewIndex, rows, from, end, estimates, scan.getSquaredRadius());
+    scan.getShortlist()
+        .addRows(viewIndex, rows, from, end, estimates, ids, scan.getSquaredRadius());
     if (scan.getShortlist().isFull()) {
       offerShortlist(scan);
     }
@@ -136,6 +139,7 @@ final class Reranker {
     long matches = candidates == 0 ? 0 : scan.getMask().testRows(viewIndex, rows, from, candidates);
     for (; matches != 0; matches &= matches - 1) {
       int index = Long.numberOfTrailingZeros(matches);
+      ids[end - from] = ids[index];
       estimates[end - from] = estimates[index];
       rows[end++] = rows[from + index];
     }
@@ -154,13 +158,14 @@ final class Reranker {
       boolean follows = estimate > maxEstimate;
       if (!follows
           && FloatKernels.getUpperBound(estimate, query.length) >= after.squaredDistance()) {
-        verifier.copyVector(source, rows[index], vectors, 0);
+        verifier.copyVector(source, rows[index], vector, 0);
         follows =
             after.precedes(
-                source.getId(rows[index]), Distance.computeSquaredDistance(query, vectors));
+                source.getId(rows[index]), Distance.computeSquaredDistance(query, vector));
       }
       if (follows) {
         estimates[end - from] = estimate;
+        ids[end - from] = ids[index - from];
         rows[end++] = rows[index];
       }
     }
@@ -195,53 +200,36 @@ final class Reranker {
     return (long) viewIndex << Integer.SIZE | row;
   }
 
-  /**
-   * Moves the shortlist to the collector.
-   *
-   * @throws CorruptSegmentException if a row fails its checksum
-   */
+  /** Moves the shortlist to the collector. This search has verified its rows. */
   void offerShortlist(QueryScan scan) {
     Shortlist shortlist = scan.getShortlist();
     shortlist.sort();
-    for (int from = 0; from < shortlist.size(); from += BATCH_SIZE) {
-      int count = Math.min(shortlist.size() - from, BATCH_SIZE);
-      // In a loop of their own, the cache misses on the ids overlap.
-      for (int index = 0; index < count; index++) {
-        ids[index] = getSource(shortlist, from + index).getId(shortlist.getRow(from + index));
-      }
-      for (int index = 0; index < count; index += Distance.GROUP_SIZE) {
-        offerGroup(scan, from, index, Math.min(count - index, Distance.GROUP_SIZE));
-      }
+    for (int first = 0; first < shortlist.size(); first += ExactDistances.GROUP_SIZE) {
+      offerGroup(scan, first, Math.min(shortlist.size() - first, ExactDistances.GROUP_SIZE));
     }
     shortlist.clear();
   }
 
-  private RowSource getSource(Shortlist shortlist, int index) {
-    return views.get(shortlist.getViewIndex(index)).source();
-  }
-
-  /** Offers the {@code count} rows from {@code first} of the batch that starts at {@code from}. */
-  private void offerGroup(QueryScan scan, int from, int first, int count) {
+  /** Offers {@code count} rows of the shortlist, from position {@code first} on. */
+  private void offerGroup(QueryScan scan, int first, int count) {
     Shortlist shortlist = scan.getShortlist();
     float[] query = scan.getQuery();
     for (int index = 0; index < count; index++) {
-      int position = from + first + index;
-      verifier.copyVector(
-          getSource(shortlist, position),
-          shortlist.getRow(position),
-          vectors,
-          index * query.length);
+      RowSource source = views.get(shortlist.getViewIndex(first + index)).source();
+      int row = shortlist.getRow(first + index);
+      if (source instanceof Segment segment) {
+        exactDistances.setRow(index, query, segment.getCheckedRows(), row);
+      } else {
+        source.copyVector(row, vector, 0);
+        exactDistances.setRow(index, query, vector);
+      }
     }
-    if (count == 1) {
-      squaredDistances[0] = Distance.computeSquaredDistance(query, vectors);
-    } else {
-      Distance.computeSquaredDistances(query, vectors, squaredDistances);
-    }
+    double[] squaredDistances = exactDistances.computeSquaredDistances();
     for (int index = 0; index < count; index++) {
-      int position = from + first + index;
+      int position = first + index;
       scan.getCollector()
           .offer(
-              ids[first + index],
+              shortlist.getId(position),
               squaredDistances[index],
               toOrigin(shortlist.getViewIndex(position), shortlist.getRow(position)));
     }

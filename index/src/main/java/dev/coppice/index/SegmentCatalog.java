@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.kernel.LookupKernels;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -26,9 +27,19 @@ public final class SegmentCatalog {
     }
   }
 
+  /**
+   * Lookup codes take at most this share of the heap. Further segments use the codes in their
+   * files.
+   */
+  private static final double MAX_LOOKUP_HEAP_SHARE = 0.2;
+
   private final SegmentStorage storage;
   private final BooleanSupplier allowsSectionTable;
   private final Map<Long, Entry> entries = new HashMap<>();
+  private long freeLookupBytes =
+      LookupKernels.IS_SUPPORTED
+          ? (long) (MAX_LOOKUP_HEAP_SHARE * (double) Runtime.getRuntime().maxMemory())
+          : 0;
 
   /** Creates a catalog that writes the current format. */
   public SegmentCatalog(SegmentStorage storage) {
@@ -83,7 +94,7 @@ public final class SegmentCatalog {
   Segment createSegment(MemorySegment contents) {
     long fileId = storage.write(contents);
     try {
-      return registerSegment(new Segment(fileId, storage.map(fileId)));
+      return registerSegment(new Segment(fileId, storage.map(fileId), getFreeLookupBytes()));
     } catch (RuntimeException exception) {
       storage.delete(fileId);
       throw exception;
@@ -127,10 +138,14 @@ public final class SegmentCatalog {
     views.forEach(view -> release(view.source()));
   }
 
-  private static Segment parseFile(long fileId, MemorySegment file) {
+  private synchronized long getFreeLookupBytes() {
+    return freeLookupBytes;
+  }
+
+  private Segment parseFile(long fileId, MemorySegment file) {
     try {
       Segment.checkFile(file);
-      return new Segment(fileId, file);
+      return new Segment(fileId, file, getFreeLookupBytes());
     } catch (IllegalArgumentException
         | IllegalStateException
         | IndexOutOfBoundsException
@@ -146,6 +161,7 @@ public final class SegmentCatalog {
 
   private synchronized Segment registerSegment(Segment segment) {
     Entry entry = entries.computeIfAbsent(segment.getFileId(), _ -> new Entry(segment));
+    freeLookupBytes -= entry.referenceCount == 0 ? segment.getLookupBytes() : 0;
     entry.referenceCount++;
     return entry.segment;
   }
@@ -155,6 +171,7 @@ public final class SegmentCatalog {
     boolean isLast = --getEntry(segment).referenceCount == 0;
     if (isLast) {
       entries.remove(segment.getFileId());
+      freeLookupBytes += segment.getLookupBytes();
     }
     return isLast;
   }

@@ -1,28 +1,35 @@
 package dev.coppice.index;
 
 import dev.coppice.index.kernel.FloatKernels;
-import dev.coppice.index.part.SortKeys;
+import dev.coppice.index.kernel.RankKernels;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 
 /**
  * The rows that may be among the nearest to one query, by their float32 distances. Only the rows
- * that stay to the end need their id, checksum and exact distance.
+ * that stay to the end need their exact distance.
  */
 final class Shortlist {
   /** The most rows of one {@link #addRows}. */
-  static final int BATCH_SIZE = 64;
+  static final int BATCH_SIZE = 48;
 
   /** The capacity up to which {@link #releaseLargeBuffers} keeps the buffers: 24 KiB. */
   private static final int MAX_RETAINED_CAPACITY = 1024;
 
-  /** Each key is an estimate and the slot of {@code locations} that holds its row. */
-  private long[] keys = LongArrays.EMPTY_ARRAY;
+  /** Up to this many rows, a power of two, counting sorts faster than comparisons do. */
+  private static final int MAX_COUNTED_SIZE = 256;
+
+  /** The bits of non-negative floats have the order of their values. */
+  private int[] estimateBits = IntArrays.EMPTY_ARRAY;
 
   /** The index of a view in the high half, and a row of it in the low half. */
   private long[] locations = LongArrays.EMPTY_ARRAY;
 
-  private long[] scratchLocations = LongArrays.EMPTY_ARRAY;
+  private long[] ids = LongArrays.EMPTY_ARRAY;
+
+  /** After {@link #sort}: the indexes of the other arrays, nearest first. */
+  private int[] order = IntArrays.EMPTY_ARRAY;
+
   private int size;
   private int sizeAfterPruning;
   private int rank;
@@ -34,19 +41,24 @@ final class Shortlist {
     rank = newRank;
     dimension = newDimension;
     squaredRadius = Double.POSITIVE_INFINITY;
-    int capacity = 2 * (rank + BATCH_SIZE);
-    keys = LongArrays.grow(keys, capacity);
-    locations = LongArrays.grow(locations, capacity);
-    scratchLocations = LongArrays.grow(scratchLocations, capacity);
+    int capacity = 2 * (rank + BATCH_SIZE) + RankKernels.PADDING_COUNT;
+    if (ids.length < capacity) {
+      allocateBuffers(capacity);
+    }
     clear();
+  }
+
+  private void allocateBuffers(int capacity) {
+    estimateBits = new int[capacity];
+    locations = new long[capacity];
+    ids = new long[capacity];
+    order = new int[capacity];
   }
 
   /** Drops the buffers if they are large. The next use must start with {@link #reset}. */
   void releaseLargeBuffers() {
-    if (keys.length > MAX_RETAINED_CAPACITY) {
-      keys = LongArrays.EMPTY_ARRAY;
-      locations = LongArrays.EMPTY_ARRAY;
-      scratchLocations = LongArrays.EMPTY_ARRAY;
+    if (ids.length > MAX_RETAINED_CAPACITY) {
+      allocateBuffers(0);
     }
   }
 
@@ -74,35 +86,62 @@ final class Shortlist {
     return size > 2 * rank + BATCH_SIZE;
   }
 
-  int getViewIndex(int index) {
-    return (int) (locations[(int) keys[index]] >>> 32);
+  int getViewIndex(int position) {
+    return (int) (locations[order[position]] >>> 32);
   }
 
-  int getRow(int index) {
-    return (int) locations[(int) keys[index]];
+  int getRow(int position) {
+    return (int) locations[order[position]];
   }
 
-  /** Adds those of {@code rows[from..to)} whose estimate does not place them beyond the limit. */
+  long getId(int position) {
+    return ids[order[position]];
+  }
+
+  /**
+   * Adds those of {@code rows[from..to)} whose estimate does not place them beyond the limit. Their
+   * estimates and ids start at index 0.
+   */
   void addRows(
-      int viewIndex, int[] rows, int from, int to, float[] estimates, double squaredRadiusLimit) {
+      int viewIndex,
+      int[] rows,
+      int from,
+      int to,
+      float[] estimates,
+      long[] newIds,
+      double squaredRadiusLimit) {
     int maxBits = getMaxEstimateBits(squaredRadiusLimit);
     int count = size;
     for (int index = from; index < to; index++) {
       int bits = Float.floatToRawIntBits(estimates[index - from]);
-      keys[count] = (long) bits << 32 | count;
+      estimateBits[count] = bits;
       locations[count] = (long) viewIndex << 32 | rows[index];
+      ids[count] = newIds[index - from];
       count += (bits - maxBits - 1) >>> 31;
     }
     size = count;
-    if (size >= rank && size - sizeAfterPruning > rank / 4) {
+    if (size >= rank && size - sizeAfterPruning > rank / 8) {
       pruneRows();
     }
   }
 
-  /** Drops the rows beyond the final radius, and orders the others by their estimates. */
+  /**
+   * Drops the rows beyond the final radius, and orders the others by about their estimates. The
+   * next change must be {@link #clear}.
+   */
   void sort() {
     pruneRows();
-    Arrays.sort(keys, 0, size);
+    if (size <= MAX_COUNTED_SIZE) {
+      for (int index = 0; index < size; index++) {
+        estimateBits[index] = (estimateBits[index] & -MAX_COUNTED_SIZE) | index;
+      }
+      RankKernels.findNearOrder(estimateBits, size, order);
+    } else {
+      for (int index = 0; index < size; index++) {
+        order[index] = index;
+      }
+      IntArrays.radixSortIndirect(order, estimateBits, 0, size, false);
+    }
   }
 
   /** Updates the radius, and drops the rows beyond it. */
@@ -110,29 +149,21 @@ final class Shortlist {
     if (size < rank || size == sizeAfterPruning) {
       return;
     }
-    SortKeys.partitionAt(keys, 0, size, rank);
-    long maxKey = 0;
-    for (int index = 0; index < rank; index++) {
-      maxKey = Math.max(maxKey, keys[index]);
-    }
-    float estimate = Float.intBitsToFloat((int) (maxKey >>> 32));
+    float estimate = Float.intBitsToFloat(RankKernels.findNearValue(estimateBits, size, rank));
     squaredRadius = Math.min(squaredRadius, FloatKernels.getUpperBound(estimate, dimension));
     int maxBits = getMaxEstimateBits(squaredRadius);
-    long[] oldLocations = locations;
-    locations = scratchLocations;
-    scratchLocations = oldLocations;
     int count = 0;
     for (int index = 0; index < size; index++) {
-      int bits = (int) (keys[index] >>> 32);
-      locations[count] = oldLocations[(int) keys[index]];
-      keys[count] = (long) bits << 32 | count;
+      int bits = estimateBits[index];
+      estimateBits[count] = bits;
+      locations[count] = locations[index];
+      ids[count] = ids[index];
       count += (bits - maxBits - 1) >>> 31;
     }
     size = count;
     sizeAfterPruning = count;
   }
 
-  /** The bits of non-negative floats have the order of their values. */
   private int getMaxEstimateBits(double squaredDistance) {
     return Float.floatToRawIntBits(FloatKernels.getMaxEstimate(squaredDistance, dimension));
   }

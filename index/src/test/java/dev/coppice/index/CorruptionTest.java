@@ -90,9 +90,7 @@ class CorruptionTest {
 
       assertThatThrownBy(() -> new Searcher().search(snapshot, List.of(query)))
           .isInstanceOf(CorruptSegmentException.class)
-          .hasMessage(
-              "fileId=1 is corrupt: %s fails its checksum",
-              offset == HEADER_BYTES ? "a vector" : "row=0");
+          .hasMessage("fileId=1 is corrupt: a row fails its checksum");
       assertThatThrownBy(() -> cursor.copyVector(new float[DIMENSION], 0))
           .isInstanceOf(CorruptSegmentException.class);
       assertThatThrownBy(() -> store.find(id)).isInstanceOf(CorruptSegmentException.class);

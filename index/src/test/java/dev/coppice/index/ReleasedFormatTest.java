@@ -40,7 +40,7 @@ class ReleasedFormatTest {
     try (InputStream input =
         getClass().getResourceAsStream("version-" + formatVersion + ".segment")) {
       long fileId = storage.write(MemorySegment.ofArray(input.readAllBytes()));
-      int checksum = new Segment(fileId, storage.map(fileId)).getChecksum();
+      int checksum = new Segment(fileId, storage.map(fileId), 0).getChecksum();
       var entry = new StoreManifest.SegmentEntry(fileId, checksum, new long[0]);
       var manifest =
           new StoreManifest(List.of(entry), new long[0], new long[0], new float[0], List.of());
@@ -70,7 +70,7 @@ class ReleasedFormatTest {
   void detectsDamageToRowsThatHaveNoStoredChecksum() throws IOException {
     openStore(2);
     byte[] contents = storage.map(1).toArray(ValueLayout.JAVA_BYTE);
-    var segment = new Segment(1, MemorySegment.ofArray(contents));
+    var segment = new Segment(1, MemorySegment.ofArray(contents), 0);
     assertThat(segment.isRowIntact(0, new RowChecksum())).isTrue();
 
     int firstIdOffset = 64 + rows.size() * DIMENSION * Float.BYTES;

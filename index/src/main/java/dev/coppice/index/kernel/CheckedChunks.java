@@ -28,7 +28,7 @@ public final class CheckedChunks {
   static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
   private static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
-  private static final long LOW_WORD_MASK = 0xFFFF_FFFFL;
+  static final long LOW_WORD_MASK = 0xFFFF_FFFFL;
   private static final int VECTOR_BYTES = INTS.vectorByteSize();
   private static final int CACHE_LINE_BYTES = 64;
 
@@ -39,7 +39,7 @@ public final class CheckedChunks {
    * By index in a chunk. The largest chunk is a block of 8-bit codes of 4,096 dimensions. With the
    * seed 0, some salts would be twice others, and flips of adjacent bits in their words cancel.
    */
-  private static final int[] WORD_SALTS =
+  static final int[] WORD_SALTS =
       new SplittableRandom(0x243F_6A88_85A3_08D3L).ints(36_000).toArray();
 
   final MemorySegment data;
@@ -175,8 +175,10 @@ public final class CheckedChunks {
   }
 
   private long computeChecksum(int chunk) {
-    long offset = (long) chunk * chunkBytes;
-    int wordCount = chunkBytes / Integer.BYTES;
+    return computeChecksum(data, (long) chunk * chunkBytes, chunkBytes / Integer.BYTES);
+  }
+
+  static long computeChecksum(MemorySegment data, long offset, int wordCount) {
     LongVector sums = LongVector.zero(LONGS);
     int index = 0;
     for (; index <= wordCount - INTS.length(); index += INTS.length()) {
@@ -188,12 +190,14 @@ public final class CheckedChunks {
       sums = pairs.and(LOW_WORD_MASK).mul(pairs.lanewise(LSHR, Integer.SIZE)).add(pairs).add(sums);
     }
     long sum = sums.reduceLanes(ADD);
-    // Each remaining word is paired with zero.
     for (; index < wordCount; index++) {
-      sum +=
-          Integer.toUnsignedLong(data.get(INT, offset + (long) index * Integer.BYTES))
-              * (Integer.toUnsignedLong(WORD_SALTS[index]) + 1);
+      sum += hashLastWord(data.get(INT, offset + (long) index * Integer.BYTES), index);
     }
     return sum;
+  }
+
+  /** Hashes a word that follows the last whole vector. It is paired with zero. */
+  static long hashLastWord(int word, int index) {
+    return Integer.toUnsignedLong(word) * (Integer.toUnsignedLong(WORD_SALTS[index]) + 1);
   }
 }

@@ -1,18 +1,14 @@
 package dev.coppice.index.kernel;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteOrder;
 import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Float32 linear algebra. Except for the estimates of several rows, which only filter, every method
- * adds in a fixed order: the same rows give the same segment whether or not the code is compiled
- * yet.
+ * Float32 linear algebra. Every method adds in a fixed order: the same rows give the same segment
+ * whether or not the code is compiled yet.
  */
 public final class FloatKernels {
   /** The unit roundoff of float32. */
@@ -164,58 +160,6 @@ public final class FloatKernels {
       sum += difference * difference;
     }
     return sum;
-  }
-
-  /**
-   * Writes the float32 squared distances from {@code query} to {@code rows[from..to)} of a
-   * row-major matrix to {@code estimates[0..to-from)}. Those rows should fit in the L2 cache.
-   *
-   * @param vectors one chunk per row
-   * @return whether the rows match their checksums
-   */
-  public static boolean estimateSquaredDistances(
-      float[] query, CheckedChunks vectors, int[] rows, int from, int to, float[] estimates) {
-    MemorySegment matrix = vectors.data;
-    long rowBytes = (long) query.length * Float.BYTES;
-    boolean isIntact = vectors.areIntact(rows, from, to);
-    long vectorBytes = (long) SPECIES.loopBound(query.length) * Float.BYTES;
-    // Two rows share the loop and the query. An odd last row is paired with itself.
-    for (int first = from; first < to; first += 2) {
-      int second = Math.min(first + 1, to - 1);
-      long firstOffset = rows[first] * rowBytes;
-      long secondOffset = rows[second] * rowBytes;
-      FloatVector firstSums = FloatVector.zero(SPECIES);
-      FloatVector secondSums = firstSums;
-      long step = 0;
-      // Not a counted loop: C2 would split that in three, which costs more than it saves here.
-      for (; (step ^ vectorBytes) != 0; step += (long) LANES * Float.BYTES) {
-        FloatVector components = FloatVector.fromArray(SPECIES, query, (int) (step >>> 2));
-        FloatVector difference =
-            FloatVector.fromMemorySegment(
-                    SPECIES, matrix, firstOffset + step, ByteOrder.LITTLE_ENDIAN)
-                .sub(components);
-        firstSums = difference.mul(difference).add(firstSums);
-        difference =
-            FloatVector.fromMemorySegment(
-                    SPECIES, matrix, secondOffset + step, ByteOrder.LITTLE_ENDIAN)
-                .sub(components);
-        secondSums = difference.mul(difference).add(secondSums);
-      }
-      float firstSum = firstSums.reduceLanes(VectorOperators.ADD);
-      float secondSum = secondSums.reduceLanes(VectorOperators.ADD);
-      for (; step < rowBytes; step += Float.BYTES) {
-        float component = query[(int) (step >>> 2)];
-        float difference =
-            Float.intBitsToFloat(matrix.get(CheckedChunks.INT, firstOffset + step)) - component;
-        firstSum += difference * difference;
-        difference =
-            Float.intBitsToFloat(matrix.get(CheckedChunks.INT, secondOffset + step)) - component;
-        secondSum += difference * difference;
-      }
-      estimates[first - from] = firstSum;
-      estimates[second - from] = secondSum;
-    }
-    return isIntact;
   }
 
   /** Returns an upper bound on the squared distance of which {@code estimate} is the estimate. */

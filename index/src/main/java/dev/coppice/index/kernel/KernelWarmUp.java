@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.sun.management.ThreadMXBean;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,6 +26,7 @@ public final class KernelWarmUp {
   private static final int BLOCK_COUNT = 6;
   private static final int MAX_WORD_COUNT = 1 + ShortCodeKernel.FEATURE_WORD_COUNT;
   private static final int MAX_COLUMN_COUNT = 100;
+  private static final int MAX_VALUE_COUNT = 35;
 
   /** The shifts of words with two, three and four fields. */
   private static final int[] WORD_SHIFTS = {0x80, 0xB60, 0xC840};
@@ -45,7 +47,8 @@ public final class KernelWarmUp {
 
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final SplittableRandom random = new SplittableRandom(0);
-  private final CheckedChunks vectors;
+  private final CheckedRows rows;
+  private final ExactDistances exactDistances;
 
   /** By number of words: one block. */
   private final CheckedChunks[] wordBlocks = new CheckedChunks[MAX_WORD_COUNT + 1];
@@ -60,6 +63,7 @@ public final class KernelWarmUp {
   private final float[] partRadii = new float[PartKernels.padCount(33)];
   private final int[] supports = new int[partRadii.length];
   private final int[] blocks = new int[BLOCK_COUNT];
+  private final int[] values = new int[MAX_VALUE_COUNT + RankKernels.PADDING_COUNT];
   private final int[] positions = new int[BLOCK_COUNT];
   private final long[] masks = new long[BLOCK_COUNT];
   private final short[] scores = new short[BLOCK_COUNT * BLOCK_SIZE];
@@ -73,8 +77,9 @@ public final class KernelWarmUp {
    *     compiled code is specific to the kind of mapping
    */
   public KernelWarmUp(int dimension, MemorySegment mapping) {
-    vectors = createChunk(mapping, dimension * Float.BYTES);
+    rows = new CheckedRows(mapping, mapping.asSlice(0, CheckedRows.KEY_BYTES), dimension);
     Arrays.setAll(wordBlocks, wordCount -> createChunk(mapping, wordCount * WORD_BYTES));
+    exactDistances = new ExactDistances(dimension);
     query = new float[dimension];
     byteScratch.ensureCapacity(BLOCK_COUNT);
     matrix = new float[BLOCK_COUNT * Math.max(dimension, MAX_COLUMN_COUNT)];
@@ -94,7 +99,7 @@ public final class KernelWarmUp {
 
   /** Returns when all kernels are compiled. */
   public void run() {
-    List<Runnable> calls =
+    List<Runnable> commonCalls =
         List.of(
             this::scoreShortCodes,
             () ->
@@ -120,9 +125,12 @@ public final class KernelWarmUp {
             () ->
                 SelectionKernels.foldMinima(
                     randomScores, BLOCK_COUNT, random.nextInt(1, 3), scratch),
+            () -> rows.readRows(query, blocks, 0, drawCount(), results, masks),
+            () -> exactDistances.setRow(0, query, rows, 0),
             () ->
-                FloatKernels.estimateSquaredDistances(
-                    query, vectors, blocks, 0, drawCount() / 2, results),
+                RankKernels.findNearValue(
+                    drawValues(), MAX_VALUE_COUNT - drawCount(), 1 + drawCount()),
+            () -> RankKernels.findNearOrder(drawValues(), drawCount(), positions),
             () -> FloatKernels.estimateSquaredDistance(query, matrix, 0),
             () -> PartKernels.estimateRowDistances(query, matrix, 0, drawCount(), results, 0),
             () ->
@@ -151,6 +159,8 @@ public final class KernelWarmUp {
             () ->
                 FloatKernels.combineRows(
                     matrix, drawCount(), drawColumnCount(), matrix, 0, results, 0));
+    var calls = new ArrayList<>(commonCalls);
+    calls.addAll(new LookupWarmUp().listCalls());
     // Loading a class for one kernel can discard the compiled code of an earlier one.
     calls.forEach(Runnable::run);
     long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
@@ -205,6 +215,14 @@ public final class KernelWarmUp {
     }
     terms[wordCount * TERM_STRIDE - 1] |= ScoreKernels.LAST_WORD_FLAG;
     return wordBlocks[wordCount];
+  }
+
+  /** Returns values of which the first few are distinct, and of which others often tie. */
+  private int[] drawValues() {
+    for (int index = 0; index < values.length; index++) {
+      values[index] = index < BLOCK_COUNT ? 2 * index : random.nextInt(MAX_VALUE_COUNT);
+    }
+    return values;
   }
 
   private int drawCount() {

@@ -86,7 +86,8 @@ public final class SelectionKernels {
     }
   }
 
-  static int countScores(short[] scores, int blockCount, int threshold) {
+  /** Returns the number of selected scores. */
+  public static int countScores(short[] scores, int blockCount, int threshold) {
     int count = 0;
     for (int block = 0; block < blockCount; block++) {
       count += Integer.bitCount(compareBlock(scores, block * BLOCK_SIZE, threshold));

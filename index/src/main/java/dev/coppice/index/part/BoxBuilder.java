@@ -75,7 +75,8 @@ final class BoxBuilder {
       int row = SortKeys.getPayload(keys[position]);
       keys[position] = SortKeys.createKey(table.getValue(row, feature), row);
     }
-    int split = from + blockCount / 2 * BLOCK_SIZE;
+    // A block of lookup codes is a pair of blocks, so no higher split divides one.
+    int split = from + (blockCount == 2 ? 1 : (blockCount + 1) / 4 * 2) * BLOCK_SIZE;
     SortKeys.partitionAt(keys, from, to, split);
     splitRows(from, split);
     splitRows(split, to);

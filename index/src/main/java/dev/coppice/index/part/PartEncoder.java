@@ -13,8 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the model, codes and boxes of parts, one at a time, reusing its buffers. */
 public final class PartEncoder {
-  /** One encoded part. {@code rows} lists its source rows in the order of the codes. */
-  public record EncodedPart(PartModel model, int[] rows, short[] boxes, short[] codes) {}
+  /**
+   * One encoded part.
+   *
+   * @param rows its source rows, in the order of the codes
+   * @param lookupCodes null if the part has no axes
+   */
+  public record EncodedPart(
+      PartModel model,
+      int[] rows,
+      short[] boxes,
+      short[] codes,
+      @Nullable LookupCodes lookupCodes) {}
 
   /** A row is an outlier if its residual exceeds both this multiple of the mean and the minimum. */
   private static final float OUTLIER_FACTOR = 4;
@@ -124,7 +134,11 @@ public final class PartEncoder {
     int[] orderedRows = new int[rowCount];
     Arrays.setAll(orderedRows, position -> rows[order[position]]);
     return new EncodedPart(
-        model, orderedRows, boxBuilder.encodeBoxes(columns), quantizer.getWords());
+        model,
+        orderedRows,
+        boxBuilder.encodeBoxes(columns),
+        quantizer.getWords(),
+        plan.axes().length == 0 ? null : new LookupEncoder(table, columns).encodeRows());
   }
 
   /** Fills the matrix and {@code centroid}, and returns the scale of the part. */

@@ -41,6 +41,10 @@ public final class PartQuery {
     return features;
   }
 
+  float[] getGaps() {
+    return gaps;
+  }
+
   RadiusMap getRadiusMap() {
     return radiusMap;
   }
@@ -82,7 +86,8 @@ public final class PartQuery {
     }
   }
 
-  private double sumSquaredGaps(PartModel model) {
+  /** Returns at most the sum of the squares of {@link #getGaps}. */
+  double sumSquaredGaps(PartModel model) {
     int featureCount = model.boxGrid().minima().length;
     return FloatKernels.getLowerBound(
         Matrices.computeSquaredNorm(gaps, 0, featureCount), featureCount);

@@ -3,6 +3,7 @@ package dev.coppice.index.segment;
 import static dev.coppice.index.segment.FileLayouts.INT;
 import static dev.coppice.index.segment.FileLayouts.LONG;
 
+import dev.coppice.index.kernel.CheckedRows;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -13,7 +14,7 @@ final class KeySection {
   /** The size of an id and a version. */
   static final int KEY_BYTES = 2 * Long.BYTES;
 
-  private static final int ENTRY_BYTES = KEY_BYTES + Integer.BYTES;
+  private static final int ENTRY_BYTES = CheckedRows.KEY_BYTES;
 
   private final MemorySegment data;
   private final VectorSection vectors;
@@ -37,6 +38,11 @@ final class KeySection {
     data.set(LONG, offset, id);
     data.set(LONG, offset + Long.BYTES, version);
     data.set(INT, offset + KEY_BYTES, checksum.computeChecksum(vectors, row, id, version));
+  }
+
+  /** Computes the checksums that scans need, from intact data. */
+  CheckedRows createCheckedRows() {
+    return new CheckedRows(vectors.getData(), data, vectors.getVectorBytes() / Float.BYTES);
   }
 
   long getId(int row) {

@@ -5,6 +5,7 @@ import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.part.CodeStage;
+import dev.coppice.index.part.LookupCodes;
 import dev.coppice.index.part.PartModel;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param boxes a copy on the heap, which takes at most one byte per row and needs no checksums
  * @param codes by stage; each has one chunk per block
  * @param byteCodes on the heap; null unless {@link WideParts} has chosen the part
+ * @param lookupCodes on the heap; null if the part has no axes or the segment has not loaded them
  */
 public record Part(
     PartModel model,
@@ -24,7 +26,8 @@ public record Part(
     boolean isSortedTie,
     short[] boxes,
     CheckedChunks[] codes,
-    @Nullable ByteCodes byteCodes) {
+    @Nullable ByteCodes byteCodes,
+    @Nullable LookupCodes lookupCodes) {
   /** Creates a part from intact data. */
   static Part create(
       PartModel model,
@@ -42,10 +45,16 @@ public record Part(
       codes[stage] = new CheckedChunks(codeData.asSlice(offset, stageBytes), blockBytes);
       offset += stageBytes;
     }
-    return new Part(model, firstRow, model.rowCount(), isSortedTie, boxes, codes, null);
+    return new Part(model, firstRow, model.rowCount(), isSortedTie, boxes, codes, null, null);
   }
 
   Part withByteCodes(ByteCodes newByteCodes) {
-    return new Part(model, firstRow, rowCount, isSortedTie, boxes, codes, newByteCodes);
+    return new Part(
+        model, firstRow, rowCount, isSortedTie, boxes, codes, newByteCodes, lookupCodes);
+  }
+
+  Part withLookupCodes(LookupCodes newLookupCodes) {
+    return new Part(
+        model, firstRow, rowCount, isSortedTie, boxes, codes, byteCodes, newLookupCodes);
   }
 }

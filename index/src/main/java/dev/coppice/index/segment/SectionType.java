@@ -18,6 +18,8 @@ enum SectionType {
   CODES(7, true),
   /** The int32 words of a {@link dev.coppice.index.part.SupportTable}. */
   SUPPORTS(8, false),
+  /** See {@link LookupSection}. */
+  LOOKUP_CODES(9, false),
   /** See {@link PayloadSection}. */
   PAYLOADS(16, true),
   /** See {@link SegmentColumns}. */

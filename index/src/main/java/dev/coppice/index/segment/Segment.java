@@ -1,6 +1,6 @@
 package dev.coppice.index.segment;
 
-import dev.coppice.index.kernel.CheckedChunks;
+import dev.coppice.index.kernel.CheckedRows;
 import dev.coppice.index.part.PartBounds;
 import dev.coppice.index.part.PartModel;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -26,9 +26,15 @@ public final class Segment implements RowSource {
   private final IdIndex idIndex;
   private final Part[] parts;
   private final PartBounds partBounds;
+  private final long lookupBytes;
+  private volatile @Nullable CheckedRows checkedRows;
 
-  /** Parses a file that passed {@link #checkFile}, or that this process just wrote. */
-  public Segment(long fileId, MemorySegment file) {
+  /**
+   * Parses a file that passed {@link #checkFile}, or that this process just wrote.
+   *
+   * @param maxLookupBytes the most heap that its lookup codes may take; otherwise it loads none
+   */
+  public Segment(long fileId, MemorySegment file, long maxLookupBytes) {
     this.fileId = fileId;
     this.file = file;
     checksum = SegmentHeader.readChecksum(file);
@@ -51,6 +57,14 @@ public final class Segment implements RowSource {
     idIndex = new IdIndex(table, header.ids(), rowCount);
     List<Part> storedParts =
         (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
+    long storedLookupBytes =
+        table.hasSection(SectionType.LOOKUP_CODES)
+            ? table.getSection(SectionType.LOOKUP_CODES).byteSize()
+            : 0;
+    lookupBytes = storedLookupBytes <= maxLookupBytes ? storedLookupBytes : 0;
+    if (lookupBytes > 0) {
+      storedParts = LookupSection.addCodes(table.getSection(SectionType.LOOKUP_CODES), storedParts);
+    }
     int[] supports =
         table.hasSection(SectionType.SUPPORTS)
             ? table.getSection(SectionType.SUPPORTS).toArray(FileLayouts.INT)
@@ -95,17 +109,27 @@ public final class Segment implements RowSource {
    * searchable store calls this as soon as the file is verified.
    */
   public void computeVectorChecksums() {
-    var _ = vectors.getCheckedVectors();
+    var _ = getCheckedRows();
   }
 
-  /** Returns the vectors, one chunk per row. */
-  public CheckedChunks getCheckedVectors() {
-    return vectors.getCheckedVectors();
+  /** Returns the vectors and keys. The first call computes their checksums. */
+  public CheckedRows getCheckedRows() {
+    CheckedRows rows = checkedRows;
+    if (rows == null) {
+      rows = keys.createCheckedRows();
+      checkedRows = rows;
+    }
+    return rows;
   }
 
   @Override
   public int getPartCount() {
     return partCount;
+  }
+
+  /** Returns the size of the lookup codes on the heap. */
+  public long getLookupBytes() {
+    return lookupBytes;
   }
 
   /** Returns one part. */

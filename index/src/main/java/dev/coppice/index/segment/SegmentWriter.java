@@ -73,6 +73,10 @@ public final class SegmentWriter {
     if (supports.length > 0) {
       sizes.put(SectionType.SUPPORTS, (long) supports.length * Integer.BYTES);
     }
+    long lookupBytes = LookupSection.getByteCount(parts.stream().map(EncodedPart::model).toList());
+    if (hasSectionTable && lookupBytes > 0) {
+      sizes.put(SectionType.LOOKUP_CODES, lookupBytes);
+    }
     long fileBytes =
         hasSectionTable ? SectionTable.getFileBytes(sizes) : SectionTable.getEndOffset(sizes);
     MemorySegment file = arena.allocate(fileBytes, FileLayouts.LINE_BYTES);
@@ -86,6 +90,9 @@ public final class SegmentWriter {
     if (supports.length > 0) {
       MemorySegment.copy(
           supports, 0, table.getSection(SectionType.SUPPORTS), FileLayouts.INT, 0, supports.length);
+    }
+    if (table.hasSection(SectionType.LOOKUP_CODES)) {
+      LookupSection.writeCodes(table.getSection(SectionType.LOOKUP_CODES), parts);
     }
     SegmentColumns.write(table, columns);
     int sectionCount = hasSectionTable ? table.write() : 0;

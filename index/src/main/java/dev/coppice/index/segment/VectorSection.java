@@ -1,11 +1,9 @@
 package dev.coppice.index.segment;
 
-import dev.coppice.index.kernel.CheckedChunks;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** The vectors of a segment: {@code float32[row count][dimension]}. */
 final class VectorSection {
@@ -16,8 +14,6 @@ final class VectorSection {
   // its arguments in each call.
   private final ByteBuffer bytes;
   private final FloatBuffer components;
-
-  private volatile @Nullable CheckedChunks checkedVectors;
 
   VectorSection(SectionTable table, int dimension, int rowCount) {
     data = table.getSection(SectionType.VECTORS, getByteCount(dimension, rowCount));
@@ -47,13 +43,7 @@ final class VectorSection {
     bytes.get(row * getVectorBytes(), target, 0, getVectorBytes());
   }
 
-  /** Returns one chunk per row. The first call computes the checksums, from intact data. */
-  CheckedChunks getCheckedVectors() {
-    CheckedChunks chunks = checkedVectors;
-    if (chunks == null) {
-      chunks = new CheckedChunks(data, getVectorBytes());
-      checkedVectors = chunks;
-    }
-    return chunks;
+  MemorySegment getData() {
+    return data;
   }
 }

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,32 +66,49 @@ class CheckedChunksTest {
     }
   }
 
+  /** The bytes hold the vectors of two rows, and then their keys. */
   @Test
   void distanceKernelDetectsDamage() {
     float[] query = new float[19];
-    assertDetectsDamage(
-        query.length * Float.BYTES,
-        rows -> FloatKernels.estimateSquaredDistances(query, rows, CHUNKS, 0, 2, new float[2]));
+    int vectorBytes = CHUNKS.length * query.length * Float.BYTES;
+    assertDetectsDamageOfBytes(
+        query.length * Float.BYTES + CheckedRows.KEY_BYTES,
+        data -> {
+          var rows =
+              new CheckedRows(
+                  data.asSlice(0, vectorBytes), data.asSlice(vectorBytes), query.length);
+          return () -> rows.readRows(query, CHUNKS, 0, 2, new float[2], new long[2]);
+        });
   }
 
   private static void assertDetectsDamage(int chunkBytes, Predicate<CheckedChunks> isIntact) {
+    assertDetectsDamageOfBytes(
+        chunkBytes,
+        data -> {
+          var chunks = new CheckedChunks(data, chunkBytes);
+          return () -> isIntact.test(chunks);
+        });
+  }
+
+  private static void assertDetectsDamageOfBytes(
+      int chunkBytes, Function<MemorySegment, BooleanSupplier> createCheck) {
     byte[] bytes = new byte[CHUNKS.length * chunkBytes];
     new SplittableRandom(1).nextBytes(bytes);
-    var chunks = new CheckedChunks(MemorySegment.ofArray(bytes), chunkBytes);
-    assertThat(isIntact.test(chunks)).isTrue();
+    BooleanSupplier isIntact = createCheck.apply(MemorySegment.ofArray(bytes));
+    assertThat(isIntact.getAsBoolean()).isTrue();
     for (int bit = 0; bit < bytes.length * Byte.SIZE; bit++) {
       flipBit(bytes, bit);
-      assertThat(isIntact.test(chunks)).as("bit %d", bit).isFalse();
+      assertThat(isIntact.getAsBoolean()).as("bit %d", bit).isFalse();
       flipBit(bytes, bit);
     }
-    assertDetectsBitPairs(bytes, Integer.SIZE, () -> isIntact.test(chunks));
+    assertDetectsBitPairs(bytes, Integer.SIZE, isIntact);
     byte[] intact = bytes.clone();
     for (int length : new int[] {WORD_BYTES / 2, WORD_BYTES, chunkBytes}) {
       for (int first = 0; first + 2 * length <= bytes.length; first += length) {
         for (int second = first + length; second + length <= bytes.length; second += length) {
           System.arraycopy(intact, first, bytes, second, length);
           System.arraycopy(intact, second, bytes, first, length);
-          assertThat(isIntact.test(chunks)).as("offsets %d and %d", first, second).isFalse();
+          assertThat(isIntact.getAsBoolean()).as("offsets %d and %d", first, second).isFalse();
           System.arraycopy(intact, 0, bytes, 0, bytes.length);
         }
       }
