@@ -1,8 +1,11 @@
 package dev.coppice.server.idshard;
 
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,10 @@ public final class ClientSession {
   private static final int OVERHEAD_BYTES = 88;
 
   private static final int ARRAY_HEADER_BYTES = 16;
+
+  /** A node of the tree, an array's header, and a share of the tree's own object. */
+  private static final int REFUSAL_OVERHEAD_BYTES = 96;
+
   private static final long[] EMPTY = {};
 
   public long minOpenSequence;
@@ -25,23 +32,30 @@ public final class ClientSession {
   /** This session is the one that is charged for {@link #sharedClientId}. */
   boolean ownsClientId;
 
-  /** The sequence and the content hash of each request. */
+  /** The sequence and the content hash of each request, and then unused capacity. */
   private long[] requests = EMPTY;
 
-  /** The refused ids of each request, or null if none has any. */
-  private long @Nullable [][] refusedIds;
+  private int requestCount;
+
+  /** The refused ids of the requests that have any, by sequence, or null if none has. */
+  private @Nullable Long2ObjectSortedMap<long[]> refusedIdsBySequence;
 
   int getRequestCount() {
-    return requests.length / 2;
+    return requestCount;
   }
 
   /** Returns the index of a request, as {@link Arrays#binarySearch} does. */
   public int findRequest(long sequence) {
-    int index = getRequestCount() - 1;
-    while (index >= 0 && getSequence(index) > sequence) {
-      index--;
+    int low = 0;
+    for (int high = requestCount; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (getSequence(middle) < sequence) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return index >= 0 && getSequence(index) == sequence ? index : -index - 2;
+    return low < requestCount && getSequence(low) == sequence ? low : -low - 1;
   }
 
   public long getSequence(int index) {
@@ -53,29 +67,32 @@ public final class ClientSession {
   }
 
   public long[] getRefusedIds(int index) {
-    return refusedIds == null ? EMPTY : refusedIds[index];
+    return refusedIdsBySequence == null
+        ? EMPTY
+        : refusedIdsBySequence.getOrDefault(getSequence(index), EMPTY);
   }
 
   /** Adds a request, or replaces the one with {@code sequence}. */
   public void putRequest(long sequence, long contentHash, long[] newRefusedIds) {
     int found = findRequest(sequence);
     int index = found >= 0 ? found : -found - 1;
-    int addedCount = found >= 0 ? 0 : 1;
-    if (refusedIds != null || newRefusedIds.length > 0) {
-      var lists = new long[getRequestCount() + addedCount][];
-      for (int other = 0; other < getRequestCount(); other++) {
-        lists[other < index ? other : other + addedCount] = getRefusedIds(other);
-      }
-      lists[index] = newRefusedIds.length == 0 ? EMPTY : newRefusedIds;
-      setRefusedIds(lists);
-    }
     if (found < 0) {
-      requests = Arrays.copyOf(requests, requests.length + 2);
-      System.arraycopy(
-          requests, 2 * index, requests, 2 * index + 2, requests.length - 2 * index - 2);
+      if (2 * requestCount == requests.length) {
+        resizeRequests(requestCount + 1);
+      }
+      System.arraycopy(requests, 2 * index, requests, 2 * index + 2, 2 * (requestCount - index));
+      requestCount++;
     }
     requests[2 * index] = sequence;
     requests[2 * index + 1] = contentHash;
+    if (newRefusedIds.length > 0) {
+      if (refusedIdsBySequence == null) {
+        refusedIdsBySequence = new Long2ObjectAVLTreeMap<>();
+      }
+      refusedIdsBySequence.put(sequence, newRefusedIds);
+    } else {
+      removeRefusedIds(sequence);
+    }
   }
 
   /** Keeps only the last {@code keptCount} of the requests below {@code minOpenSequence}. */
@@ -83,17 +100,13 @@ public final class ClientSession {
     int found = findRequest(minOpenSequence);
     int removedCount = (found >= 0 ? found : -found - 1) - keptCount;
     if (removedCount > 0) {
-      requests = Arrays.copyOfRange(requests, 2 * removedCount, requests.length);
-      if (refusedIds != null) {
-        setRefusedIds(Arrays.copyOfRange(refusedIds, removedCount, refusedIds.length));
-      }
+      removeRequests(0, removedCount);
     }
   }
 
   /** Returns whether a request below {@code endSequence} has refused ids. */
   boolean hasRefusedIdsBefore(long endSequence) {
-    return refusedIds != null
-        && streamIndexes().anyMatch(index -> isPartialRequestBefore(index, endSequence));
+    return refusedIdsBySequence != null && refusedIdsBySequence.firstLongKey() < endSequence;
   }
 
   /**
@@ -101,28 +114,14 @@ public final class ClientSession {
    * them, and a late duplicate is abandoned.
    */
   void removeClosedPartialRequests() {
-    if (hasRefusedIdsBefore(minOpenSequence)) {
-      int[] keptIndexes =
-          streamIndexes()
-              .filter(index -> !isPartialRequestBefore(index, minOpenSequence))
-              .toArray();
-      long[] keptRequests =
-          Arrays.stream(keptIndexes)
-              .boxed()
-              .flatMapToLong(index -> LongStream.of(getSequence(index), getContentHash(index)))
-              .toArray();
-      setRefusedIds(
-          Arrays.stream(keptIndexes).mapToObj(this::getRefusedIds).toArray(long[][]::new));
-      requests = keptRequests;
+    while (hasRefusedIdsBefore(minOpenSequence)) {
+      int index = findRequest(requireNonNull(refusedIdsBySequence).firstLongKey());
+      removeRequests(index, index + 1);
     }
   }
 
-  private boolean isPartialRequestBefore(int index, long endSequence) {
-    return getSequence(index) < endSequence && getRefusedIds(index).length > 0;
-  }
-
   public IntStream streamIndexes() {
-    return IntStream.range(0, getRequestCount());
+    return IntStream.range(0, requestCount);
   }
 
   long estimateHeapBytes(String clientId) {
@@ -130,15 +129,35 @@ public final class ClientSession {
     if (ownsClientId) {
       byteCount += 3 * ARRAY_HEADER_BYTES + (long) Character.BYTES * clientId.length();
     }
-    if (refusedIds != null) {
-      for (long[] ids : refusedIds) {
-        byteCount += 2 * ARRAY_HEADER_BYTES + (long) Long.BYTES * ids.length;
+    if (refusedIdsBySequence != null) {
+      for (long[] ids : refusedIdsBySequence.values()) {
+        byteCount += REFUSAL_OVERHEAD_BYTES + (long) Long.BYTES * ids.length;
       }
     }
     return byteCount;
   }
 
-  private void setRefusedIds(long[][] lists) {
-    refusedIds = Arrays.stream(lists).allMatch(ids -> ids.length == 0) ? null : lists;
+  private void removeRequests(int startIndex, int endIndex) {
+    for (int index = startIndex; refusedIdsBySequence != null && index < endIndex; index++) {
+      removeRefusedIds(getSequence(index));
+    }
+    System.arraycopy(
+        requests, 2 * endIndex, requests, 2 * startIndex, 2 * (requestCount - endIndex));
+    requestCount -= endIndex - startIndex;
+    if (requests.length > 3 * requestCount) {
+      resizeRequests(requestCount);
+    }
+  }
+
+  /** A client can have thousands of open requests, whose array must not be copied for each. */
+  private void resizeRequests(int minCount) {
+    requests = Arrays.copyOf(requests, 2 * (minCount + minCount / 16));
+  }
+
+  private void removeRefusedIds(long sequence) {
+    if (refusedIdsBySequence != null) {
+      refusedIdsBySequence.remove(sequence);
+      refusedIdsBySequence = refusedIdsBySequence.isEmpty() ? null : refusedIdsBySequence;
+    }
   }
 }
