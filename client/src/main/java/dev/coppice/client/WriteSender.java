@@ -8,6 +8,7 @@ import dev.coppice.client.write.OverlappingWrites;
 import dev.coppice.client.write.ShardWrite;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.client.write.WriteRoute;
+import dev.coppice.client.write.WriteWindows;
 import dev.coppice.payload.Condition;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -51,6 +52,7 @@ final class WriteSender {
   private final LongLinkedOpenHashSet openSequences = new LongLinkedOpenHashSet();
 
   private final OverlappingWrites overlaps;
+  private final WriteWindows windows;
   private long nextSequence = 1;
 
   /** Drawn by the first write, because any thread may create this sender. */
@@ -60,6 +62,7 @@ final class WriteSender {
     this.scheduler = scheduler;
     this.caller = caller;
     this.overlaps = overlaps;
+    windows = new WriteWindows(scheduler);
   }
 
   private String getClientId() {
@@ -210,6 +213,7 @@ final class WriteSender {
           scheduler,
           caller,
           tokens,
+          windows,
           route,
           writeCaller,
           !isOwnIdentity,

@@ -6,6 +6,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -91,16 +92,16 @@ public final class OrderedShardWrite {
     if (!needsOrder) {
       return precondition;
     }
-    var sentIds = new LongOpenHashSet(ids);
-    skippedIds =
-        Arrays.stream(allIds)
-            .filter(
-                id ->
-                    !sentIds.contains(id)
-                        || overlaps.findLaterWrite(collectionId, id, callNumber)
-                            != LaterWrite.NONE_OR_REFUSED)
-            .sorted()
-            .toArray();
+    LongSet sentIds = ids.length == allIds.length ? null : new LongOpenHashSet(ids);
+    var skipped = new LongArrayList();
+    for (long id : allIds) {
+      if ((sentIds != null && !sentIds.contains(id))
+          || overlaps.findLaterWrite(collectionId, id, callNumber) != LaterWrite.NONE_OR_REFUSED) {
+        skipped.add(id);
+      }
+    }
+    skippedIds = skipped.toLongArray();
+    Arrays.sort(skippedIds);
     return precondition.withSkippedIds(skippedIds);
   }
 
@@ -179,13 +180,19 @@ public final class OrderedShardWrite {
         uncertainIds.contains(id) ? LaterWrite.UNKNOWN : LaterWrite.NONE_OR_REFUSED);
   }
 
+  private long[] getFailedIds(boolean isUncertain) {
+    return failedIds.isEmpty()
+        ? LongArrays.EMPTY_ARRAY
+        : failedIds.longStream().filter(id -> uncertainIds.contains(id) == isUncertain).toArray();
+  }
+
   private void reportResult() {
     context
         .onDone()
         .accept(
             new ShardWrite.Result(
-                failedIds.longStream().filter(id -> !uncertainIds.contains(id)).toArray(),
-                failedIds.longStream().filter(uncertainIds::contains).toArray(),
+                getFailedIds(/* isUncertain= */ false),
+                getFailedIds(/* isUncertain= */ true),
                 error == null && !failedIds.isEmpty() ? SKIPPED_ERROR : error,
                 isStale && !failedIds.isEmpty(),
                 hasShardReply));

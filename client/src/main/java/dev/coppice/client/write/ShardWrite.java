@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * is repeated with the token of that reply, for as long as the caller waits. It is also repeated if
  * the shard defers it.
  */
-public final class ShardWrite {
+public final class ShardWrite implements WriteWindows.Request {
   /**
    * The ids that are not acknowledged.
    *
@@ -50,6 +50,7 @@ public final class ShardWrite {
       Scheduler scheduler,
       GroupCaller groupCaller,
       LatestTokens tokens,
+      WriteWindows windows,
       WriteRoute route,
       WriteCaller caller,
       boolean hasCallerIdentity,
@@ -58,6 +59,9 @@ public final class ShardWrite {
       Consumer<Result> onDone) {}
 
   private static final long[] NO_IDS = {};
+  private static final ErrorReply OVERLOAD_ERROR =
+      new ErrorReply(
+          ErrorCode.OVERLOADED, "the client starts writes faster than the ID shard answers them");
 
   private final Context context;
   private final int shardIndex;
@@ -70,6 +74,7 @@ public final class ShardWrite {
   /** The ids that a deferral has reported as unknown, which no later reply can refuse. */
   private long[] uncertainIds = NO_IDS;
 
+  private Runnable onEnd = () -> {};
   private boolean hasUnansweredAttempt;
   private boolean hasShardReply;
 
@@ -85,8 +90,24 @@ public final class ShardWrite {
     startNanos = context.scheduler().nanoTime();
   }
 
+  /** A caller with an identity takes turns with the others on the node, and not in this client. */
   public void start() {
+    if (context.hasCallerIdentity()) {
+      sendRequest(WriteToken.NONE);
+    } else {
+      context.windows().addRequest(shardIndex, context.deadlineNanos(), this);
+    }
+  }
+
+  @Override
+  public void send(Runnable newOnEnd) {
+    onEnd = newOnEnd;
     sendRequest(WriteToken.NONE);
+  }
+
+  @Override
+  public void refuse() {
+    finishWrite(pendingIds, NO_IDS, OVERLOAD_ERROR, /* isStale= */ false);
   }
 
   private void sendRequest(WriteToken previousToken) {
@@ -115,7 +136,9 @@ public final class ShardWrite {
   private void handleOutcome(WritePrecondition precondition, GroupCaller.Outcome outcome) {
     hasUnansweredAttempt |= outcome.hasUnansweredAttempt();
     if (outcome.reply() instanceof CollectionChanged change && precondition.routeVersion() != 0) {
-      context.route().holdFencedPart(this::start, () -> refuseAsFenced(change));
+      context
+          .route()
+          .holdFencedPart(() -> sendRequest(WriteToken.NONE), () -> refuseAsFenced(change));
       return;
     }
     if (!(outcome.reply() instanceof WriteReply reply)) {
@@ -188,6 +211,7 @@ public final class ShardWrite {
               isStale,
               hasShardReply);
     }
+    onEnd.run();
     context.onDone().accept(result);
   }
 }

@@ -32,7 +32,7 @@ public final class WriteAdmission {
   private static final double REFERENCE_DIMENSION = 64;
 
   /** Below the delay at which queries lose credits, so that a write flood yields first. */
-  private static final int MAX_QUERY_DELAY_MICROS = 5000;
+  private static final int MAX_QUERY_DELAY_MICROS = 3000;
 
   private static final int MAX_UNINDEXED_FLUSH_COUNT = 4;
 
