@@ -15,6 +15,8 @@
 #define DEMOTED_VOTES 2 /* A demoted voter may stand in for an active one. Expected to fail. */
 #define INTACT_HALF 3   /* One intact voter of two counts as recovered. Expected to fail. */
 #define FIRST_FENCES 4  /* The initial entry of a new group fences its voters. Expected to fail. */
+#define REPEATED_TICKET 5 /* The directory accepts a stop ticket twice. Expected to fail. */
+#define TICKET_AND_TMPFS 6 /* A stop with a ticket keeps the claim in tmpfs. Expected to fail. */
 
 #ifndef RULE
 #define RULE PROPOSED
@@ -43,6 +45,10 @@
 
 #ifndef CAN_REQUEST_FENCES /* See memory-snapshot-restores-sync-position.md. */
 #define CAN_REQUEST_FENCES 0
+#endif
+
+#ifndef HAS_TICKETS /* One orderly stop may get a ticket. See stop-tickets.md. */
+#define HAS_TICKETS 0
 #endif
 
 #ifndef MAX_ROLLED_BACK /* Those of MAX_LOST that have an old disk, and not an empty one. */
@@ -81,6 +87,7 @@ typedef Machine {
   unsigned vote : 3;
   unsigned log : 3;           /* NONE on an empty disk. */
   unsigned is_configuration_committed : 1;
+  unsigned has_ticket : 1;    /* The disk has the ticket, and all that its run has synced. */
   unsigned claim : 3          /* The intact index in tmpfs: the last commit index while recovered, or 0. */
 }
 
@@ -101,6 +108,9 @@ Node nodes[NODE_COUNT];
 Machine machines[NODE_COUNT];
 Machine spare;                /* The stopped machine of the node spare_owner. */
 byte spare_owner = NONE;
+Machine stopped;              /* A copy of the disk of ticket_owner at its orderly stop. */
+byte ticket_owner = NONE;
+bool is_ticket_valid;         /* The state of the directory. */
 Term terms[5];
 byte entry_count, restart_count;
 byte recovering, emptied;     /* Bit masks of nodes; emptied is a subset of recovering. */
@@ -346,6 +356,7 @@ inline reboot_machine() {
 
 inline erase_disk() {
   reboot_machine();
+  SELF.has_ticket = 0;
   SELF.term = 0;
   SELF.vote = NONE;
   SELF.log = NONE;
@@ -357,6 +368,7 @@ inline erase_disk() {
 inline restore_disk(entry) {
   entry <= entry_count && CAN_ROLL_BACK ->
   reboot_machine();
+  SELF.has_ticket = 0;
   SELF.term = entries[entry].term;
   SELF.vote = NONE;
   SELF.log = entry;
@@ -378,6 +390,7 @@ inline start_copy() {
   spare.log = SELF.log;
   spare.is_configuration_committed = SELF.is_configuration_committed;
   spare.claim = SELF.claim;
+  spare.has_ticket = SELF.has_ticket;
   reboot_machine()
 }
 
@@ -385,6 +398,41 @@ inline switch_machine() {
   CAN_ROLL_BACK && spare_owner == id && !HAS(emptied, id) ->
   restart_process();
   SWAP(term); SWAP(vote); SWAP(log); SWAP(is_configuration_committed); SWAP(claim);
+  SWAP(has_ticket);
+  rolled_back = rolled_back | BIT(id)
+}
+
+/* The claim moves from tmpfs to the disk, where it counts only once the directory accepts it. */
+inline stop_with_ticket() {
+  HAS_TICKETS && CAN_RESTART && ticket_owner == NONE && SELF.claim > 0 ->
+  restart_process();
+  ticket_owner = id;
+  is_ticket_valid = 1;
+  stopped.term = SELF.term;
+  stopped.vote = SELF.vote;
+  stopped.log = SELF.log;
+  stopped.is_configuration_committed = SELF.is_configuration_committed;
+  stopped.claim = SELF.claim;
+  SELF.has_ticket = 1;
+  SELF.claim = (RULE == TICKET_AND_TMPFS -> SELF.claim : 0)
+}
+
+/* Any run on that disk may do so, however late. */
+inline redeem_ticket() {
+  SELF.has_ticket && is_ticket_valid && HAS(recovering, id) ->
+  is_ticket_valid = RULE == REPEATED_TICKET;
+  SELF.claim = (stopped.claim > SELF.claim -> stopped.claim : SELF.claim)
+}
+
+inline restore_stopped_disk() {
+  ticket_owner == id && CAN_ROLL_BACK ->
+  reboot_machine();
+  SELF.term = stopped.term;
+  SELF.vote = stopped.vote;
+  SELF.log = stopped.log;
+  SELF.is_configuration_committed = stopped.is_configuration_committed;
+  SELF.has_ticket = 1;
+  emptied = emptied & ~BIT(id);
   rolled_back = rolled_back | BIT(id)
 }
 
@@ -444,6 +492,9 @@ proctype run_node(byte id) {
   FOR_EACH_INDEX(restore_disk)
   :: d_step { start_copy() }
   :: d_step { switch_machine() }
+  :: d_step { stop_with_ticket() }
+  :: d_step { redeem_ticket() }
+  :: d_step { restore_stopped_disk() }
   :: d_step { start_copy_without_replica() }
   :: d_step { prepare_group() }
   :: d_step { create_replica() }

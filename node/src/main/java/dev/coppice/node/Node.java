@@ -33,6 +33,7 @@ import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.server.condition.NodeCondition;
 import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.health.StopGate;
@@ -119,6 +120,9 @@ public final class Node {
             config.machineId(),
             FeatureLevel.CURRENT);
     rpc.setRequestHandler(this::handleRequest);
+    if (!store.isFirstRun()) {
+      rpc.setCondition(NodeCondition.STARTING);
+    }
     ClusterMap storedMap = store.getMap();
     clusterId = storedMap == null ? 0 : storedMap.getClusterId();
     store.whenAllDurable(() -> scheduler.defer(this::joinCluster));
@@ -233,6 +237,14 @@ public final class Node {
     }
     services.stopGate.recordStop();
     return services.replicas.handOverLeadership();
+  }
+
+  /** Completes an orderly stop. Call it after the last turn of every event loop. */
+  public void storeStopTicket() {
+    NodeServices current = services;
+    if (current != null) {
+      current.replicas.getStopTicket().storeTicket();
+    }
   }
 
   private void joinCluster() {

@@ -121,6 +121,7 @@ public final class NodeProcess implements AutoCloseable {
     current.transport().close();
     current.loop().close();
     current.queryThreads().close();
+    current.node().storeStopTicket();
     termination.complete(true);
   }
 

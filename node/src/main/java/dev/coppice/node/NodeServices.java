@@ -44,6 +44,7 @@ import dev.coppice.server.cache.CacheManager;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.collection.CollectionFence;
+import dev.coppice.server.condition.NodeCondition;
 import dev.coppice.server.confirmation.OwnerReadBarriers;
 import dev.coppice.server.confirmation.ProbeResponder;
 import dev.coppice.server.confirmation.ScanConfirmer;
@@ -93,6 +94,8 @@ import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceRequest;
+import dev.coppice.server.message.SnapshotMessage.SpoolRenewal;
+import dev.coppice.server.message.SnapshotMessage.SpoolRequest;
 import dev.coppice.server.message.TokenMessage.TokenLookup;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.Admission;
@@ -173,7 +176,8 @@ final class NodeServices implements GroupFactory {
     plannerOptions = config.plannerOptions();
     seeds = config.seeds();
     fence = new CollectionFence(context.map());
-    replicas = new ReplicaSet(context, store, this);
+    replicas =
+        new ReplicaSet(context, store, this, new NodeCondition(context, config.cpuCapacity()));
     replicas.getErasureRule().setLocalSocketId(config.socketId());
     recoveryMonitor = new RecoveryMonitor(replicas, self);
     health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
@@ -240,6 +244,8 @@ final class NodeServices implements GroupFactory {
   /** Starts the periodic work, and the replicas that the founding of the cluster gave this node. */
   void start() {
     replicas.getMembershipLease().start();
+    replicas.getStopTicket().startRedemption();
+    replicas.getCondition().start(/* isCold= */ !store.isFirstRun(), reporter::scheduleReport);
     health.start();
     eviction.tick();
     repair.tick();
@@ -394,6 +400,8 @@ final class NodeServices implements GroupFactory {
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case AttachmentNotice notice -> imports.handleNotice(notice, request);
       case AttachmentRequest attachment -> snapshotServer.offerAttachment(attachment, request);
+      case SpoolRequest spool -> replicas.getSpools().readSpool(spool, request);
+      case SpoolRenewal renewal -> replicas.getSpools().renewSpool(renewal);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
       case SnapshotRelease release -> snapshotServer.closeSession(release);
       default ->

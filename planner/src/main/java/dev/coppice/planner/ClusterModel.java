@@ -310,6 +310,10 @@ final class ClusterModel {
       } else if (wasLive || node.state == NodeState.DOWN) {
         node.suspectUntilNanos = nowNanos + options.settleTimeNanos() / 4;
       }
+      if (node.isAvoided) {
+        node.suspectUntilNanos =
+            Math.max(node.suspectUntilNanos, nowNanos + options.retryIntervalNanos());
+      }
     }
   }
 

@@ -36,6 +36,9 @@ final class NodeModel {
   /** Whether the node's last report says that its disk stores no writes. */
   boolean isDiskStalled;
 
+  /** Whether the node's last report says that it is slow or cold. */
+  boolean isAvoided;
+
   /** The last round in which the node was {@linkplain #isWritable writable}. */
   long lastLiveNanos;
 

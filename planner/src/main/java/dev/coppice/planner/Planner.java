@@ -77,6 +77,11 @@ public final class Planner {
     model.getOrCreateNode(nodeId).isDiskStalled = isDiskStalled;
   }
 
+  /** Records whether a node that has reported is slow or cold, and so should get no new work. */
+  public void recordAvoidance(long nodeId, boolean isAvoided) {
+    model.getOrCreateNode(nodeId).isAvoided = isAvoided;
+  }
+
   /** Returns the operations to send now. Call it every 100 ms. */
   public List<Decision> planRound(ClusterView view, long nowNanos) {
     long modelNanos = toModelTime(nowNanos);

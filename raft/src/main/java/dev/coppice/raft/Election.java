@@ -29,6 +29,9 @@ final class Election {
 
   private static final int MAX_BACKOFF_FACTOR = 15;
 
+  /** The timeouts for which a member that {@link RaftHost#prefersToFollow} does not campaign. */
+  private static final int MAX_SKIPPED_ROUND_COUNT = 10;
+
   final Ballot ballot;
 
   private final Replica replica;
@@ -61,6 +64,9 @@ final class Election {
 
   /** The timeouts that the next such term adds. It doubles with each, until there is a leader. */
   private int backoffFactor;
+
+  /** The timeouts since the last contact with a leader at which this member has not campaigned. */
+  private int skippedRoundCount;
 
   Election(Replica replica, RandomGenerator random) {
     this.replica = replica;
@@ -128,6 +134,7 @@ final class Election {
     lastContactNanos = nowNanos;
     isProbing = false;
     backoffFactor = 0;
+    skippedRoundCount = 0;
     stopTimer();
   }
 
@@ -282,6 +289,7 @@ final class Election {
       replica.counters.increment(Event.PRE_VOTE_REFUSED_FOR_ACTIVE_LEADER);
     } else if (isLogLonger) {
       replica.counters.increment(Event.PRE_VOTE_REFUSED_FOR_LONGER_LOG);
+      skippedRoundCount = MAX_SKIPPED_ROUND_COUNT;
       if (!canCampaign()) {
         // The candidate needs this former voter only until it knows that the change is committed.
         long index = replica.getCommitIndex();
@@ -303,9 +311,14 @@ final class Election {
   }
 
   private void onTimeout(long nowNanos) {
-    if (canCampaign()) {
+    boolean skipsRound =
+        replica.prefersToFollow()
+            && skippedRoundCount < MAX_SKIPPED_ROUND_COUNT
+            && replica.getQuorumVoters().length > 1;
+    if (canCampaign() && !skipsRound) {
       startPreVote(nowNanos);
     } else {
+      skippedRoundCount += skipsRound ? 1 : 0;
       replica.leaderId = 0;
       phase = Phase.FOLLOWING;
       timeoutDeadlineNanos = nowNanos + drawTimeoutNanos();

@@ -5,6 +5,7 @@ import dev.coppice.raft.RaftMessage.AppendRejection;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.AppendResponse;
 import dev.coppice.raft.RaftMessage.RecoveryPoint;
+import java.util.List;
 
 /** The receiving side of replication, for voters and learners. */
 final class Follower {
@@ -67,14 +68,7 @@ final class Follower {
       rejectRequest(request);
       return;
     }
-    for (Entry entry : request.entries()) {
-      if (entry.index() > log.getCompactedIndex() && !log.matches(entry.index(), entry.term())) {
-        if (entry.index() <= log.getLastIndex()) {
-          replica.truncateLog(entry.index());
-        }
-        log.append(entry);
-      }
-    }
+    mergeEntries(request.entries());
     long lastIndex = request.previousIndex() + request.entries().size();
     acceptedSequence = Math.max(acceptedSequence, request.sequence());
     receivedIndex = Math.max(receivedIndex, lastIndex);
@@ -135,6 +129,24 @@ final class Follower {
     replica.durability.requireBarrier();
     unreportedSnapshotIndex = 0;
     isResponseUrgent = true;
+  }
+
+  /** See {@link RaftNode#appendCommittedEntries}. The response tells the leader where to go on. */
+  void appendCommittedEntries(List<Entry> entries) {
+    mergeEntries(entries);
+    replica.advanceCommitIndex(entries.getLast().index());
+    isResponseUrgent = true;
+  }
+
+  private void mergeEntries(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (entry.index() > log.getCompactedIndex() && !log.matches(entry.index(), entry.term())) {
+        if (entry.index() <= log.getLastIndex()) {
+          replica.truncateLog(entry.index());
+        }
+        log.append(entry);
+      }
+    }
   }
 
   /** Returns the minimum index of a required snapshot once per rejected append, otherwise 0. */

@@ -60,6 +60,14 @@ public interface RaftHost {
   }
 
   /**
+   * Returns whether this member would be a poor leader. It then asks the others to elect one, and
+   * campaigns only if it has refused a candidate, or they have not succeeded for several timeouts.
+   */
+  default boolean prefersToFollow() {
+    return false;
+  }
+
+  /**
    * Returns for how long a member of release 0.6.0 may still use a read lease that was granted
    * before now. Votes and appends report this time, and a new leader is not {@linkplain
    * RaftNode#isReadyLeader ready} until it has passed.
@@ -77,7 +85,8 @@ public interface RaftHost {
   /**
    * The leader no longer has the entries that this member lacks. The host fetches a snapshot with
    * an index of at least {@code minIndex} from any replica, makes its files durable and calls
-   * {@link RaftNode#installSnapshot}. The callback repeats while a snapshot is required.
+   * {@link RaftNode#installSnapshot}, or passes the entries to {@link
+   * RaftNode#appendCommittedEntries}. The callback repeats while a snapshot is required.
    */
   void onSnapshotRequired(long leaderId, long minIndex);
 

@@ -1,5 +1,6 @@
 package dev.coppice.raft;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -212,11 +213,15 @@ public final class RaftNode {
 
   /** Returns the last entry that this or an earlier run has known to be committed. */
   public LogPosition getCommitPosition() {
-    long index = getCommitIndex();
-    long term = replica.log.getTerm(index);
-    return replica.earlierCommit.isAfter(term, index)
+    LogPosition position = getLastCommittedPosition();
+    return replica.earlierCommit.isAfter(position.term(), position.index())
         ? replica.earlierCommit
-        : new LogPosition(term, index);
+        : position;
+  }
+
+  /** Returns the position of the commit index in this log. */
+  public LogPosition getLastCommittedPosition() {
+    return new LogPosition(replica.log.getTerm(getCommitIndex()), getCommitIndex());
   }
 
   /**
@@ -229,10 +234,10 @@ public final class RaftNode {
   }
 
   /**
-   * Passes the last {@link #getIntactIndex} of the previous run on this machine. Call it before any
-   * input, and only if the disk has everything that this run synced. The member then counts as
-   * {@linkplain RecoveryState#INTACT intact}, unless a {@link RunFence} shows a later run
-   * elsewhere.
+   * Passes the last {@link #getIntactIndex} of the previous run on this machine. Call it only if
+   * the disk has everything that this run synced, and before any input if possible: a leader that
+   * has heard of this member has fenced it. The member then counts as {@linkplain
+   * RecoveryState#INTACT intact}, unless a {@link RunFence} shows a later run elsewhere.
    */
   public void restoreIntactIndex(long intactIndex) {
     replica.restoreIntactIndex(intactIndex);
@@ -354,6 +359,29 @@ public final class RaftNode {
     roles.follower.installSnapshot(snapshot);
     roles.onConfigurationApplied(previous, snapshot.configuration());
     isSnapshotUnpersisted = true;
+    return true;
+  }
+
+  /**
+   * Appends and commits entries that another member has applied. A member that lacks compacted
+   * entries can catch up this way instead of by a snapshot.
+   *
+   * @param sourceTerm the present term of that member. A leader of an earlier term may have other
+   *     entries at these indexes, which would look like a divergence.
+   * @return false unless there are entries, and {@code previous} is the last committed one here
+   */
+  public boolean appendCommittedEntries(
+      long sourceTerm, LogPosition previous, List<Entry> entries) {
+    if (isLeader()
+        || !roles.isActive()
+        || entries.isEmpty()
+        || previous.index() != getCommitIndex()
+        || !replica.log.matches(previous.index(), previous.term())) {
+      return false;
+    }
+    roles.observeTerm(sourceTerm);
+    roles.election.onTermAdvanced();
+    roles.follower.appendCommittedEntries(entries);
     return true;
   }
 

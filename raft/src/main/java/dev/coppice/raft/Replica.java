@@ -151,6 +151,10 @@ final class Replica {
     return host.mayLead(areAllRecovering, absentVoters);
   }
 
+  boolean prefersToFollow() {
+    return host.prefersToFollow();
+  }
+
   /** Halts this member durably, and then tells the others. */
   void halt() {
     isHalted = true;

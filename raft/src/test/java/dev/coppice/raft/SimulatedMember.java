@@ -7,6 +7,8 @@ import static dev.coppice.raft.Scheduler.SECOND;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedMember implements RaftHost {
   /** A read must observe every entry that was applied anywhere before it started. */
   private record PendingRead(long readId, long minIndex) {}
+
+  private static final int MAX_SPOOL_ENTRY_COUNT = 20;
 
   /** The default deviation of a clock's rate, which keeps the timeouts near their values. */
   private static final double MAX_CLOCK_DRIFT = 0.03;
@@ -67,6 +71,12 @@ final class SimulatedMember implements RaftHost {
   private boolean isRemoved;
   private boolean isFlushScheduled;
   private boolean isFetchingSnapshot;
+
+  /** The entries that this member has applied, by index. */
+  private final NavigableMap<Long, Entry> spool = new TreeMap<>();
+
+  /** The source of the last snapshot, until it lacks the entries that follow. */
+  private @Nullable SimulatedMember spoolSource;
 
   SimulatedMember(long memberId, PersistentState state, SimulatedGroup group) {
     this.memberId = memberId;
@@ -133,6 +143,7 @@ final class SimulatedMember implements RaftHost {
     if (!isRunning && !isRemoved) {
       PersistentState state = disk.getDurableState();
       stateMachineIndex = state.snapshot().index();
+      spool.clear();
       tickDeadlineNanos = Long.MAX_VALUE;
       node = new RaftNode(memberId, state, group.options, this, random);
       if (!state.hardState().isEmpty()) {
@@ -270,6 +281,7 @@ final class SimulatedMember implements RaftHost {
   public void apply(Entry entry) {
     require(entry.index() == ++stateMachineIndex, "memberId=%d skipped to %s", memberId, entry);
     group.checker.checkApplied(memberId, entry);
+    spool.put(entry.index(), entry);
     callbackHook.run();
   }
 
@@ -289,12 +301,16 @@ final class SimulatedMember implements RaftHost {
 
   @Override
   public void onSnapshotRequired(long leaderId, long minIndex) {
+    if (isFetchingSnapshot || tryReadSpool()) {
+      return;
+    }
     SimulatedMember source =
         group.getMember(random.nextBoolean() ? leaderId : group.pickMemberId());
-    if (isFetchingSnapshot || !source.isRunning || source.stateMachineIndex < minIndex) {
+    if (!source.isRunning || source.stateMachineIndex < minIndex) {
       return;
     }
     isFetchingSnapshot = true;
+    spoolSource = source;
     SnapshotMetadata snapshot = source.node.getPersistentState().snapshot();
     scheduler.schedule(
         group.snapshotDurationNanos,
@@ -332,10 +348,39 @@ final class SimulatedMember implements RaftHost {
     crash();
   }
 
+  /** Reads until the end of the spool. Returns false if that lacks the next entry. */
+  private boolean tryReadSpool() {
+    SimulatedMember source = spoolSource;
+    LogPosition previous = node.getLastCommittedPosition();
+    if (source == null || !source.isRunning || !source.spool.containsKey(previous.index() + 1)) {
+      return false;
+    }
+    List<Entry> entries =
+        source.spool.tailMap(previous.index() + 1).values().stream()
+            .limit(MAX_SPOOL_ENTRY_COUNT)
+            .toList();
+    long sourceTerm = source.node.getTerm();
+    isFetchingSnapshot = true;
+    scheduler.schedule(
+        group.snapshotDurationNanos / 100,
+        () -> {
+          isFetchingSnapshot = false;
+          submit(
+              _ -> {
+                if (node.appendCommittedEntries(sourceTerm, previous, entries)
+                    && entries.size() == MAX_SPOOL_ENTRY_COUNT) {
+                  tryReadSpool();
+                }
+              });
+        });
+    return true;
+  }
+
   private void installSnapshot(SnapshotMetadata snapshot) {
     if (node.installSnapshot(snapshot)) {
       snapshotCount++;
       stateMachineIndex = snapshot.index();
+      spool.clear();
       node.onSnapshotPersisted(disk.appendCheckpoint(node.getPersistentState()));
     }
   }

@@ -3,7 +3,6 @@ package dev.coppice.raft;
 import static dev.coppice.raft.Scheduler.MILLISECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
@@ -21,18 +20,11 @@ final class SnapshotCatchUpTest {
     assertThat(group.getMember(3).snapshotCount).isBetween(1L, MAX_SNAPSHOT_COUNT);
   }
 
-  /** Expected to fail; see journal/snapshot-loop-under-writes.md. */
   @Test
   void memberCatchesUpAlthoughTheWritesDuringAFetchExceedTheRetainedLog() {
     SimulatedGroup group = restartMemberUnderLoad(/* maxSnapshotRetainedBytes= */ 50_000);
-    long snapshotCount = group.getMember(3).snapshotCount;
-
-    assertThatThrownBy(
-            () -> assertThat(snapshotCount).isLessThanOrEqualTo(MAX_SNAPSHOT_COUNT),
-            "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
-    assertThat(countUnappliedEntries(group)).isGreaterThan(50);
-    group.waitUntil("catch-up without writes", () -> countUnappliedEntries(group) == 0);
+    assertThat(countUnappliedEntries(group)).isLessThan(10);
+    assertThat(group.getMember(3).snapshotCount).isBetween(1L, MAX_SNAPSHOT_COUNT);
   }
 
   private static SimulatedGroup restartMemberUnderLoad(long maxSnapshotRetainedBytes) {

@@ -69,7 +69,7 @@ final class NodeFinder {
     return sendRequest(caller, address, new PingRequest())
         .thenCompose(
             reply -> {
-              if (!reply.equals(new PingReply(0, 0))) {
+              if (!(reply instanceof PingReply ping && ping.clusterId() == 0)) {
                 // Every node of this cluster answers a ping.
                 return completedFuture(reply instanceof RedirectReply);
               }

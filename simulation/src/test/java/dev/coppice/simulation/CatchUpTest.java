@@ -9,6 +9,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.index.StoreOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.runtime.Workers.Lane;
+import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -22,11 +23,16 @@ final class CatchUpTest {
   private static final List<String> SEEDS = List.of("a", "b", "c");
   private static final int POINT_COUNT = 4000;
   private static final int CHUNK_BYTES = 256;
+  private static final int SNAPSHOT_RETAINED_BYTES = 16384;
+  private static final int ROUND_POINT_COUNT = 100;
+  private static final int MAX_WRITE_ROUND_COUNT = 2000;
 
   /** Gives a node four fetch slots. */
   private static final int WRITE_MEMORY_BYTES = 4 * 16 * CHUNK_BYTES;
 
-  private final ManualCluster cluster = new ManualCluster(1);
+  private final ManualCluster cluster = new ManualCluster(Long.getLong("coppice.firstSeed", 1));
+  private List<Server> servers;
+  private int retainedBytes = 256;
   private int offerCount;
   private int releaseCount;
   private int maxDownloadCount;
@@ -96,6 +102,36 @@ final class CatchUpTest {
     assertThat(addedNodeChunkCount).isPositive();
   }
 
+  @Test
+  void nodeCatchesUpAlthoughTheWritesDuringACopyExceedTheRetainedLog() {
+    retainedBytes = SNAPSHOT_RETAINED_BYTES; // A follower that keeps up then needs no snapshot.
+    Server server = restartAfterWrites(1, NodeTuning.createDefault().writeMemoryBytes());
+    addRule(type -> type.equals("ChunkReply") ? transmitChunk() : 0);
+    ClientCore client = cluster.connect(SEEDS);
+
+    for (int round = 0; round < MAX_WRITE_ROUND_COUNT && !server.node.isRecovered(); round++) {
+      long firstId = (long) round * ROUND_POINT_COUNT % POINT_COUNT;
+      long[] ids = LongStream.range(firstId, firstId + ROUND_POINT_COUNT).toArray();
+      cluster.await(() -> client.upsert(ids, new float[ROUND_POINT_COUNT], null));
+      cluster.events.runFor(MILLISECONDS.toNanos(100));
+    }
+
+    assertThat(server.node.isRecovered()).as("recovered during the writes").isTrue();
+    assertThat(offerCount).isBetween(2, 3);
+    assertThat(server.node.getContext().counters().get(Counter.SPOOLED_ENTRIES_APPLIED))
+        .isPositive();
+    cluster.runSeconds(20);
+    assertThat(servers.subList(0, 2))
+        .allSatisfy(
+            each ->
+                assertThat(
+                        each.disk.list().stream()
+                            .filter(name -> name.startsWith("segment"))
+                            .count())
+                    .as("files after the spools have expired")
+                    .isLessThan(50));
+  }
+
   /** Returns the delay of a chunk on a link that carries 20 per second, in order. */
   private long transmitChunk() {
     long nowNanos = cluster.events.getNowNanos();
@@ -123,7 +159,8 @@ final class CatchUpTest {
     NodeTuning defaults = NodeTuning.createDefault();
     cluster.settings = new ClusterSettings(1, shardCount, 2 * POINT_COUNT, true);
     cluster.tuning = createTuning(defaults, defaults.writeMemoryBytes());
-    Server absent = cluster.foundCluster(SEEDS, SEEDS.size()).getLast();
+    servers = cluster.foundCluster(SEEDS, SEEDS.size());
+    Server absent = servers.getLast();
     absent.kill();
     ClientCore client = cluster.connect(SEEDS);
     long[] ids = LongStream.range(0, POINT_COUNT).toArray();
@@ -137,9 +174,9 @@ final class CatchUpTest {
     return cluster.start(absent.address, SEEDS, absent.disk.copy());
   }
 
-  private static NodeTuning createTuning(NodeTuning defaults, long writeMemoryBytes) {
+  private NodeTuning createTuning(NodeTuning defaults, long writeMemoryBytes) {
     return new NodeTuning(
-        defaults.raft().withByteLimits(1024, 4096, 256, 16384),
+        defaults.raft().withByteLimits(1024, 4096, retainedBytes, SNAPSHOT_RETAINED_BYTES),
         new StoreOptions(32, 4096),
         defaults.walFileBytes(),
         defaults.minWalBytes(),

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.node.Node;
 import dev.coppice.protocol.runtime.Workers.Lane;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,6 +27,7 @@ final class FaultInjector {
   private static final DurationRange RELEASE_DELAY = new DurationRange(0.1, 1000);
   private static final long MAX_LATE_DELIVERY_NANOS = SECONDS.toNanos(2);
   private static final double MAX_CLOCK_RATE = 100;
+  private static final int MAX_HANDOVER_POLL_COUNT = 60;
 
   private final Environment environment;
   private final EventQueue events;
@@ -102,6 +105,32 @@ final class FaultInjector {
     if (injectFault(Fault.KILL, target, downtimeNanos)) {
       leftDisksByAddress.put(target.getAddress(), copyWithMemory(target.getDisk()));
       target.eraseCommitPositions();
+    }
+  }
+
+  /**
+   * Stops the node as SIGTERM does. Its next start has the stopped disk or a copy, and {@link
+   * #returnToLeftMachine} brings the other one back.
+   */
+  void stopOrderly(SimulatedMachine target, long downtimeNanos) {
+    if (!target.isReady()) {
+      return;
+    }
+    Node node = target.getNode();
+    SimulatedProcess process = target.getProcess();
+    var isDone = new AtomicBoolean();
+    for (int count = 0; count < MAX_HANDOVER_POLL_COUNT && !isDone.get(); count++) {
+      process.execute(() -> isDone.set(node.handOverLeadership()));
+      events.runFor(MILLISECONDS.toNanos(50));
+    }
+    if (process.isAlive() && injectFault(Fault.KILL, target, downtimeNanos)) {
+      node.storeStopTicket();
+      boolean isMoved = random.nextBoolean();
+      InMemoryDisk disk = target.getDisk();
+      leftDisksByAddress.put(target.getAddress(), isMoved ? copyWithMemory(disk) : disk.copy());
+      if (isMoved) {
+        target.eraseCommitPositions();
+      }
     }
   }
 

@@ -268,6 +268,12 @@ final class ImportTest {
                                   && cell.getFilledImportId() != 0);
               default -> importer.result.isDone();
             });
+    if (stage == BulkImport.Stage.LOADING) {
+      // The importer could otherwise finish between the halt and the repair.
+      test.cluster.network.addRule(
+          (source, _, _) -> source.equals(importer.address) ? SimulatedNetwork.Rule.DROP : 0,
+          SECONDS.toNanos(20));
+    }
     long[] groupIds = {
       Arrays.stream(test.getMap().getTree(test.collection.id()).findOwners(TreeNode.ROOT_ID))
           .max()

@@ -95,11 +95,12 @@ final class IntactDiskScripts {
       events.runFor(events.drawNanos(FAULT_INTERVAL));
       SimulatedMachine target = simulation.cluster.chooseMachine();
       long durationNanos = events.drawNanos(FAULT_DURATION);
-      switch (events.getRandom().nextInt(8)) {
+      switch (events.getRandom().nextInt(11)) {
         case 0, 1 -> faults.moveToCopy(target, durationNanos);
         case 2, 3 -> faults.returnToLeftMachine(target, durationNanos);
         case 4 -> faults.restoreWithoutReboot(target, durationNanos);
         case 5 -> faults.injectFault(Fault.ISOLATION, target, durationNanos);
+        case 6, 7, 8 -> faults.stopOrderly(target, durationNanos);
         default -> faults.injectFault(Fault.KILL, target, durationNanos);
       }
     }

@@ -2,6 +2,7 @@ package dev.coppice.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
@@ -185,6 +186,12 @@ final class MeteredCluster {
     failedQueryCount = 0;
     failedWriteCount = 0;
     events.runFor(SECONDS.toNanos(seconds));
+    assertThat(nodes)
+        .as("load makes no node slow")
+        .allMatch(
+            node ->
+                node.getContext().counters().get(Counter.SLOW_PERIODS) == 0
+                    && !node.getStats().health().isAvoided());
     return new Second(
         latencyNanos.getTotalCount(),
         failedQueryCount,

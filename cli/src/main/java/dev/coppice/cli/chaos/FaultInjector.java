@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.cli.chaos.ProxyNetwork.Link;
 import dev.coppice.cli.cluster.LocalCluster;
 import dev.coppice.cli.cluster.LocalNode;
+import dev.coppice.server.storage.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -21,6 +25,8 @@ import org.apache.commons.io.file.PathUtils;
 final class FaultInjector {
   private static final Duration MIN_SNAPSHOT_AGE = Duration.ofMillis(500);
   private static final int MAX_SNAPSHOTS_PER_NODE = 3;
+  private static final Duration SLOW_PAUSE_TIME = Duration.ofMillis(450);
+  private static final Duration SLOW_RUN_TIME = Duration.ofMillis(50);
 
   /** Ends one fault. */
   interface Repair {
@@ -67,6 +73,16 @@ final class FaultInjector {
       case PAUSE -> {
         node.pause();
         yield node::resume;
+      }
+      case SLOW -> pauseRepeatedly(node);
+      case PACKET_LOSS -> {
+        network.setLossy(index, true);
+        yield () -> network.setLossy(index, false);
+      }
+      case NEW_CONTAINER -> {
+        node.stop();
+        FileDisk.deleteCommitPositions(node.getDataDirectory(), node.getAddress());
+        yield restart;
       }
       case ISOLATE -> {
         if (random.nextBoolean()) {
@@ -137,6 +153,30 @@ final class FaultInjector {
     node.kill();
     PathUtils.deleteDirectory(node.getDataDirectory());
     PathUtils.copyDirectory(snapshot, node.getDataDirectory());
+  }
+
+  private static Repair pauseRepeatedly(LocalNode node) {
+    var isEnded = new AtomicBoolean();
+    var pauses =
+        new FutureTask<>(
+            () -> {
+              while (!isEnded.get()) {
+                node.pause();
+                Thread.sleep(SLOW_PAUSE_TIME);
+                node.resume();
+                Thread.sleep(SLOW_RUN_TIME);
+              }
+              return true;
+            });
+    Thread.ofPlatform().daemon().start(pauses);
+    return () -> {
+      isEnded.set(true);
+      try {
+        pauses.get();
+      } catch (ExecutionException e) {
+        throw new IOException("cannot pause the node at " + node.getAddress(), e);
+      }
+    };
   }
 
   private Repair blockLinks(List<Integer> sources, List<Integer> targets, boolean isSymmetric) {

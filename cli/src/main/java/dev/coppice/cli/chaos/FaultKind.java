@@ -8,6 +8,10 @@ public enum FaultKind {
   STOP(Scope.NODE),
   /** SIGSTOP, and SIGCONT. */
   PAUSE(Scope.NODE),
+  /** SIGSTOP for 450 of every 500 ms. */
+  SLOW(Scope.NODE),
+  /** The node's traffic is delayed as TCP delays it when a fifth of the packets is lost. */
+  PACKET_LOSS(Scope.NODE),
   /** No traffic between the node and the other nodes, and sometimes the clients. */
   ISOLATE(Scope.NODE),
   /** The node only sends to the other nodes, or only receives from them. */
@@ -18,6 +22,8 @@ public enum FaultKind {
   CLIENT_PARTITION(Scope.NODE),
   /** Every write to a file fails. */
   FULL_DISK(Scope.NODE),
+  /** SIGTERM, and a restart without the files in /dev/shm. */
+  NEW_CONTAINER(Scope.MACHINE),
   /** A restart without files. */
   EMPTY_DISK(Scope.DATA),
   /** A restart from the files as they were at the start of this or of an earlier round. */
@@ -35,6 +41,8 @@ public enum FaultKind {
   enum Scope {
     /** One node, which keeps its data. */
     NODE,
+    /** One node, which keeps its data but cannot always prove that. No other may lose any. */
+    MACHINE,
     /** One node, which loses data. The promises cover one such fault at a time. */
     DATA,
     CLUSTER

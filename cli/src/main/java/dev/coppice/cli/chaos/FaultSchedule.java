@@ -16,6 +16,9 @@ final class FaultSchedule {
   private static final int MIN_DURATION_MILLIS = 200;
   private static final int MAX_DURATION_MILLIS = 7000;
 
+  /** The time after which a node finds itself slow. */
+  private static final Duration DETECTION_TIME = Duration.ofSeconds(4);
+
   /** A fault that lasts for {@code duration} before the next step of its round. */
   record Step(FaultKind kind, List<Integer> nodes, Duration duration) {}
 
@@ -45,15 +48,20 @@ final class FaultSchedule {
           case PARTITION -> Math.max(1, nodeCount / 2);
           default -> 1;
         };
+    boolean isGradual = kind == FaultKind.SLOW || kind == FaultKind.PACKET_LOSS;
     var steps = new ArrayList<Step>();
-    steps.add(new Step(kind, nodes.subList(0, impairedCount), drawDuration()));
+    steps.add(
+        new Step(
+            kind,
+            nodes.subList(0, impairedCount),
+            drawDuration().plus(isGradual ? DETECTION_TIME : Duration.ZERO)));
     List<FaultKind> extraKinds =
         kinds.stream().filter(other -> other.getScope() == Scope.NODE).toList();
     int extraThirds =
         switch (kind.getScope()) {
           case CLUSTER -> 0;
           case NODE -> 1;
-          case DATA -> 2;
+          case MACHINE, DATA -> 2;
         };
     if (!extraKinds.isEmpty() && random.nextInt(3) < extraThirds) {
       for (int node : nodes.subList(1, random.nextInt(2, 4))) {

@@ -6,10 +6,12 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * TCP proxies on loopback that can block each direction between two endpoints. The endpoints are
@@ -24,6 +26,8 @@ final class ProxyNetwork implements Closeable {
   static final int MAX_NODE_COUNT = 253;
 
   private static final int BUFFER_BYTES = 16 << 10;
+  private static final double LOSS_PROBABILITY = 0.2;
+  private static final Duration RETRANSMISSION_TIMEOUT = Duration.ofMillis(200);
 
   /** The direction from one endpoint to another. */
   record Link(int source, int target) {}
@@ -33,6 +37,8 @@ final class ProxyNetwork implements Closeable {
   private final int nodeCount;
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+
+  private final Set<Integer> lossyEndpoints = ConcurrentHashMap.newKeySet();
 
   /** A link that two faults block is in this list twice. */
   private final List<Link> blockedLinks = new ArrayList<>();
@@ -61,6 +67,15 @@ final class ProxyNetwork implements Closeable {
   /** Returns the address to which {@code endpoint} must resolve {@code localhost}. */
   String getProxyHost(int endpoint) {
     return "127.0.0." + (endpoint == nodeCount ? 1 : endpoint + 2);
+  }
+
+  /** Starts or ends the delays of retransmissions on all links of {@code endpoint}. */
+  void setLossy(int endpoint, boolean isLossy) {
+    if (isLossy) {
+      lossyEndpoints.add(endpoint);
+    } else {
+      lossyEndpoints.remove(endpoint);
+    }
   }
 
   synchronized void blockLinks(List<Link> links) {
@@ -132,6 +147,7 @@ final class ProxyNetwork implements Closeable {
       InputStream input = from.getInputStream();
       while (true) {
         int byteCount = input.read(buffer);
+        awaitRetransmissions(link);
         awaitUnblocked(link);
         if (byteCount < 0) {
           break;
@@ -142,6 +158,15 @@ final class ProxyNetwork implements Closeable {
       // One side has gone, and the other sees its connection close.
     }
     closeConnection(connection);
+  }
+
+  private void awaitRetransmissions(Link link) throws InterruptedException {
+    Duration timeout = RETRANSMISSION_TIMEOUT;
+    while ((lossyEndpoints.contains(link.source) || lossyEndpoints.contains(link.target))
+        && ThreadLocalRandom.current().nextDouble() < LOSS_PROBABILITY) {
+      Thread.sleep(timeout);
+      timeout = timeout.multipliedBy(2);
+    }
   }
 
   private synchronized void awaitUnblocked(Link link) throws InterruptedException {

@@ -180,7 +180,20 @@ class StatusBuilderTest {
     createObservation(
         2,
         new NodeHealth(
-            FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, true, List.of(), List.of()));
+            FREE_BYTES,
+            0,
+            1000,
+            1000,
+            0,
+            0,
+            0,
+            List.of(),
+            false,
+            true,
+            List.of(),
+            List.of(),
+            false,
+            false));
 
     assertThat(StatusReplies.decode(StatusReplies.encode(buildStatus(true))).health().problems())
         .singleElement()
@@ -218,7 +231,9 @@ class StatusBuilderTest {
             false,
             false,
             List.of("db9"),
-            List.of()));
+            List.of(),
+            false,
+            false));
 
     StatusReply reply = StatusReplies.encode(buildStatus(true));
 

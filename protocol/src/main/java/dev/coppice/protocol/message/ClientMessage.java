@@ -43,8 +43,16 @@ public sealed interface ClientMessage extends Message
    * The cluster of the node, or 0 if it has not joined one.
    *
    * @param soleVoterVersion that of the directory's placement if the node is its only voter, or 0
+   * @param avoidedShare the share of its reads that callers should send to other nodes: 1 if it is
+   *     slow, and falling to 0 after its start
+   * @param isDelayed the node's timers, or its pings to all its peers, are late
    */
-  record PingReply(long clusterId, @Added long soleVoterVersion) implements ClientMessage {}
+  record PingReply(
+      long clusterId,
+      @Added long soleVoterVersion,
+      @Added float avoidedShare,
+      @Added boolean isDelayed)
+      implements ClientMessage {}
 
   /** A part of an encoded envelope that exceeds a frame. Only a node's transport sends it. */
   record Fragment(@Added int totalBytes, @Added int offset, @Added byte[] bytes)

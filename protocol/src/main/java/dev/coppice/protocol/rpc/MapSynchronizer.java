@@ -190,7 +190,7 @@ public final class MapSynchronizer {
     if (connectedPeers.size() >= MIN_CONNECTED_CHOICE_COUNT) {
       for (int draw = 0; draw < RANDOM_CHOICE_COUNT; draw++) {
         PeerState peer = connectedPeers.get(scheduler.getRandom().nextInt(connectedPeers.size()));
-        if (!peer.isBusy(scheduler.nanoTime())) {
+        if (!peer.isBusy(scheduler.nanoTime()) && !rpc.shouldAvoid(peer)) {
           return peer.address;
         }
       }
@@ -199,10 +199,11 @@ public final class MapSynchronizer {
       NodeRecord node = map.chooseRandomNode(scheduler.getRandom());
       if (node != null && node.state() != NodeState.REPLACED && !rpc.isLocal(node.address())) {
         PeerState peer = rpc.getPeer(node.address());
-        if (!peer.isUnresponsive(scheduler.nanoTime())) {
+        if (peer.isUnresponsive(scheduler.nanoTime())) {
+          rpc.pingPeer(peer);
+        } else if (2 * draw >= RANDOM_CHOICE_COUNT || !rpc.shouldAvoid(peer)) {
           return node.address();
         }
-        rpc.pingPeer(peer);
       }
     }
     return seeds.get(scheduler.getRandom().nextInt(seeds.size()));

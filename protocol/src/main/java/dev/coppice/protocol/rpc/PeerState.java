@@ -3,12 +3,14 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * What one process has observed of another. A node reports its load in every reply, as the
@@ -82,6 +84,14 @@ public final class PeerState {
 
   /** Its last ping reply showed that it runs on a disk from before the cluster grew. */
   boolean isOutdated;
+
+  /** See {@link PingReply#avoidedShare}. */
+  float avoidedShare;
+
+  /** The last request of {@link Rpc#samplePeer}, and the receiver of its reply. */
+  long sampleRequestId;
+
+  Consumer<PingReply> onSample = _ -> {};
 
   PeerState(String address) {
     this.address = address;

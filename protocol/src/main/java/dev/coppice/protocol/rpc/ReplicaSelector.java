@@ -65,6 +65,7 @@ public final class ReplicaSelector {
 
   private final List<PeerState> candidates = new ArrayList<>();
   private final List<PeerState> unconnected = new ArrayList<>();
+  private final List<PeerState> avoided = new ArrayList<>();
   private final TokenBucket dialTokens = new TokenBucket(DIAL_BURST_COUNT);
 
   ReplicaSelector(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
@@ -128,6 +129,7 @@ public final class ReplicaSelector {
     connected.clear();
     candidates.clear();
     unconnected.clear();
+    avoided.clear();
     Placement placement = map.getPlacement(queue.groupId);
     if (placement == null) {
       return null;
@@ -151,6 +153,9 @@ public final class ReplicaSelector {
       for (long nodeId : placement.voterNodeIds()) {
         collectPeer(queue, findResponsivePeer(nodeId, nowNanos), triedPeers, nowNanos);
       }
+    }
+    if (connected.isEmpty() && unconnected.isEmpty()) {
+      avoided.forEach(peer -> classifyPeer(queue, peer, nowNanos));
     }
     boolean isHot = !route.readyPeers().isEmpty();
     if (!isHot) {
@@ -296,6 +301,7 @@ public final class ReplicaSelector {
       if (peer != null
           && nodeId != stripedNodeId
           && peer.hasOpenConnection(nowNanos)
+          && peer.avoidedShare == 0
           && (affine == null || computeRank(groupId, peer) > computeRank(groupId, affine))) {
         affine = peer;
       }
@@ -384,6 +390,14 @@ public final class ReplicaSelector {
     if (peer == null || triedPeers.contains(peer)) {
       return;
     }
+    if (rpc.shouldAvoid(peer)) {
+      avoided.add(peer);
+    } else {
+      classifyPeer(queue, peer, nowNanos);
+    }
+  }
+
+  private void classifyPeer(ReadQueue queue, PeerState peer, long nowNanos) {
     if (!isConnected(peer, nowNanos)) {
       unconnected.add(peer);
       return;
@@ -466,7 +480,8 @@ public final class ReplicaSelector {
           && peer.hasOpenConnection(nowNanos)
           && queue.getWindow(peer).hasCredit(nowNanos)
           && peer.getUnansweredNanos(nowNanos) < HedgePolicy.MIN_DELAY_NANOS
-          && !triedPeers.contains(peer)) {
+          && !triedPeers.contains(peer)
+          && !rpc.shouldAvoid(peer)) {
         best = peer;
       }
     }

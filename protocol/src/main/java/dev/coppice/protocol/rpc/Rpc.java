@@ -1,5 +1,7 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -43,6 +45,12 @@ public final class Rpc implements Transport.Listener {
   /** The request id of pings, whose replies only refresh the peer's state. */
   private static final long PING_REQUEST_ID = -1;
 
+  /** Below the retransmission timeout of TCP. */
+  private static final long LATE_REPLY_NANOS = MILLISECONDS.toNanos(150);
+
+  /** How often a caller asks a node that it avoids whether that is still necessary. */
+  public static final long AVOIDED_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   /** Learns of the peers of this cluster that are in another {@link ClusterHistory}. */
   public interface HistoryListener {
     /**
@@ -52,6 +60,17 @@ public final class Rpc implements Transport.Listener {
      * @param address the sender of a reply; null for a request
      */
     void onOtherHistory(long historyId, Message message, @Nullable String address);
+  }
+
+  /** What a node says of itself in a {@link PingReply}. */
+  public interface Condition {
+    default float getAvoidedShare() {
+      return 0;
+    }
+
+    default boolean isDelayed() {
+      return false;
+    }
   }
 
   record Call(
@@ -76,6 +95,8 @@ public final class Rpc implements Transport.Listener {
   private Consumer<String> peerLossListener = _ -> {};
   private HistoryListener historyListener = (_, _, _) -> {};
   private IntSupplier loadSupplier = () -> 0;
+  private Condition condition = new Condition() {};
+  private Runnable lateReplyListener = () -> {};
   private @Nullable ErrorReply lastRejection;
   private @Nullable ClusterMap map;
   private long nextRequestId;
@@ -128,6 +149,19 @@ public final class Rpc implements Transport.Listener {
 
   public void setLoadSupplier(IntSupplier loadSupplier) {
     this.loadSupplier = loadSupplier;
+  }
+
+  public void setCondition(Condition condition) {
+    this.condition = condition;
+  }
+
+  /** Sets the listener for a peer's silence that its load does not explain. */
+  public void setLateReplyListener(Runnable lateReplyListener) {
+    this.lateReplyListener = lateReplyListener;
+  }
+
+  public Runnable getLateReplyListener() {
+    return lateReplyListener;
   }
 
   public Scheduler getScheduler() {
@@ -265,6 +299,32 @@ public final class Rpc implements Transport.Listener {
     watcher.checkPeer(getPeer(address), onDone);
   }
 
+  /**
+   * Returns whether the next request should go to another node than {@code peer}, if one can serve
+   * it. For a node that takes a part of its load, each call draws anew.
+   */
+  public boolean shouldAvoid(PeerState peer) {
+    if (peer.avoidedShare == 0) {
+      return false;
+    }
+    long nowNanos = scheduler.nanoTime();
+    if (nowNanos - peer.lastPingNanos >= AVOIDED_PING_INTERVAL_NANOS) {
+      sendPing(peer, nowNanos);
+    }
+    return peer.avoidedShare == 1 || scheduler.getRandom().nextFloat() < peer.avoidedShare;
+  }
+
+  /**
+   * Sends a ping whose lateness or loss has no effect on the peer's state. {@code onReply} runs
+   * only if the reply arrives before the next call for that address.
+   */
+  public void samplePeer(String address, Consumer<PingReply> onReply) {
+    PeerState peer = getPeer(address);
+    peer.sampleRequestId = nextRequestId++;
+    peer.onSample = onReply;
+    transmitRequest(peer, peer.sampleRequestId, new PingRequest());
+  }
+
   void sendPing(PeerState peer, long nowNanos) {
     peer.lastPingNanos = nowNanos;
     peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
@@ -290,6 +350,10 @@ public final class Rpc implements Transport.Listener {
     PeerState peer = peersByConnection.get(connection);
     if (peer != null && envelope.message() instanceof PingReply ping) {
       peer.isOutdated = !isForeign && isOutdated(ping);
+      peer.avoidedShare = ping.avoidedShare();
+      if (!isForeign && envelope.requestId() == peer.sampleRequestId) {
+        peer.onSample.accept(ping);
+      }
     }
     if (peer != null && isForeign) {
       rejectForeignPeer(peer, connection, envelope);
@@ -300,6 +364,11 @@ public final class Rpc implements Transport.Listener {
     } else if (peer != null) {
       peer.lastReceiveNanos = scheduler.nanoTime();
       peer.recordLoad(envelope.load(), peer.lastReceiveNanos);
+      if (peer.isConnected
+          && peer.getUnansweredNanos(peer.lastReceiveNanos)
+              > LATE_REPLY_NANOS + peer.getExpectedDelayNanos()) {
+        lateReplyListener.run();
+      }
       peer.unansweredSinceNanos = PeerState.NOT_WAITING;
       if (!peer.isConnected) {
         peer.isConnected = true;
@@ -374,7 +443,12 @@ public final class Rpc implements Transport.Listener {
 
   private void handleRequest(Request request) {
     if (request.getMessage() instanceof PingRequest) {
-      request.reply(new PingReply(clusterId, getSoleVoterVersion()));
+      request.reply(
+          new PingReply(
+              clusterId,
+              getSoleVoterVersion(),
+              condition.getAvoidedShare(),
+              condition.isDelayed()));
     } else {
       requestHandler.accept(request);
     }

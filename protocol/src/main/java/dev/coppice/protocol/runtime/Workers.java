@@ -45,6 +45,11 @@ public interface Workers {
     return getProcessCpuNanos();
   }
 
+  /** Returns the CPU time of the owner thread, which must be the caller. */
+  default long getLoopCpuNanos() {
+    return getLoopBusyNanos();
+  }
+
   /**
    * Returns a clock for measuring work from within a task; on a lane of low priority, that is the
    * thread's CPU time. The simulator charges {@code vectorCount} scanned vectors to it; a real node

@@ -30,7 +30,8 @@ public record ClusterHealth(List<Problem> problems, boolean isComplete) {
     CERTIFICATE_EXPIRING(Level.DEGRADED),
     SHARDS_READ_ONLY(Level.DEGRADED),
     DIVERGED_DATA(Level.DEGRADED),
-    SPLIT_HISTORY(Level.DEGRADED);
+    SPLIT_HISTORY(Level.DEGRADED),
+    NODES_SLOW(Level.DEGRADED);
 
     private final Level level;
 

@@ -17,6 +17,8 @@ import java.util.List;
  * @param hasDivergedData the node has set aside data that may hold writes which the cluster lacks
  * @param siblingAddresses the nodes that it refuses, because two repairs have evicted each other
  * @param failures what clients have reported to the node in the last five minutes
+ * @param isSlow the node answers late although it is not busy
+ * @param isAvoided it is slow, or does not take its full load yet after a start or a pause
  */
 public record NodeHealth(
     long freeDiskBytes,
@@ -30,7 +32,9 @@ public record NodeHealth(
     @Added boolean isDiskStalled,
     @Added boolean hasDivergedData,
     @Added List<String> siblingAddresses,
-    @Added List<FailureCount> failures) {
+    @Added List<FailureCount> failures,
+    @Added boolean isSlow,
+    @Added boolean isAvoided) {
   /** Describes a node with none of the added conditions. */
   public NodeHealth(
       long freeDiskBytes,
@@ -53,7 +57,9 @@ public record NodeHealth(
         false,
         false,
         List.of(),
-        List.of());
+        List.of(),
+        false,
+        false);
   }
 
   /** Returns the part that 0.6.0 can decode within a status. */
@@ -70,7 +76,9 @@ public record NodeHealth(
         isDiskStalled,
         hasDivergedData,
         List.of(),
-        List.of());
+        List.of(),
+        false,
+        false);
   }
 
   /** A group that waits for the replicas on {@code awaitedNodeIds}. */

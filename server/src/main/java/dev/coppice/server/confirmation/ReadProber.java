@@ -126,9 +126,9 @@ final class ReadProber {
   }
 
   /**
-   * Prefers a voter that answers in time; then the leader, because the index of another voter may
-   * be uncommitted; then a block voter, which has many of this node's cells; then a node that gets
-   * a message anyway.
+   * Prefers a voter that is not slow or cold, and answers in time; then the leader, because the
+   * index of another voter may be uncommitted; then a block voter, which has many of this node's
+   * cells; then a node that gets a message anyway.
    */
   private boolean askBestVoter(CellProbe probe, long nowNanos) {
     long[] voters = probe.reader.configuration().voters();
@@ -142,7 +142,8 @@ final class ReadProber {
       Peer peer = isOpen ? findResponsivePeer(Ids.getNodeId(voters[index]), nowNanos) : null;
       if (peer != null) {
         int rank =
-            (nowNanos - peer.unansweredSinceNanos < hedgePolicy.getDelayNanos() ? 8 : 0)
+            (context.rpc().shouldAvoid(requireNonNull(peer.state)) ? 0 : 16)
+                + (nowNanos - peer.unansweredSinceNanos < hedgePolicy.getDelayNanos() ? 8 : 0)
                 + (voters[index] == probe.reader.leaderId() ? 4 : 0)
                 + (peer.nodeId != stripedNodeId ? 2 : 0)
                 + (peer.unsentProbes.isEmpty() ? 0 : 1);

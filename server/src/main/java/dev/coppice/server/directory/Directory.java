@@ -12,6 +12,7 @@ import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
@@ -31,11 +32,13 @@ public final class Directory implements StateMachine {
       long labelLimit,
       long[] drainingNodeIds,
       List<ClusterStatus.Event> events,
-      ClusterStatus.Totals totals) {}
+      ClusterStatus.Totals totals,
+      @Added List<TicketTable.Ticket> tickets) {}
 
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final int MAX_EVENT_COUNT = 200;
 
+  private final TicketTable tickets = new TicketTable();
   final ClusterMap map;
   final Deque<ClusterStatus.Event> events = new ArrayDeque<>();
   long labelLimit = Ids.FIRST_LABEL + 1;
@@ -51,6 +54,7 @@ public final class Directory implements StateMachine {
       drainingNodeIds = metadata.drainingNodeIds();
       events.addAll(metadata.events());
       totals = metadata.totals();
+      tickets.restoreTickets(metadata.tickets());
     }
   }
 
@@ -62,12 +66,15 @@ public final class Directory implements StateMachine {
             .mapToLong(fact -> ((NodeRecord) fact).nodeId())
             .toArray();
     return DirectoryUpdate.CODEC.encode(
-        new DirectoryUpdate(facts, List.of(), labelLimit, drainingNodeIds, minMapVersion, 0));
+        new DirectoryUpdate(facts, List.of(), labelLimit, drainingNodeIds, minMapVersion, 0, null));
   }
 
   @Override
   public Message apply(long index, byte[] command) {
     DirectoryUpdate update = DirectoryUpdate.CODEC.decode(command);
+    if (update.ticket() != null) {
+      return tickets.applyChange(update.ticket());
+    }
     if (update.minMapVersion() > 0) {
       map.merge(
           new MapDelta(
@@ -88,6 +95,8 @@ public final class Directory implements StateMachine {
         hasRetiredCell |= placement.isRetired();
       } else if (fact instanceof CacheSet cacheSet && map.isNewer(cacheSet)) {
         countChange(cacheSet);
+      } else if (fact instanceof NodeRecord node && node.state() == NodeState.REPLACED) {
+        tickets.removeTicket(node.nodeId());
       }
     }
     if (!update.facts().isEmpty()) {
@@ -109,7 +118,13 @@ public final class Directory implements StateMachine {
   @Override
   public byte[] saveMetadata() {
     return METADATA_CODEC.encode(
-        new Metadata(map.createDelta(0), labelLimit, drainingNodeIds, List.copyOf(events), totals));
+        new Metadata(
+            map.createDelta(0),
+            labelLimit,
+            drainingNodeIds,
+            List.copyOf(events),
+            totals,
+            tickets.getTickets()));
   }
 
   @Override

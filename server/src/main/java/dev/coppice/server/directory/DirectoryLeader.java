@@ -27,12 +27,15 @@ import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.server.collection.CatalogLeader;
+import dev.coppice.server.directory.TicketTable.Ticket;
 import dev.coppice.server.health.DirectoryStatus;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.CacheMessage.CacheNotice;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
+import dev.coppice.server.message.MembershipMessage.IssueTicket;
 import dev.coppice.server.message.MembershipMessage.NodeReport;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
+import dev.coppice.server.message.MembershipMessage.RedeemTicket;
 import dev.coppice.server.message.MembershipMessage.ReportReply;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
@@ -117,6 +120,17 @@ public final class DirectoryLeader implements LeaderRole {
   public void handleRequest(Request request) {
     switch (request.getMessage()) {
       case NodeReport report -> request.reply(recordReport(report));
+      // The id is drawn here, so that a late duplicate cannot issue a redeemed ticket again.
+      case IssueTicket(long nodeId) ->
+          proposeTicket(
+              new Ticket(
+                  nodeId,
+                  context.scheduler().getRandom().nextLong() | 1,
+                  /* isRedeemed= */ false,
+                  0),
+              request);
+      case RedeemTicket(long nodeId, long ticketId, long runId) ->
+          proposeTicket(new Ticket(nodeId, ticketId, /* isRedeemed= */ true, runId), request);
       case DirectoryRequest(CatalogRequest message) ->
           replica.read(
               request,
@@ -138,6 +152,10 @@ public final class DirectoryLeader implements LeaderRole {
   public void close() {
     isClosed = true;
     catalog.close();
+  }
+
+  private void proposeTicket(Ticket ticket, Request request) {
+    replica.propose(DirectoryUpdate.CODEC.encode(new DirectoryUpdate(ticket)), request::reply);
   }
 
   private Message recordReport(NodeReport report) {
@@ -162,6 +180,7 @@ public final class DirectoryLeader implements LeaderRole {
           planner.recordReport(
               nodeId, report.load(), report.replicas(), report.isComplete(), nowNanos);
           planner.recordDiskState(nodeId, report.health().isDiskStalled());
+          planner.recordAvoidance(nodeId, report.health().isAvoided());
         });
     if (report.isComplete()) {
       completelyReportedNodeIds.add(nodeId);
@@ -451,7 +470,8 @@ public final class DirectoryLeader implements LeaderRole {
                 nextLabel + LABEL_BLOCK_SIZE,
                 null,
                 0,
-                enabledLevel));
+                enabledLevel,
+                null));
     pendingFacts.clear();
     pendingEvents.clear();
     isProposing = true;

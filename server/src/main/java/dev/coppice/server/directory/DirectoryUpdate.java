@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainingNodeIds replaces the set of nodes that are being drained, unless null
  * @param minMapVersion in the first entry of a rebuilt directory, above every cached map version
  * @param enabledFeatureLevel a committed level that every node has stored, or 0
+ * @param ticket the stop ticket to issue or redeem
  */
 record DirectoryUpdate(
     List<Fact> facts,
@@ -21,13 +22,18 @@ record DirectoryUpdate(
     long labelLimit,
     long @Nullable [] drainingNodeIds,
     long minMapVersion,
-    @Added int enabledFeatureLevel) {
+    @Added int enabledFeatureLevel,
+    @Added TicketTable.@Nullable Ticket ticket) {
   DirectoryUpdate(
       List<Fact> facts,
       List<ClusterStatus.Event> events,
       long labelLimit,
       long @Nullable [] drainingNodeIds) {
-    this(facts, events, labelLimit, drainingNodeIds, 0, 0);
+    this(facts, events, labelLimit, drainingNodeIds, 0, 0, null);
+  }
+
+  DirectoryUpdate(TicketTable.Ticket ticket) {
+    this(List.of(), List.of(), 0, null, 0, 0, ticket);
   }
 
   static final RecordCodec<DirectoryUpdate> CODEC = RecordCodec.of(DirectoryUpdate.class);

@@ -129,6 +129,7 @@ public final class DirectoryStatus {
         observationsByNodeId.remove(node.nodeId());
         unresponsiveNodeIds.add(node.nodeId());
       } else if (node.nodeId() != context.nodeId()
+          && !isSlow(node.nodeId())
           && nowNanos - reportNanosByNodeId.get(node.nodeId()) > MAX_REPORT_INTERVAL_NANOS) {
         PeerState peer = context.rpc().getPeer(node.address());
         context.rpc().pingPeer(peer);
@@ -141,5 +142,11 @@ public final class DirectoryStatus {
         new Long2ObjectOpenHashMap<>(observationsByNodeId),
         unresponsiveNodeIds,
         context.scheduler().currentTimeMillis());
+  }
+
+  /** A slow node is often late, and would alternate between two problems. */
+  private boolean isSlow(long nodeId) {
+    Observation observation = observationsByNodeId.get(nodeId);
+    return observation != null && observation.health().isSlow();
   }
 }

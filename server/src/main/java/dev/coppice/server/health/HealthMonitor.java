@@ -190,6 +190,8 @@ public final class HealthMonitor {
         replicas.isDiskStalled(),
         process.hasDivergedData.getAsBoolean(),
         siblingAddressSupplier.get(),
-        failureHistory.listCounts(context.scheduler().currentTimeMillis()));
+        failureHistory.listCounts(context.scheduler().currentTimeMillis()),
+        replicas.getCondition().isSlow(),
+        replicas.getCondition().getAvoidedShare() > 0);
   }
 }

@@ -104,6 +104,11 @@ final class ProblemFinder {
                     < Math.max(MIN_FREE_BYTES, MIN_FREE_SHARE_OF_STORED * load.storedBytes())));
     addCertificateProblem(problems, nodes, sample.timeMillis());
     addHistoryProblems(problems, nodes);
+    addNodeProblem(
+        problems,
+        Kind.NODES_SLOW,
+        "stalling or losing packets",
+        selectNodes(nodes, (_, health) -> health.isSlow()));
     return problems;
   }
 

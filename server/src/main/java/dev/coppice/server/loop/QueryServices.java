@@ -96,6 +96,7 @@ final class QueryServices {
     probeResponder = new ProbeResponder(owner.barriers().getProbeStates());
     sampler = new LoopSampler(context, admission);
     rpc.setLoadSupplier(admission::getLoad);
+    rpc.setLateReplyListener(ownerContext.rpc().getLateReplyListener());
     rpc.setRequestHandler(request -> dispatchRequest(owner.fence().unwrapRequest(request)));
   }
 

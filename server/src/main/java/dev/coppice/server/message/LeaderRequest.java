@@ -20,6 +20,8 @@ public sealed interface LeaderRequest extends NodeMessage
         HandoffMessage.QuerySampleUpdate,
         MembershipMessage.OperationOrder,
         MembershipMessage.NodeReport,
+        MembershipMessage.IssueTicket,
+        MembershipMessage.RedeemTicket,
         RepairMessage.RecoveryRequest,
         MembershipMessage.DirectoryRequest {
   long groupId();

@@ -102,6 +102,29 @@ public sealed interface MembershipMessage extends NodeMessage {
       @Added @Nullable DepartureCursor departureCursor)
       implements MembershipMessage {}
 
+  /** Asks the directory for a stop ticket, which voids the node's earlier one. */
+  @Added
+  record IssueTicket(long nodeId) implements MembershipMessage, LeaderRequest {
+    @Override
+    public long groupId() {
+      return Ids.DIRECTORY;
+    }
+  }
+
+  /** Succeeds if the directory has issued the ticket last, and no other run has redeemed it. */
+  @Added
+  record RedeemTicket(long nodeId, long ticketId, long runId)
+      implements MembershipMessage, LeaderRequest {
+    @Override
+    public long groupId() {
+      return Ids.DIRECTORY;
+    }
+  }
+
+  /** The ticket that the directory has issued or accepted, or 0 if it has refused one. */
+  @Added
+  record TicketReply(long ticketId) implements MembershipMessage {}
+
   /** Forwards an operator's request to the directory. */
   record DirectoryRequest(ClientMessage request) implements MembershipMessage, LeaderRequest {
     @Override

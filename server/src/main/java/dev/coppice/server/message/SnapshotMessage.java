@@ -1,7 +1,10 @@
 package dev.coppice.server.message;
 
 import dev.coppice.protocol.schema.Added;
+import dev.coppice.raft.Entry;
+import dev.coppice.raft.LogPosition;
 import dev.coppice.raft.SnapshotMetadata;
+import java.util.List;
 
 /** The transfer of a replica's checkpoint and segment files. */
 public sealed interface SnapshotMessage extends NodeMessage {
@@ -44,6 +47,23 @@ public sealed interface SnapshotMessage extends NodeMessage {
 
   /** The next bytes of a file. */
   record ChunkReply(byte[] bytes) implements SnapshotMessage {}
+
+  /** Keeps the spool that a snapshot for {@code nodeId} has started. It has no reply. */
+  @Added
+  record SpoolRenewal(long groupId, long nodeId) implements SnapshotMessage {}
+
+  /** Asks the source of a snapshot for the applied entries that follow {@code previous}. */
+  @Added
+  record SpoolRequest(long groupId, long nodeId, LogPosition previous) implements SnapshotMessage {}
+
+  /**
+   * The reply to a {@link SpoolRequest}.
+   *
+   * @param term the source's present one
+   * @param isLast the source has applied no later entry
+   */
+  @Added
+  record SpoolReply(long term, List<Entry> entries, boolean isLast) implements SnapshotMessage {}
 
   /** Ends a snapshot session. {@code isCorrupt} asks the source to verify its files. */
   record SnapshotRelease(long sessionId, boolean isCorrupt) implements SnapshotMessage {}

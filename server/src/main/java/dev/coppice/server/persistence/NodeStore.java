@@ -24,6 +24,7 @@ import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.CommitPositions;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.storage.DiskSegmentStorage;
+import dev.coppice.server.storage.StopTicketFile;
 import dev.coppice.server.storage.WriteAheadLog;
 import java.util.Arrays;
 import java.util.Collections;
@@ -56,6 +57,7 @@ public final class NodeStore {
   private final long reserveBytes;
   private final SpaceReserve reserve;
   private final CommitPositions commitPositions;
+  private final StopTicketFile stopTicketFile;
   private final RecoveredState state = new RecoveredState();
   private final boolean isFirstRun;
 
@@ -94,6 +96,7 @@ public final class NodeStore {
         .filter(name -> name.startsWith(OBSOLETE_MARKER_PREFIX))
         .forEach(disk::delete);
     commitPositions = disk.getCommitPositions();
+    stopTicketFile = new StopTicketFile(disk);
     segments = new DiskSegmentStorage(disk);
     reserveBytes = 2 * tuning.walFileBytes();
     reserve = new SpaceReserve(disk, reserveBytes);
@@ -132,6 +135,10 @@ public final class NodeStore {
 
   public CommitPositions getCommitPositions() {
     return commitPositions;
+  }
+
+  public StopTicketFile getStopTicketFile() {
+    return stopTicketFile;
   }
 
   public WriteAheadLog getWal() {

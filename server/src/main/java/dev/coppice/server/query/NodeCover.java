@@ -22,6 +22,9 @@ final class NodeCover {
   /** A first message waits for a handshake. */
   private static final double HANDSHAKE_WAIT_MICROS = 8000;
 
+  /** Exceeds the wait of any node that is not overloaded. */
+  private static final double AVOIDED_WAIT_MICROS = 1e6;
+
   /** The most that a scan saves on the replica that all coordinators prefer, by sharing a pass. */
   private static final double AFFINITY_SAVING = 0.8;
 
@@ -188,10 +191,12 @@ final class NodeCover {
     }
     // The jitter keeps coordinators with equal, stale loads from choosing the same node.
     double jitter = host.isLocal ? 0 : context.scheduler().getRandom().nextDouble(-0.3, 0.3);
-    double handshakeMicros = host.isConnected ? 0 : HANDSHAKE_WAIT_MICROS;
-    host.waitMicros = peer.estimateWaitMicros(nowNanos) * (1 + jitter) + handshakeMicros;
+    double extraMicros =
+        (host.isConnected ? 0 : HANDSHAKE_WAIT_MICROS)
+            + (context.rpc().shouldAvoid(peer) ? AVOIDED_WAIT_MICROS : 0);
+    host.waitMicros = peer.estimateWaitMicros(nowNanos) * (1 + jitter) + extraMicros;
     host.sustainedWaitMicros =
-        peer.estimateSustainedWaitMicros(nowNanos) * (1 + jitter / 3) + handshakeMicros;
+        peer.estimateSustainedWaitMicros(nowNanos) * (1 + jitter / 3) + extraMicros;
   }
 
   private void assignRead(

@@ -30,6 +30,7 @@ import dev.coppice.server.replica.maintenance.Scrubber;
 import dev.coppice.server.replica.snapshot.PinnedImage;
 import dev.coppice.server.replica.snapshot.ReplicaFetch;
 import dev.coppice.server.replica.snapshot.SnapshotFetch;
+import dev.coppice.server.replica.snapshot.SpoolReader;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.CommitPositions;
@@ -57,6 +58,7 @@ public final class Replica implements GroupCopy {
   private final Leadership leadership;
   private final DeadlineTimer timer;
   private final Attachments attachments;
+  private final SpoolReader spoolReader;
   private StateMachine machine;
   private @Nullable SnapshotFetch snapshotFetch;
 
@@ -93,6 +95,7 @@ public final class Replica implements GroupCopy {
     proposals = new ProposalQueue(context.scheduler(), raft);
     leadership = new Leadership(owner, this, proposals, readBarrier);
     timer = new DeadlineTimer(context.scheduler(), this::scheduleFlush);
+    spoolReader = new SpoolReader(owner, this);
     publishPlacement(state.snapshot().configuration());
   }
 
@@ -148,6 +151,7 @@ public final class Replica implements GroupCopy {
         && !owner.isStopping()
         && !isHalted()
         && snapshotFetch == null
+        && !spoolReader.isReading()
         && raft.getAppliedConfiguration().contains(raft.getMemberId());
   }
 
@@ -401,9 +405,15 @@ public final class Replica implements GroupCopy {
     scheduleFlush();
   }
 
-  /** Returns how much of a snapshot has arrived; 0 if none is being fetched. */
+  public SpoolReader getSpoolReader() {
+    return spoolReader;
+  }
+
+  /** Returns how much of a snapshot, or of the entries after it, has arrived; 0 without a fetch. */
   public long getFetchedBytes() {
-    return snapshotFetch == null ? 0 : snapshotFetch.getReceivedBytes();
+    return snapshotFetch == null
+        ? spoolReader.getReceivedBytes()
+        : snapshotFetch.getReceivedBytes();
   }
 
   @Nullable SnapshotFetch getSnapshotFetch() {
@@ -512,7 +522,8 @@ public final class Replica implements GroupCopy {
 
     @Override
     public void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
-      if (owner.getSoleVoterCheck().maySend(Replica.this, Ids.getNodeId(toMemberId))) {
+      if (!owner.getStopTicket().holdsGroup(groupId)
+          && owner.getSoleVoterCheck().maySend(Replica.this, Ids.getNodeId(toMemberId))) {
         owner.outbox.add(
             new RaftPacket(groupId, raft.getMemberId(), toMemberId, message), isDeferrable);
       }
@@ -526,6 +537,11 @@ public final class Replica implements GroupCopy {
               && !isDemotedVoterCheckSkipped
               && !owner.demotedVoterCheck.checkVoters(Replica.this, absentVoters);
       return !awaitsDemotedVoters && owner.getSoleVoterCheck().mayLead(Replica.this);
+    }
+
+    @Override
+    public boolean prefersToFollow() {
+      return owner.getCondition().isSlow();
     }
 
     @Override
@@ -556,6 +572,7 @@ public final class Replica implements GroupCopy {
     @Override
     public void apply(Entry entry) {
       owner.getCacheRegistry().recordEntry(groupId, entry);
+      owner.getSpools().recordEntry(Replica.this, entry);
       if (entry.configuration() != null) {
         publishPlacement(entry.configuration());
         owner.onStructureChanged();
@@ -576,7 +593,7 @@ public final class Replica implements GroupCopy {
 
     @Override
     public void onSnapshotRequired(long leaderId, long minIndex) {
-      if (snapshotFetch == null) {
+      if (snapshotFetch == null && !spoolReader.tryRead()) {
         snapshotFetch = new ReplicaFetch(owner, Replica.this, Ids.getNodeId(leaderId), minIndex);
         snapshotFetch.start();
       }

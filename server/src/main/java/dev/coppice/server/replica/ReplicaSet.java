@@ -17,9 +17,11 @@ import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.raft.Configuration;
+import dev.coppice.raft.Entry;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
+import dev.coppice.server.condition.NodeCondition;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.ReplicationMessage.DiskStallNotice;
@@ -43,7 +45,9 @@ import dev.coppice.server.replica.restart.MembershipLease;
 import dev.coppice.server.replica.restart.PeerLinks;
 import dev.coppice.server.replica.restart.ReplicaRecovery;
 import dev.coppice.server.replica.restart.SoleVoterCheck;
+import dev.coppice.server.replica.restart.StopTicket;
 import dev.coppice.server.replica.restart.StoppedNodes;
+import dev.coppice.server.replica.snapshot.LogSpools;
 import dev.coppice.server.replica.snapshot.SnapshotBudget;
 import dev.coppice.server.replica.snapshot.SnapshotFetch;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -89,6 +93,9 @@ public final class ReplicaSet {
   private final StalledNodes stalledNodes;
   private final PeerContacts contacts;
   private final PeerLinks links;
+  private final StopTicket stopTicket;
+  private final LogSpools spools;
+  private final NodeCondition condition;
   private final StoppedNodes stoppedNodes;
   private final GroupFounder founder;
   private final RetainedReplicas retained = new RetainedReplicas(this);
@@ -108,7 +115,9 @@ public final class ReplicaSet {
   private boolean isReserveCheckScheduled;
   private boolean isStopping;
 
-  public ReplicaSet(NodeContext context, NodeStore store, GroupFactory factory) {
+  public ReplicaSet(
+      NodeContext context, NodeStore store, GroupFactory factory, NodeCondition condition) {
+    this.condition = condition;
     this.context = context;
     this.store = store;
     this.factory = factory;
@@ -134,6 +143,8 @@ public final class ReplicaSet {
     cacheRegistry = new CacheRegistry(this);
     stalledNodes = new StalledNodes(context.scheduler());
     links = new PeerLinks(context);
+    stopTicket = new StopTicket(this);
+    spools = new LogSpools(this);
     stoppedNodes = new StoppedNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
@@ -275,6 +286,18 @@ public final class ReplicaSet {
     return contacts;
   }
 
+  public NodeCondition getCondition() {
+    return condition;
+  }
+
+  public LogSpools getSpools() {
+    return spools;
+  }
+
+  public StopTicket getStopTicket() {
+    return stopTicket;
+  }
+
   public PeerLinks getLinks() {
     return links;
   }
@@ -397,7 +420,7 @@ public final class ReplicaSet {
     if (isDiskStalled() && packet.message() instanceof RaftMessage.TimeoutNow) {
       return;
     }
-    if (shouldDropMessage(replica, packet.message())) {
+    if (stopTicket.holdsGroup(packet.groupId()) || shouldDropMessage(replica, packet.message())) {
       return;
     }
     long senderNodeId = Ids.getNodeId(packet.fromMemberId());
@@ -427,16 +450,29 @@ public final class ReplicaSet {
 
   private void stepReplica(Replica replica, RaftPacket packet) {
     runAfterPrefetch(
-        packet.groupId(),
+        replica,
+        packet.message() instanceof RaftMessage.AppendRequest append ? append.entries() : List.of(),
+        () -> replica.stepRaft(packet.fromMemberId(), packet.message()));
+  }
+
+  /** Runs {@code action}, which appends {@code entries}, once they apply without a disk read. */
+  public void runAfterPrefetch(Replica replica, List<Entry> entries, Runnable action) {
+    runAfterPrefetch(
+        replica.getGroupId(),
         () ->
-            packet.message() instanceof RaftMessage.AppendRequest append
-                ? append.entries().stream()
+            entries.isEmpty()
+                ? new long[0]
+                : entries.stream()
                     .filter(entry -> entry.command().length > 0)
                     .map(entry -> replica.getMachine().findLookupIds(entry.command()))
                     .flatMapToLong(Arrays::stream)
-                    .toArray()
-                : new long[0],
-        () -> replica.stepRaft(packet.fromMemberId(), packet.message()));
+                    .toArray(),
+        action);
+  }
+
+  /** See {@link LogBackpressure#canAppend}. */
+  public boolean canAppendEntries(Replica replica) {
+    return backpressure.canAppend(new BackpressureState(replica));
   }
 
   public void onCollectionChanged(CollectionRecord collection) {
@@ -485,9 +521,12 @@ public final class ReplicaSet {
       transferAllLeaderships();
     } else if (getRestriction() != WriteRestriction.NONE) {
       transferLeadershipsIfDue();
+    } else if (condition.isSlow()) {
+      transferToFasterVoters();
     }
     truncator.truncateLog();
     memory.trimLogs();
+    spools.tick();
   }
 
   private WriteRestriction getRestriction() {
@@ -533,7 +572,7 @@ public final class ReplicaSet {
 
   /**
    * Stops serving reads and gives leadership away. Returns true once no other voter could take
-   * more.
+   * more, and the request for a {@link StopTicket} has ended.
    */
   public boolean handOverLeadership() {
     if (!isStopping && context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
@@ -541,7 +580,8 @@ public final class ReplicaSet {
     }
     isStopping = true;
     onStructureChanged(); // The planner must not order the leaderships back.
-    return transferAllLeaderships();
+    boolean hasTicketReply = stopTicket.pollIssue();
+    return transferAllLeaderships() && hasTicketReply;
   }
 
   /** An attempt stops a group's writes until it times out, as it does if no disk is better. */
@@ -550,6 +590,22 @@ public final class ReplicaSet {
       nextTransferNanos =
           context.nanoTime() + 4 * context.tuning().raft().maxElectionTimeoutNanos();
       transferAllLeaderships();
+    }
+  }
+
+  /** Only a voter that has just answered a ping without asking to be avoided takes over. */
+  private void transferToFasterVoters() {
+    for (Replica replica : replicas.values()) {
+      if (replica.getRaft().isReadyLeader()) {
+        var _ =
+            Reconfigurer.transferLeadership(
+                replica,
+                voter ->
+                    condition.pollFitness(Ids.getNodeId(voter))
+                        && !stalledNodes.contains(Ids.getNodeId(voter))
+                        && replica.getRaft().isCaughtUp(voter),
+                /* requiresSync= */ false);
+      }
     }
   }
 

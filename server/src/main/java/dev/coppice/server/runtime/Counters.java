@@ -65,6 +65,7 @@ public final class Counters {
     COPIED_BYTES("Bytes sent for snapshots and handoffs."),
     COPY_NANOS("Nanoseconds spent reading the files of snapshots for other nodes."),
     SNAPSHOTS_INSTALLED("Snapshots that have replaced the state of a local replica."),
+    SPOOLED_ENTRIES_APPLIED("Log entries that a replica has read from the source of its snapshot."),
     SNAPSHOTS_RELAYED("Snapshots passed on to another node while they were being received."),
     CACHE_COPIES("Cells that this node has copied into a cache."),
     CACHE_DROPS("Caches that this node has dropped."),
@@ -78,6 +79,9 @@ public final class Counters {
     REPLICAS_REMOVED("Replicas removed from this node."),
     REPLICAS_HALTED(
         "Replicas that have stopped because their group's history diverged or is being rebuilt."),
+    SLOW_PERIODS("Times that this node has found itself slow, and given up its load."),
+    STOP_TICKETS_REDEEMED(
+        "Starts at which the directory has confirmed the disk of an orderly stop."),
     VOTERS_DEMOTED("Demotions of absent or stalled voters that this node has proposed."),
     VOTERS_PROMOTED("Promotions of returned voters that this node has proposed."),
     CORRUPT_SEGMENTS("Replicas dropped because of a damaged file."),

@@ -158,6 +158,11 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public long getLoopCpuNanos() {
+    return THREADS.getCurrentThreadCpuTime();
+  }
+
+  @Override
   public long readWorkClockNanos(long vectorCount) {
     return IS_LOW_PRIORITY.isBound() ? THREADS.getCurrentThreadCpuTime() : System.nanoTime();
   }

@@ -43,6 +43,7 @@ public final class CommitPositions {
   private final Consumer<Slot> writeSlot;
   private @Nullable Header header;
   private int slotCount;
+  private List<SyncPosition> replayedFileEnds = List.of();
 
   /** The positions of the nodes that have had this node's address, in any data directory. */
   private @Nullable CommitPositions addressPositions;
@@ -105,10 +106,34 @@ public final class CommitPositions {
    * Voids the intact indexes unless the replayed log, given by its files' ends, has the last sync.
    */
   void verifyLog(List<SyncPosition> fileEnds) {
-    Header stored = header;
-    if (stored != null && fileEnds.stream().noneMatch(end -> end.isAtOrAfter(stored.position()))) {
+    replayedFileEnds = fileEnds;
+    if (header != null && !hasReplayed(header.position())) {
       header = null;
     }
+  }
+
+  /** Returns whether the log that this run has started with had {@code position}. */
+  boolean hasReplayed(SyncPosition position) {
+    return replayedFileEnds.stream().anyMatch(end -> end.isAtOrAfter(position));
+  }
+
+  /** Returns the position of the last sync, or null if there has been none. */
+  @Nullable SyncPosition getSyncPosition() {
+    return header == null ? null : header.position();
+  }
+
+  /** Voids the intact indexes of all groups but one, and returns their former slots. */
+  List<Slot> takeIntactIndexes(long keptGroupId) {
+    List<Slot> slots =
+        slotsByKey.values().stream()
+            .filter(
+                slot ->
+                    slot.groupId() != keptGroupId
+                        && findIntactIndex(slot.groupId(), slot.memberId()) != 0)
+            .sorted(Comparator.comparingInt(Slot::index))
+            .toList();
+    slots.forEach(slot -> storePosition(slot.groupId(), slot.memberId(), slot.position(), 0));
+    return slots;
   }
 
   /** Stores {@code position} before it returns, and so before anything relies on the sync. */

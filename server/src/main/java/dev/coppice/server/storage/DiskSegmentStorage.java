@@ -111,6 +111,10 @@ public final class DiskSegmentStorage implements SegmentStorage {
     disk.storePurgeTime(timeMillis);
   }
 
+  public long getFreeBytes() {
+    return disk.getFreeBytes();
+  }
+
   public long getPageFaultCount() {
     return disk.getPageFaultCount();
   }

@@ -203,6 +203,7 @@ public final class Purger {
   /** Returns whether the old log files and the replaced segment files are gone. */
   private boolean advanceFiles() {
     if (logBoundary == 0) {
+      replicas.getSpools().closeAll();
       logBoundary = replicas.store.expireLog();
       obsoleteFileIds.addAll(LongSet.of(replicas.store.getSegments().listFileIds()));
     }

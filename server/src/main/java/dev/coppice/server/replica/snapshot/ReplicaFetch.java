@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.runtime.InputPacer.Source;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a snapshot to a replica's disk, from the source that the leader names, or else from any
@@ -39,6 +41,9 @@ public final class ReplicaFetch extends SnapshotFetch {
   private final long minIndex;
   private long leaderNodeId;
   private boolean isPaced;
+
+  /** The node that spools the entries after this snapshot, until the fetch ends. */
+  private @Nullable String spoolAddress;
 
   public ReplicaFetch(ReplicaSet replicas, Replica replica, long leaderNodeId, long minIndex) {
     super(replicas, replica.getGroupId());
@@ -138,11 +143,24 @@ public final class ReplicaFetch extends SnapshotFetch {
   @Override
   protected void installSnapshot(
       SnapshotMetadata metadata, byte[] machineMetadata, List<PointStore> stores) {
+    if (spoolAddress != null) {
+      replica.getSpoolReader().setSource(spoolAddress);
+      spoolAddress = null;
+    }
     replica.installSnapshot(metadata, machineMetadata, stores);
   }
 
   @Override
+  protected void onDownloadStart(String address) {
+    if (context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
+      spoolAddress = address;
+      replica.getSpoolReader().keepSpool(address, () -> spoolAddress != null);
+    }
+  }
+
+  @Override
   protected void onFailure() {
+    spoolAddress = null;
     context.scheduler().schedule(RETRY_DELAY_NANOS, replica::abandonSnapshotFetch);
   }
 }

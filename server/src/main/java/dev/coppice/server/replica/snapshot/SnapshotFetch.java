@@ -93,6 +93,9 @@ public abstract class SnapshotFetch {
 
   protected abstract void onFailure();
 
+  /** Runs when the download from {@code address} begins. */
+  protected void onDownloadStart(String address) {}
+
   private void startInSlot() {
     relayWaiters = new ArrayList<>();
     findSources(sources -> requestOffer(sources.iterator()));
@@ -168,6 +171,7 @@ public abstract class SnapshotFetch {
   }
 
   private void downloadSnapshot(String source, SnapshotOffer offer) {
+    onDownloadStart(source);
     SnapshotRelay newRelay =
         mayRelay() ? SnapshotRelay.tryCreate(offer, replicas.snapshotBudget.relayBytes) : null;
     relay = newRelay;

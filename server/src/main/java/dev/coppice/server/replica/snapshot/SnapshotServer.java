@@ -158,7 +158,9 @@ public final class SnapshotServer {
     Replica replica = replicas.getServing(message.groupId());
     SnapshotFetch fetch = replicas.findSnapshotFetch(message.groupId());
     if (replica != null && replica.getRaft().getAppliedIndex() >= message.minIndex()) {
-      offerCopy(replica, message.nodeId(), request);
+      if (offerCopy(replica, message.nodeId(), request)) {
+        replicas.getSpools().startSpool(replica, message.nodeId());
+      }
     } else if (fetch != null && message.allowsRelay()) {
       offerFetch(fetch, message.minIndex(), request);
     } else {
@@ -178,9 +180,9 @@ public final class SnapshotServer {
         });
   }
 
-  /** Pins the state of {@code copy}, and offers it. */
-  public void offerCopy(GroupCopy copy, long receiverNodeId, Request request) {
-    offerImage(copy, new PinnedImage(copy.getMachine()), receiverNodeId, request);
+  /** Pins the state of {@code copy}, and offers it. Returns false if it has refused instead. */
+  public boolean offerCopy(GroupCopy copy, long receiverNodeId, Request request) {
+    return offerImage(copy, new PinnedImage(copy.getMachine()), receiverNodeId, request);
   }
 
   /** Offers an attachment. A member that needs an applied one gets a snapshot instead. */
@@ -198,7 +200,7 @@ public final class SnapshotServer {
     request.replyError(ErrorCode.NOT_FOUND, "the attachment has been applied or dropped");
   }
 
-  private void offerImage(
+  private boolean offerImage(
       GroupCopy copy, PinnedImage pinned, long receiverNodeId, Request request) {
     long[] fileIds = pinned.getImage().getFileIds();
     long[] holderNodeIds =
@@ -211,7 +213,7 @@ public final class SnapshotServer {
       request.replyError(
           ErrorCode.OVERLOADED,
           "the node already serves %d snapshots".formatted(holderNodeIds.length));
-      return;
+      return false;
     }
     SegmentStorage storage = copy.getSegmentStorage();
     long[] fileSizes =
@@ -221,6 +223,7 @@ public final class SnapshotServer {
     double stagingNanosPerByte = (double) STAGING_COPY_NANOS / Arrays.stream(fileSizes).sum();
     session.nanosPerByte = () -> copy.getMachine().isStaging() ? stagingNanosPerByte : 0;
     sendOffer(session, copy.getSnapshotMetadata(), pinned.getImage(), fileSizes, request);
+    return true;
   }
 
   /** One receiver with a slow disk or link can hold all regular sessions for minutes. */

@@ -102,10 +102,19 @@ public final class LogBackpressure {
     };
   }
 
+  /** Returns whether a follower has room for any entries. */
+  public boolean canAppend(ReplicaState replica) {
+    return !isBacklogFull() && !lacksRoom(replica);
+  }
+
+  private static boolean lacksRoom(ReplicaState replica) {
+    return replica.isBufferFull()
+        || replica.isTruncationUrgent()
+        || replica.getNodeRestriction() != WriteRestriction.NONE;
+  }
+
   private boolean mustAwaitFlush(RaftMessage.AppendRequest append, ReplicaState replica) {
-    return (replica.isBufferFull()
-            || replica.isTruncationUrgent()
-            || replica.getNodeRestriction() != WriteRestriction.NONE)
+    return lacksRoom(replica)
         && (!replica.matchesLog(append)
             || !append.entries().stream()
                 .allMatch(entry -> canAppendWithoutFlush(entry.command(), replica)));

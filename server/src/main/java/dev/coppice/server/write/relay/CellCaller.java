@@ -85,7 +85,8 @@ public final class CellCaller {
       if (rank >= maxRank
           && address != null
           && retryNanosByAddress.getOrDefault(address, nowNanos) <= nowNanos
-          && !context.rpc().getPeer(address).isUnresponsive(nowNanos)) {
+          && !context.rpc().getPeer(address).isUnresponsive(nowNanos)
+          && !context.rpc().shouldAvoid(context.rpc().getPeer(address))) {
         maxRank = rank;
         chosenAddress = address;
       } else if (rank >= maxRank && address != null) {
