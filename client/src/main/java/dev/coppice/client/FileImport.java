@@ -22,11 +22,15 @@ final class FileImport {
   /** The client's I/O thread adds to it, and the importer's thread reports it. */
   private final AtomicLong unreportedRowCount = new AtomicLong();
 
+  /** Takes the new rows, while those of {@link #sentSpool} are in transit. */
   private @Nullable ImportSpool spool;
+
+  private @Nullable ImportSpool sentSpool;
+  private CompletableFuture<?> upload = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> partitioning = CompletableFuture.completedFuture(true);
 
-  /** The rows before this position are durable. */
-  private long storedPosition;
+  /** The position of the first row in {@link #spool}. */
+  private long spoolPosition;
 
   private long position;
 
@@ -57,7 +61,7 @@ final class FileImport {
       throw new IllegalStateException("%d rows have been added already".formatted(position));
     }
     position = Math.min(rowCount, client.callCore(_ -> session.fetchStoredPosition()));
-    storedPosition = position;
+    spoolPosition = position;
     return position;
   }
 
@@ -74,39 +78,55 @@ final class FileImport {
     spool = current;
     current.add(points);
     position += points.ids().length;
+    reportStoredRows();
+    if (upload.isDone() || current.isFull()) {
+      awaitUpload();
+    }
     if (current.isFull()) {
-      sendRows();
+      startUpload();
     }
   }
 
   void finish() throws IOException {
-    sendRows();
+    awaitUpload();
+    startUpload();
+    awaitUpload();
     CoppiceClient.await(partitioning);
     client.<@Nullable Void>callCore(_ -> session.finish());
   }
 
-  /** Aborts the import unless it has finished, and deletes the temporary file. */
+  /** Aborts the import unless it has finished, and deletes the temporary files. */
   void close() throws IOException {
     try {
       client.<@Nullable Void>callCore(_ -> session.abort());
     } catch (ClientClosedException _) {
       // The import is aborted after its timeout.
     } finally {
-      closeSpool();
+      closeSpool(sentSpool);
+      closeSpool(spool);
     }
   }
 
-  private void sendRows() throws IOException {
+  /** No upload may be running. */
+  private void startUpload() {
     ImportSpool current = spool;
     if (current == null) {
       return;
     }
     current.flush();
-    CompletableFuture<Long> upload =
+    long startPosition = spoolPosition;
+    long endPosition = position;
+    upload =
         client.submitCore(
             _ ->
                 session.sendParts(
-                    storedPosition, position, current::getRows, unreportedRowCount::addAndGet));
+                    startPosition, endPosition, current::getRows, unreportedRowCount::addAndGet));
+    sentSpool = current;
+    spool = null;
+    spoolPosition = endPosition;
+  }
+
+  private void awaitUpload() throws IOException {
     while (!upload.isDone()) {
       upload
           .handle((_, _) -> true)
@@ -116,8 +136,8 @@ final class FileImport {
     }
     reportStoredRows();
     CoppiceClient.await(upload);
-    storedPosition = position;
-    closeSpool();
+    closeSpool(sentSpool);
+    sentSpool = null;
   }
 
   private void reportStoredRows() {
@@ -127,11 +147,9 @@ final class FileImport {
     }
   }
 
-  private void closeSpool() throws IOException {
-    ImportSpool current = spool;
-    spool = null;
-    if (current != null) {
-      current.close();
+  private static void closeSpool(@Nullable ImportSpool spool) throws IOException {
+    if (spool != null) {
+      spool.close();
     }
   }
 }

@@ -26,9 +26,15 @@ final class ImportSpool implements AutoCloseable {
   /** A node adds a chunk to a buffer in one turn of its event loop. */
   private static final int MAX_CHUNK_ROW_COUNT = 4096;
 
+  /** In a heap of 2 GiB, an array of 512 KiB or more takes regions of its own, which is slow. */
+  private static final int CHUNK_BYTES = 448 << 10;
+
+  /** An importer has two spools at a time. */
+  private static final int FREE_SPACE_DIVISOR = 5;
+
   private static final RecordCodec<PointRows> CODEC = RecordCodec.of(PointRows.class);
 
-  /** One shard's rows. The client's I/O thread reads them while the importer's thread waits. */
+  /** One shard's rows. The client's I/O thread reads them once all have been added. */
   private final class Part implements ShardRows {
     final LongArrayList offsets = new LongArrayList();
     final IntArrayList lengths = new IntArrayList();
@@ -75,13 +81,18 @@ final class ImportSpool implements AutoCloseable {
   private boolean hasFullPart;
 
   ImportSpool(CollectionSpec collection, Path temporaryDirectory) throws IOException {
-    maxFileBytes = Files.getFileStore(temporaryDirectory).getUsableSpace() / 4;
+    maxFileBytes = Files.getFileStore(temporaryDirectory).getUsableSpace() / FREE_SPACE_DIVISOR;
     Path path = Files.createTempFile(temporaryDirectory, "coppice-import", null);
     file = new RandomAccessFile(path.toFile(), "rw");
     if (!path.toFile().delete()) {
       path.toFile().deleteOnExit(); // Windows deletes no open file.
     }
-    batcher = new ShardBatcher(collection, 0, () -> MAX_CHUNK_ROW_COUNT, this::appendChunk);
+    int chunkRowCount =
+        Math.clamp(
+            CHUNK_BYTES / (Long.BYTES + (long) Float.BYTES * collection.dimension()),
+            1,
+            MAX_CHUNK_ROW_COUNT);
+    batcher = new ShardBatcher(collection, 0, () -> chunkRowCount, this::appendChunk);
     parts = new Part[collection.shardCount()];
     Arrays.setAll(parts, _ -> new Part());
   }

@@ -129,7 +129,7 @@ final class ImportRun {
     importer.partitionByRoutingVectors(sample, source.getRowCount());
     progress.setExtraMessage("").stepTo(skippedRowCount);
     source.forEachBatch(skippedRowCount, importer::add);
-    progress.setExtraMessage("filling cells");
+
     importer.finish();
     return skippedRowCount;
   }

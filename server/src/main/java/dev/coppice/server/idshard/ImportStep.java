@@ -4,8 +4,8 @@ import dev.coppice.protocol.message.ImportMessage.ImportPart;
 import java.util.List;
 
 /**
- * A change of an ID shard's staged rows. It has no effect unless the shard has {@code partCount}
- * parts of the import.
+ * A change of an ID shard's staged rows. That of a part with rows has no effect unless the shard
+ * has {@code partCount} such parts of the import.
  *
  * @param replacedIds the ids of staged rows for which the part has a later row
  * @param isLast whether the step adds the part, whose rows are the entry's attachment

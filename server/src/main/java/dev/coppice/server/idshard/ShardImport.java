@@ -2,6 +2,7 @@ package dev.coppice.server.idshard;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.BulkImport;
+import dev.coppice.protocol.message.ImportMessage.ImportPart;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,9 @@ public final class ShardImport {
 
   /** Returns whether the step has taken effect. All imported rows have {@code version}. */
   boolean applyStep(ImportStep step, @Nullable PointStore partRows, long version) {
-    if (isCommitted || step.part().importId() != importId || step.partCount() != partCount) {
+    ImportPart part = step.part();
+    boolean hasRows = part.chunkCount() > 0;
+    if (isCommitted || part.importId() != importId || (hasRows && step.partCount() != partCount)) {
       return false;
     }
     for (long id : step.replacedIds()) {
@@ -77,8 +80,9 @@ public final class ShardImport {
       if (partRows != null) {
         stagedRows.absorb(partRows);
       }
-      positions[step.part().importerIndex()] = step.part().endPosition();
-      partCount++;
+      positions[part.importerIndex()] =
+          Math.max(positions[part.importerIndex()], part.endPosition());
+      partCount += hasRows ? 1 : 0;
     }
     return true;
   }

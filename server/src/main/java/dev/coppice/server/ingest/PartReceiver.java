@@ -22,7 +22,9 @@ import dev.coppice.server.idshard.ShardImport;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ final class PartReceiver implements GroupWorker {
   private final IdShard shard;
   private final BuildSlots slots;
   private final List<Poll> polls = new ArrayList<>();
+  private final Set<ImportPart> proposedEmptyParts = new HashSet<>();
   private @Nullable Upload upload;
   private long failedUploadId;
   private String failure = "";
@@ -123,7 +126,9 @@ final class PartReceiver implements GroupWorker {
     if (part.uploadId() == failedUploadId && !failure.isEmpty()) {
       return new ImportProgress(position, ImportProgress.NO_CHUNK, failure);
     }
-    if (upload == null && term.isCurrent()) {
+    if (part.chunkCount() == 0) {
+      proposeEmptyPart(part);
+    } else if (upload == null && term.isCurrent()) {
       upload = new Upload(part, state);
     }
     int nextChunkIndex =
@@ -133,6 +138,21 @@ final class PartReceiver implements GroupWorker {
     return nextChunkIndex != ImportProgress.NO_CHUNK || isDue
         ? new ImportProgress(position, nextChunkIndex, "")
         : null;
+  }
+
+  /** It waits for no upload, since an importer may have rows for only a few of the shards. */
+  private void proposeEmptyPart(ImportPart part) {
+    if (term.isCurrent() && proposedEmptyParts.add(part)) {
+      term.replica()
+          .propose(
+              new ImportStep(part, 0, new long[0], /* isLast= */ true).encodeCommand(),
+              _ -> {
+                proposedEmptyParts.remove(part);
+                if (term.isCurrent()) {
+                  answerPolls(/* isDue= */ false);
+                }
+              });
+    }
   }
 
   private ErrorReply createConflict(String reason) {
