@@ -146,7 +146,8 @@ public final class BulkImporter implements AutoCloseable {
    * every node. In any case it first waits for the end of an import with another key.
    *
    * <p>The collection then refuses writes, and shows no added row, until {@link #finish}. A failure
-   * or {@link #close} before that stores nothing. The rows wait in files that take up to 40% of the free space in {@code java.io.tmpdir}.
+   * or {@link #close} before that stores nothing. The rows wait in files that take up to 40% of the
+   * free space in {@code java.io.tmpdir}.
    *
    * @param totalCount the number of rows of all importers
    */

@@ -73,10 +73,14 @@ final class ImportCluster {
   final Map<Long, Row> expectedById = new TreeMap<>();
   private final String name;
 
+  /** With some seeds, the rows of a part or a cell exceed the memory of a build. */
+  private final String padding;
+
   /** An odd seed has a collection with a partition key; an even one has {@code default}. */
   ImportCluster(long seed, int nodeCount, boolean hasChurn) {
     cluster = new ManualCluster(seed, /* isMultiCore= */ seed % 3 == 0);
     random = cluster.events.getRandom();
+    padding = seed % 4 == 3 ? "x".repeat(800) : "";
     cluster.settings = new ClusterSettings(DIMENSION, 3, MAX_CELL_SIZE, true);
     cluster.tuning =
         new NodeTuning(
@@ -86,7 +90,7 @@ final class ImportCluster {
             32 << 10,
             512,
             SECONDS.toNanos(1),
-            1 << 20);
+            64 << 10);
     cluster.plannerOptions =
         PlannerOptions.createAccelerated()
             .withChurnInterval(hasChurn ? MILLISECONDS.toNanos(200) : 0);
@@ -116,7 +120,11 @@ final class ImportCluster {
     for (int component = 0; component < DIMENSION; component++) {
       vector[component] = 10 * random.nextInt(2) + random.nextFloat();
     }
-    return new Row(id, 0, vector, "{\"key\":%d}".formatted(random.nextInt(6)).getBytes(UTF_8));
+    return new Row(
+        id,
+        0,
+        vector,
+        "{\"key\":%d,\"padding\":\"%s\"}".formatted(random.nextInt(6), padding).getBytes(UTF_8));
   }
 
   ClusterMap getMap() {

@@ -37,11 +37,14 @@ final class ImportTest {
   @Test
   void importersShareOneLoad() {
     var test = new ImportCluster(1, 5, /* hasChurn= */ false);
+    // Each importer has no rows for some ID shards, and shares others.
     IntFunction<SimulatedImporter> startImporter =
         index ->
             test.startImporter(
                 new ImportOptions(7, index, 3, Duration.ofSeconds(30)),
-                test.rows.stream().filter(row -> row.id() % 3 == index).toList());
+                test.rows.stream()
+                    .filter(row -> Ids.findShardIndex(row.id(), 6) % 5 % 3 == index)
+                    .toList());
     List<SimulatedImporter> importers =
         new ArrayList<>(List.of(startImporter.apply(0), startImporter.apply(1)));
     test.cluster.runSeconds(20);

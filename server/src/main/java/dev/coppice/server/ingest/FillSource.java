@@ -153,7 +153,8 @@ final class FillSource implements GroupWorker {
           new LeafIndex(
               context.scheduler().getRandom().nextLong() | 1,
               getTree.apply(shard.getCollection()),
-              shard);
+              shard,
+              context.tuning().store());
       indexedImportId = findFillingImportId(shard);
       onIndexCreated.run();
     }

@@ -3,6 +3,7 @@ package dev.coppice.server.ingest;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.RowCursor;
 import dev.coppice.index.Snapshot;
+import dev.coppice.index.StoreOptions;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.idshard.IdShard;
@@ -22,12 +23,13 @@ import org.jspecify.annotations.Nullable;
 /** The rows of an ID shard by leaf. Workers route them slice by slice. */
 final class LeafIndex {
   /** A routing task takes about a second, so that it holds up no segment build for long. */
-  private static final int SLICE_ROW_COUNT = 1 << 17;
+  private static final int SLICES_PER_SEGMENT = 4;
 
   private final long indexId;
   private final TreeSnapshot tree;
   private final Snapshot rows;
   private final Watermark watermark;
+  private final int sliceRowCount;
   private final RoutedSlice[] slices;
   private int startedSliceCount;
   private int routedSliceCount;
@@ -35,12 +37,13 @@ final class LeafIndex {
   /** The tasks that read {@link #rows}, plus one until {@link #close}. */
   private int referenceCount = 1;
 
-  LeafIndex(long indexId, TreeSnapshot tree, IdShard shard) {
+  LeafIndex(long indexId, TreeSnapshot tree, IdShard shard, StoreOptions options) {
+    sliceRowCount = Math.ceilDiv(options.maxSegmentRowCount(), SLICES_PER_SEGMENT);
     this.indexId = indexId;
     this.tree = tree;
     rows = shard.getRows().acquireSharedSnapshot();
     watermark = ShardRecovery.createWatermark(shard);
-    slices = new RoutedSlice[(int) Math.ceilDiv(rows.getEndPosition(), SLICE_ROW_COUNT)];
+    slices = new RoutedSlice[(int) Math.ceilDiv(rows.getEndPosition(), sliceRowCount)];
   }
 
   long getIndexId() {
@@ -64,8 +67,8 @@ final class LeafIndex {
    */
   void routeNextSlice(Workers workers, Consumer<@Nullable CorruptSegmentException> onDone) {
     int sliceIndex = startedSliceCount++;
-    long firstPosition = (long) sliceIndex * SLICE_ROW_COUNT;
-    long endPosition = Math.min(rows.getEndPosition(), firstPosition + SLICE_ROW_COUNT);
+    long firstPosition = (long) sliceIndex * sliceRowCount;
+    long endPosition = Math.min(rows.getEndPosition(), firstPosition + sliceRowCount);
     submitTask(
         workers,
         Workers.Lane.BACKGROUND,
@@ -105,7 +108,7 @@ final class LeafIndex {
     var versions = new LongArrayList();
     float[] vector = new float[rows.getDimension()];
     RowCursor cursor = rows.openCursor();
-    for (int slice = (int) (firstPosition / SLICE_ROW_COUNT); slice < slices.length; slice++) {
+    for (int slice = (int) (firstPosition / sliceRowCount); slice < slices.length; slice++) {
       for (long position : slices[slice].findPositions(leafIndexes)) {
         if (page.isFull()) {
           return new FillPage(page.build(), versions.toLongArray(), indexId, position, null);

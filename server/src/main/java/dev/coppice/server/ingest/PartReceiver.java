@@ -35,8 +35,10 @@ final class PartReceiver implements GroupWorker {
   /** An incomplete upload whose sender is silent for this long gives way to others. */
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
-  /** Bounds the lookups of one entry, which run on the owner thread of each replica. */
-  private static final int MAX_REPLACED_ID_COUNT = 1024;
+  /**
+   * An entry removes one row per this many bytes of a chunk, since each lookup may read the disk.
+   */
+  private static final int CHUNK_BYTES_PER_REPLACED_ID = 512;
 
   /** A request that waits until its sender can go on. */
   private record Poll(ImportPart part, Request request) {}
@@ -267,10 +269,11 @@ final class PartReceiver implements GroupWorker {
      * replacement. That does not hold for a part that repeats stored positions.
      */
     private void proposeStep(long[] replacedIds, int firstIndex, long attachmentId) {
+      int maxCount = Math.ceilDiv(context.tuning().chunkBytes(), CHUNK_BYTES_PER_REPLACED_ID);
       boolean isLast =
-          replacedIds.length - firstIndex <= MAX_REPLACED_ID_COUNT
+          replacedIds.length - firstIndex <= maxCount
               || part.startPosition() < state.getPosition(part.importerIndex());
-      int endIndex = isLast ? replacedIds.length : firstIndex + MAX_REPLACED_ID_COUNT;
+      int endIndex = isLast ? replacedIds.length : firstIndex + maxCount;
       var step =
           new ImportStep(
               part,
