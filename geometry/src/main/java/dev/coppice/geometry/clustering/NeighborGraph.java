@@ -2,6 +2,7 @@ package dev.coppice.geometry.clustering;
 
 import dev.coppice.geometry.DistanceEstimator;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +22,12 @@ public final class NeighborGraph {
 
   private static final int MIN_TREE_COUNT = 3;
   private static final int MAX_BUCKET_SIZE = 320;
+
+  /**
+   * A task divides a range of this size depth first, which keeps its points in the CPU's caches.
+   */
+  private static final int MAX_TASK_POINT_COUNT = 1 << 15;
+
   private static final int MEDIAN_SAMPLE_SIZE = 31;
   private static final int NO_NEIGHBOR = -1;
 
@@ -50,17 +57,18 @@ public final class NeighborGraph {
     int levelCount =
         Integer.SIZE - Integer.numberOfLeadingZeros((points.size() - 1) / MAX_BUCKET_SIZE);
     int treeCount = levelCount == 0 ? 1 : Math.max(MIN_TREE_COUNT, levelCount / LEVELS_PER_TREE);
+    int[] order = new int[points.size()];
     for (int tree = 0; tree < treeCount; tree++) {
-      int[] order = IntStream.range(0, points.size()).toArray();
+      Arrays.setAll(order, index -> index);
       List<Range> level = List.of(new Range(0, order.length, tree));
       while (!level.isEmpty()) {
         level =
             (isParallel ? level.parallelStream() : level.stream())
-                .flatMap(range -> divideOrSearch(order, range))
+                .flatMap(range -> runTask(order, range))
                 .toList();
       }
     }
-    addNeighborsOfNeighbors();
+    addNeighborsOfNeighbors(order);
   }
 
   /** Returns the neighbor of the given rank, from 0, or the point itself if none was found. */
@@ -81,6 +89,18 @@ public final class NeighborGraph {
   /** Returns the distance to the neighbor of the given rank, or infinity if none was found. */
   double getDistance(int point, int rank) {
     return Math.sqrt(squaredDistances[point * NEIGHBOR_COUNT + rank]);
+  }
+
+  /** Returns the ranges that remain to be divided. */
+  private Stream<Range> runTask(int[] order, Range range) {
+    if (range.end() - range.start() > MAX_TASK_POINT_COUNT) {
+      return divideOrSearch(order, range);
+    }
+    var pending = new ArrayDeque<>(List.of(range));
+    while (!pending.isEmpty()) {
+      divideOrSearch(order, pending.pop()).forEach(pending::push);
+    }
+    return Stream.empty();
   }
 
   /** Halves the range across the line through two of its points, or searches it if it is small. */
@@ -131,9 +151,10 @@ public final class NeighborGraph {
     }
   }
 
-  private void addNeighborsOfNeighbors() {
+  /** In the order of a tree, consecutive points share their neighbors, which are then cached. */
+  private void addNeighborsOfNeighbors(int[] order) {
     int[] known = neighbors.clone();
-    IntStream indexes = IntStream.range(0, points.size());
+    IntStream indexes = Arrays.stream(order);
     (isParallel ? indexes.parallel() : indexes)
         .forEach(
             point -> {

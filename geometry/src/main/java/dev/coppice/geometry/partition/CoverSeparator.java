@@ -66,9 +66,10 @@ final class CoverSeparator {
     List<CoverNet.Ball> parents = CoverParents.findParents(clusters, visiting, leaf.scope);
     if (!parents.isEmpty()) {
       List<Region> children = leaf.refine(CoverNet.createDivision(parents));
-      for (Region child : children.subList(0, parents.size())) {
-        insertClusters(child, centerSeparator.streamAllVisitingClusters(child));
-      }
+      List<Region> balls = children.subList(0, parents.size());
+      (leaf.allowsParallelTasks() ? balls.parallelStream() : balls.stream())
+          .forEach(
+              child -> insertClusters(child, centerSeparator.streamAllVisitingClusters(child)));
       Region remainder = children.getLast();
       addBalls(remainder, centerSeparator.streamVisitingClusters(remainder).boxed().toList());
       return;

@@ -76,6 +76,10 @@ final class Region {
     return regions.stream().mapToInt(Region::computeWeight).sum();
   }
 
+  boolean allowsParallelTasks() {
+    return visitors.size() > MAX_SEQUENTIAL_PROBE_COUNT;
+  }
+
   /** Divides this leaf, routes its probes to the children, and returns the children. */
   List<Region> refine(Division newDivision) {
     division = newDivision;
@@ -86,7 +90,7 @@ final class Region {
     int chunkCount = Math.ceilDiv(visitors.size(), PROBES_PER_TASK);
     IntStream chunks = IntStream.range(0, chunkCount);
     List<IntList> routesByChunk =
-        (visitors.size() > MAX_SEQUENTIAL_PROBE_COUNT ? chunks.parallel() : chunks)
+        (allowsParallelTasks() ? chunks.parallel() : chunks)
             .mapToObj(chunk -> routeVisitors(newDivision, chunk * PROBES_PER_TASK))
             .toList();
     int visitorIndex = 0;
