@@ -95,11 +95,7 @@ final class MovePolicy {
     Set<NodeModel> involvedNodes = new HashSet<>();
     for (GroupModel group : model.groups) {
       NodeModel leader = group.leader;
-      // A new leader would repeat the work of an import.
-      if (leader == null
-          || group.hasRunningImport
-          || !isChangeable(group)
-          || involvedNodes.contains(leader)) {
+      if (leader == null || !isChangeable(group) || involvedNodes.contains(leader)) {
         continue;
       }
       // Only queries cause probes, and only they show which voters belong in blocks.
@@ -131,11 +127,15 @@ final class MovePolicy {
     }
   }
 
-  /** A cell with caches stays as it is, so that it can react to its load at any time. */
+  /**
+   * A cell with caches stays as it is, so that it can react to its load at any time. During an
+   * import, the sizes are not final, and a new leader would repeat work.
+   */
   private boolean isChangeable(GroupModel group) {
     return group.id != Ids.DIRECTORY
         && group.isReadyAndHealthy()
         && group.caches.isEmpty()
+        && !group.hasRunningImport
         && group.reconfigureBackoff.isElapsed(model.nowNanos);
   }
 

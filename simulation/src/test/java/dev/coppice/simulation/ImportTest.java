@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.ingest.ImportOptions;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
 import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
@@ -15,7 +16,10 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellCommand;
 import dev.coppice.server.directory.DirectoryLeader;
+import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -98,6 +102,72 @@ final class ImportTest {
     test.checkFilesAreDeleted();
     assertThat(test.awaitResult(test.startImporter())).isTrue();
     test.checkPoints();
+  }
+
+  /** Another run could skip such a row, if this one stopped before it had added the row again. */
+  @Test
+  void partThatRepeatsStoredPositionsNeverLeavesTheirRowsRemoved() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    test.rows.clear();
+    test.rows.addAll(test.expectedById.values());
+    startPartialImport(test).kill();
+    long groupId = Ids.getShardGroupId(0);
+    var shard =
+        (IdShard)
+            ReplicaFinder.findReplica(ReplicaFinder.findLeader(test.servers, groupId), groupId)
+                .orElseThrow()
+                .getMachine();
+    var rowCounts = new ArrayList<Long>();
+    test.cluster.network.setSendListener(
+        (_, _, _) ->
+            rowCounts.add(shard.getStores().stream().mapToLong(PointStore::getRowCount).sum()));
+    SimulatedImporter second = test.startImporter();
+    second.repeatsStoredRows = true;
+
+    assertThat(test.awaitResult(second)).isTrue();
+
+    assertThat(rowCounts).isSorted();
+    test.checkPoints();
+  }
+
+  @Test
+  void shardsRefuseReadsAndNoHandoffBeginsWhileTheCellsAreFilled() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ true);
+    test.cluster.network.addRule(
+        (_, _, type) -> type.equals("FillPage") ? SimulatedNetwork.Rule.DROP : 0,
+        SECONDS.toNanos(80));
+    SimulatedImporter importer = test.startImporter();
+    test.cluster.waitUntil(() -> test.getImport().stage() == BulkImport.Stage.FILLING);
+    test.cluster.runSeconds(3);
+    long handoffCount = sumCounters(test, Counter.HANDOFFS_BEGUN);
+
+    assertThatThrownBy(test::countPoints).hasMessageContaining("an import is filling");
+    test.cluster.runSeconds(20);
+
+    assertThat(sumCounters(test, Counter.HANDOFFS_BEGUN)).isEqualTo(handoffCount);
+    assertThat(test.awaitResult(importer)).isTrue();
+    test.checkPoints();
+  }
+
+  @Test
+  void fillDoesNotReplaceAPointThatWasWrittenSinceItsBeginning() {
+    var test = new ImportCluster(2, 1, /* hasChurn= */ false);
+    var cell =
+        (Cell)
+            ReplicaFinder.findReplica(test.servers.getFirst(), Ids.FIRST_LABEL)
+                .orElseThrow()
+                .getMachine();
+    var changes =
+        new PointChanges(
+            List.of(new PointChanges.Insertion(test.createRow(1), TreeNode.ROOT_ID)), List.of());
+    cell.apply(
+        101, new CellCommand.BeginFill(test.getMap().getCollections().getRecord(0)).encode());
+    cell.apply(102, new CellCommand.Write(List.of(), changes).encode());
+
+    cell.apply(103, new CellCommand.Fill(7, 101, List.of()).encode());
+
+    assertThat(cell.getPoints().find(1)).isNotNull();
+    assertThat(cell.getFilledImportId()).isZero();
   }
 
   @Test

@@ -69,6 +69,9 @@ final class SimulatedImporter {
   /** The importer sends no rows from this position on, and keeps running. */
   int maxPosition = Integer.MAX_VALUE;
 
+  /** Whether it starts at the first row, so that its parts repeat stored positions. */
+  boolean repeatsStoredRows;
+
   long storedPosition;
   long sentPosition;
 
@@ -93,6 +96,7 @@ final class SimulatedImporter {
     this.rows = rows;
     address = "importer" + cluster.network.getAddresses().size();
     process = cluster.createProcess();
+    repeatsStoredRows = process.getRandom().nextInt(3) == 0;
     Transport transport = cluster.network.createTransport(address, process, Role.READ_WRITE);
     process.execute(
         () -> {
@@ -144,8 +148,7 @@ final class SimulatedImporter {
         .thenCompose(
             position -> {
               storedPosition = Math.min(position, rows.size());
-              // Without the skip, the parts repeat stored positions.
-              return sendRows(process.getRandom().nextInt(3) == 0 ? 0 : (int) storedPosition);
+              return sendRows(repeatsStoredRows ? 0 : (int) storedPosition);
             })
         .thenCompose(_ -> cells)
         .thenCompose(_ -> session.finish())
