@@ -55,12 +55,51 @@ These gained nothing beyond the noise of 10%, with the variants interleaved in o
 
 A band of 6 cm around a circle sent an estimated 0.6 rows per query to the JSON parser, which was 5 to 7% of the profile. The band is now 9 mm.
 
+## Leaves on the heap
+
+A profile on a node put 35 to 57% of a filtered search into the mask, most of it for loading, copying and verifying chunks of 256 bytes to test a few rows each.
+
+| Change | Reason |
+|---|---|
+| The heap has the leaf of each row, 2 bytes, from the first filter on. It replaces the bounds of each 64 rows. | A condition becomes a few ranges of leaves, for scalars and locations alike. Only rows in a boundary leaf need the file. |
+| The mask of a part's blocks is a superset, and a row is tested exactly when it enters the shortlist | Half of the rows of a city lie in boundary leaves, but only about a hundred rows ever enter. A negation asks its operand for a subset. |
+| Up to one candidate in 32 rows is listed when the filter is bound, and the other conditions test the list | Ten matches took four passes over a bitmap of the whole segment. |
+| Two ellipses decide 64 locations at a time | The scalar test was 9% of a search in a circle. |
+| The boxes of 32 leaves are tested at once | Finding and classifying the leaves of a city was 9%. |
+
+CPU time per query of one node, in us: the range of six measurements in three alternating runs on a busy machine. The first four changes were measured together.
+
+| | No filter | 22% independent | 3.9% correlated | 0.15% correlated | 0.15% independent | 0.001% independent |
+|---|---|---|---|---|---|---|
+| Before | 51 to 71 | 151 to 176 | 149 to 188 | 274 to 306 | 242 to 381 | 65 to 92 |
+| The first four, with other changes to queries | 58 to 66 | 89 to 105 | 100 to 126 | 154 to 207 | 100 to 126 | 35 to 61 |
+| Boxes too | 54 to 73 | 98 to 108 | 72 to 108 | 176 to 206 | 90 to 133 | 50 to 64 |
+
+Listing up to one row in 8, and ranking up to one in 48 without codes, left the correlated 0.15% as it was and made the correlated 0.45% slower.
+One byte per row was not built: with 256 quantiles per axis, an estimated 44% of a city's rows would be undecided.
+
+## Write buffers
+
+A buffer tested each row through a predicate, and then scored its codes even if no row had matched. It now compares a summary of 64 rows at once, and ranks few matches directly.
+A search of a buffer of 2,000 rows without a match took, in us:
+
+| | Range | Circle |
+|---|---|---|
+| Before | 22 to 28 | 45 |
+| With summaries | 17 and more, during compilation | 18 |
+| Also without the codes | 1.4 and more, during compilation | 0.9 to 1.2 |
+
 ## The cost to unfiltered queries
 
-In `bench/run-scan-benchmark` on 300,000 `drives` rows, the mask and cursor checks gave a time ratio of 0.98 (0.96 to 0.98 over 9 rounds). Masking by block gave 71.7 us against 72.9 us.
+Three one-core nodes with the same 300,000 `drives` points took turns on one core, 21 times for 0.3 s each. The ratios are those of neighboring turns.
 
-Two one-core nodes with 300,000 points each answered 2,500 unfiltered queries/s at the same time, and exchanged cores after each run (`bench --filter-percent 100`). Without payloads a query took 197, 221, 144 and 200 us of CPU time.
-With payloads of 200 bytes it took 229, 205, 191 and 190 us, and scored 1 to 2% more rows. The means differ by 7%, which is within the goal of 10% but far less than the noise.
+| | Median CPU time per query | Median ratio, and quartiles |
+|---|---|---|
+| Release 0.6.0 | 55 us | |
+| Without payloads | 43 us | 0.75 of 0.6.0 (0.67, 0.80), with all other changes since |
+| With payloads of 200 bytes and one field | 43 us | 1.00 of the previous row (0.93, 1.14) |
+
+In `bench/run-scan-benchmark`, the mask and cursor checks alone gave a time ratio of 0.98 (0.96 to 0.98 over 9 rounds).
 
 ## What remains
 

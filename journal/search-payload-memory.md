@@ -27,3 +27,9 @@ Queries and scans have separate budgets, since queries would otherwise take the 
 
 The same load ends no node, and with one cell no search fails except for its size. These runs had three nodes and 48 clients on three busy cores, so their rates say little.
 A slow client's replies are bounded as before, by closing its connection.
+
+## Gets and scrolls over HTTP
+
+48 concurrent scrolls of such payloads in 64 ID shards also ended a node. A scroll that had been refused its memory kept collecting the replies that were still in flight, and each point kept its whole reply.
+Concurrent gets all failed with 429, 157 of 157, because each reserved a part of what it needed. Now a refused lookup drops its points, and the first reply reserves the predicted size of the whole lookup, up to 16 MiB.
+The node survives both loads. Of 114 gets, 7 succeeded, and the others were refused early, since the request memory holds two at once.

@@ -1,21 +1,28 @@
 package dev.coppice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.Projection;
 import dev.coppice.server.message.RecoveryCall.FindRows;
 import dev.coppice.server.message.RecoveryResult.FoundRows;
 import dev.coppice.server.message.RepairMessage.RecoveryReply;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.server.runtime.NodeContext.Caches;
 import dev.coppice.simulation.ManualCluster.Server;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -39,7 +46,7 @@ final class LargePayloadTest {
 
   @Test
   void cellsSplitByThePayloadsOfTheirPoints() {
-    startCluster();
+    startCluster(1);
     cluster.runSeconds(60);
 
     // 6 MB count as 2,930 points.
@@ -49,7 +56,7 @@ final class LargePayloadTest {
 
   @Test
   void searchesRaiseTheirLimitAndReleaseIt() {
-    startCluster();
+    startCluster(1);
     cluster.runSeconds(60);
     List<CompletableFuture<SearchResult>> results =
         IntStream.range(0, 12)
@@ -70,8 +77,32 @@ final class LargePayloadTest {
   }
 
   @Test
+  void lookupsReserveTheirPredictedSizeOnceAndStopAtARefusal() {
+    startCluster(16);
+    var reservations = new ArrayList<Long>();
+    var caller =
+        new LookupCaller() {
+          @Override
+          public void reserveMemory(long byteCount) {
+            reservations.add(byteCount);
+            throw new CoppiceException(ErrorCode.OVERLOADED, "no memory");
+          }
+        };
+    long[] ids = LongStream.range(FIRST_LARGE_ID, POINT_COUNT).toArray();
+
+    assertThatThrownBy(() -> cluster.await(() -> client.getPoints(ids, Projection.ALL, caller)))
+        .hasMessageContaining("no memory");
+    assertThatThrownBy(
+            () -> cluster.await(() -> client.scrollPoints(Scroll.create(null, 1000), caller)))
+        .hasMessageContaining("no memory");
+
+    assertThat(reservations).hasSize(2);
+    assertThat(reservations.getFirst()).isGreaterThan((long) ids.length * LARGE_BYTES);
+  }
+
+  @Test
   void lookupOfARepairEndsWhenPayloadsFillItsReply() {
-    startCluster();
+    startCluster(1);
     long[] ids = LongStream.range(FIRST_LARGE_ID, POINT_COUNT).toArray();
     var request = new RecoveryRequest(Ids.getShardGroupId(0), 0, new FindRows(0, ids));
 
@@ -82,8 +113,8 @@ final class LargePayloadTest {
     assertThat(found.omittedIdCount()).isEqualTo(ids.length - found.rows().size());
   }
 
-  private void startCluster() {
-    cluster.settings = new ClusterSettings(1, 1, MAX_CELL_SIZE, true);
+  private void startCluster(int shardCount) {
+    cluster.settings = new ClusterSettings(1, shardCount, MAX_CELL_SIZE, true);
     servers = cluster.foundCluster(ADDRESSES, 3);
     client = cluster.connect(ADDRESSES);
     for (long id = 0; id < POINT_COUNT; id++) {

@@ -21,9 +21,10 @@ final class PageMerge {
   private static final int MAX_PAGE_BYTES = 16 << 20;
 
   private final ShardLookups lookups;
-  private final LookupCaller caller;
+  private final LookupMemory memory;
   private final @Nullable Condition condition;
   private final int limit;
+  private final int shardCount;
   private final int shardLimit;
   private final Projection projection;
 
@@ -32,6 +33,7 @@ final class PageMerge {
 
   private final NavigableMap<Long, FoundPoint> pointsById = new TreeMap<>(Long::compareUnsigned);
   private long byteCount;
+  private int replyCount;
 
   /** The lowest match that is not in the page, if one is known. */
   private @Nullable Long endId;
@@ -44,13 +46,14 @@ final class PageMerge {
       int limit,
       Projection projection) {
     this.lookups = lookups;
-    this.caller = caller;
+    memory = new LookupMemory(caller, pointsById::clear);
     this.condition = condition;
     this.limit = limit;
     this.projection = projection;
     lookups.listShardIndexes().forEach(shardIndex -> nextIdsByShard.put(shardIndex, firstId));
+    shardCount = nextIdsByShard.size();
     // Ids are hashed to shards, so with three standard deviations few shards are asked again.
-    double meanCount = (limit + 1.0) / nextIdsByShard.size();
+    double meanCount = (limit + 1.0) / shardCount;
     shardLimit = (int) Math.min(limit + 1, meanCount + 3 * Math.sqrt(meanCount) + 1);
   }
 
@@ -83,6 +86,9 @@ final class PageMerge {
   }
 
   private void addReply(int shardIndex, ScrollReply reply) {
+    if (memory.isRefused()) {
+      return;
+    }
     if (reply.hasMore()) {
       nextIdsByShard.put(shardIndex, reply.nextId());
     }
@@ -97,6 +103,7 @@ final class PageMerge {
         endId = last.id();
       }
     }
-    caller.reserveMemory(byteCount);
+    double share = Math.max((double) ++replyCount / shardCount, (double) pointsById.size() / limit);
+    memory.reserveBytes(byteCount, Math.min(1, share));
   }
 }

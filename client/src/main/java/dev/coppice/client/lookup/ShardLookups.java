@@ -46,7 +46,10 @@ public final class ShardLookups {
   private final Duration timeout;
   private final LookupCaller caller;
   private final Long2ObjectMap<FoundPoint> foundPoints = new Long2ObjectOpenHashMap<>();
+  private final LookupMemory memory;
   private long foundBytes;
+  private int requestedIdCount;
+  private int readIdCount;
   private long matchCount;
 
   public ShardLookups(
@@ -60,11 +63,13 @@ public final class ShardLookups {
     this.route = route;
     this.timeout = timeout;
     this.caller = caller;
+    memory = new LookupMemory(caller, foundPoints::clear);
   }
 
   /** Yields the points that exist, in the order in which their ids first occur. */
   public CompletableFuture<PointRows> getPoints(long[] ids, Projection projection) {
     var distinctIds = new LongLinkedOpenHashSet(ids);
+    requestedIdCount = distinctIds.size();
     var idsByShard = new TreeMap<Integer, LongList>();
     distinctIds.forEach(
         (long id) ->
@@ -105,12 +110,16 @@ public final class ShardLookups {
             Replies.complete(future, outcome.reply(), GetPointsReply.class, Function.identity()));
     return future.<@Nullable Void>thenCompose(
         reply -> {
+          if (memory.isRefused()) {
+            return completedFuture(null);
+          }
           for (int row = 0; row < reply.points().ids().length; row++) {
             var point = FoundPoint.copyRow(reply.points(), row);
             foundPoints.put(point.id(), point);
             foundBytes += point.getByteCount();
           }
-          caller.reserveMemory(foundBytes);
+          readIdCount += reply.readCount();
+          memory.reserveBytes(foundBytes, (double) readIdCount / requestedIdCount);
           return getShardPoints(shardIndex, ids, startIndex + reply.readCount(), projection);
         });
   }
