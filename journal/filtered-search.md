@@ -103,10 +103,11 @@ In `bench/run-scan-benchmark`, the mask and cursor checks alone gave a time rati
 
 ## What remains
 
-The goal is met in 6 of [12 cases](../docs/filters.md#measurements).
+The goal is met in 8 of [12 cases](../docs/filters.md#measurements) if FAISS is given the matching ids, and in 10 if it must find them.
 
-- At 0.001%, FAISS is handed the ten ids and computes ten distances in about 10 us. A node needs 100 to 140 us to take the request and read all its cells. No server reaches twice that rate.
-- At 0.15%, the profile is flat and bound by memory. Half of it reads columns: each candidate of the circle costs a chunk of 256 bytes for each further condition, because a chunk is the unit of verification. FAISS pays nothing for that step.
-  Testing the further conditions only on the rows inside the ball, or smaller chunks, are the next things to try.
-- In the correlated cases at 3.9% and 0.45%, the matches lie around the query, so the search scores about as many rows as without a filter, and pays for the mask besides.
+- At 0.001%, FAISS computes ten distances in 5 us, without a socket. Twice its rate would leave a node 2.5 us, which is less than its system calls take. A node needs 40 to 50 us to read all its cells.
+- At 0.15%, FAISS reads 1,500 vectors, or 6,000 cache lines, in about 120 us. The goal leaves 60 us, of which a request that ranks ten rows already takes 40 to 50. Listing the circle's 4,500 rows,
+  testing two more columns and ranking the rest touches 10,000 lines or more, by estimate. So the goal needs a cheaper request, and candidates that are ranked by their codes.
+- In the correlated 0.15%, the matches lie in a few large segments and the query's own drive is excluded, so the ball is large. Neither listing nor masking costs less than 150 us there.
+- A cell without a match costs more than 5 us once the search has a radius. The filter takes about an eighth of that. The rest is the coordinator's and the node's work per cell, and a test of the cell's bounds that rarely succeeds.
 - pgvector's HNSW index with more edges might reach recall 0.99. It was not built.
