@@ -14,6 +14,7 @@ import dev.coppice.payload.FieldType;
 import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
+import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import by files, and what happens around it. {@link ImportCrashTest} has the crashes. */
@@ -168,6 +170,45 @@ final class ImportTest {
 
     assertThat(cell.getPoints().find(1)).isNotNull();
     assertThat(cell.getFilledImportId()).isZero();
+  }
+
+  /** Before the commit the importer can abort. After it, the import ends once there is space. */
+  @ParameterizedTest
+  @EnumSource(names = {"LOADING", "FILLING"})
+  void importerFailsWhileNoSegmentFits(BulkImport.Stage stage) {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    SimulatedImporter importer = test.startImporter();
+    test.cluster.waitUntil(() -> test.getImport().stage() == stage);
+    test.servers.forEach(
+        server ->
+            server.disk.setCapacityBytes(
+                server.disk.list().stream().mapToLong(server.disk::getSize).sum()));
+
+    assertThatThrownBy(() -> test.awaitResult(importer)).hasMessageContaining("disk");
+
+    test.servers.forEach(server -> server.disk.setCapacityBytes(1L << 40));
+    importer.abort();
+    test.cluster.waitUntil(() -> !test.getImport().isRunning());
+    if (stage == BulkImport.Stage.LOADING) {
+      test.expectedById.clear();
+    }
+    test.checkPoints();
+    test.checkDeletion();
+  }
+
+  @Test
+  void deletionOfTheCollectionEndsItsImport() {
+    var test = new ImportCluster(1, 3, /* hasChurn= */ false);
+    test.cluster.network.addRule(
+        (_, _, type) -> type.equals("FillPage") ? SimulatedNetwork.Rule.DROP : 0,
+        SECONDS.toNanos(20));
+    SimulatedImporter importer = test.startImporter();
+    test.cluster.waitUntil(() -> test.getImport().stage() == BulkImport.Stage.FILLING);
+
+    test.cluster.await(() -> test.client.changeCatalog(new DeleteCollection("c")));
+
+    assertThatThrownBy(() -> test.awaitResult(importer)).hasMessageContaining("was deleted");
+    test.checkFilesAreDeleted();
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Backoff;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
 import dev.coppice.server.cell.CellLeader;
@@ -34,12 +35,16 @@ import org.jspecify.annotations.Nullable;
 final class CellFiller implements GroupWorker {
   private static final int MAX_PULL_COUNT = 8;
   private static final long PULL_TIMEOUT_NANOS = SECONDS.toNanos(30);
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  /** An attempt that fails on a full disk has copied and indexed all rows. */
+  private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(30);
 
   private final LeaderTerm term;
   private final NodeContext context;
   private final Cell cell;
   private final BuildSlots slots;
+  private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
   private @Nullable Attempt attempt;
   private String lastFailure = "";
   private long retryNanos = Long.MIN_VALUE;
@@ -229,7 +234,7 @@ final class CellFiller implements GroupWorker {
 
     private void fail(String reason) {
       lastFailure = "cell %d cannot copy its rows: %s".formatted(cell.getLabel(), reason);
-      retryNanos = context.nanoTime() + RETRY_DELAY_NANOS;
+      retryNanos = context.nanoTime() + backoff.recordFailure(context.scheduler().getRandom());
       finish();
     }
 
