@@ -20,7 +20,8 @@ final class Input {
    */
   Input(ByteBuf buffer, int maxElementCount, boolean isMessage) {
     this.isMessage = isMessage;
-    bytes = buffer.nioBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer view = buffer.nioBuffer();
+    bytes = (view.position() == 0 ? view : view.slice()).order(ByteOrder.LITTLE_ENDIAN);
     remainingElementCount = Math.min(maxElementCount, bytes.remaining());
   }
 
@@ -35,11 +36,16 @@ final class Input {
   /** Returns the buffer, from which the caller must consume exactly {@code byteCount} bytes. */
   ByteBuffer requireBytes(long byteCount) {
     if (byteCount > bytes.remaining()) {
-      throw new MalformedDataException(
-          "expected %d bytes at offset=%d, but %d remain"
-              .formatted(byteCount, bytes.position(), bytes.remaining()));
+      throw createShortInputError(byteCount);
     }
     return bytes;
+  }
+
+  /** It is a method of its own so that the callers stay small enough to be inlined. */
+  private MalformedDataException createShortInputError(long byteCount) {
+    return new MalformedDataException(
+        "expected %d bytes at offset=%d, but %d remain"
+            .formatted(byteCount, bytes.position(), bytes.remaining()));
   }
 
   byte readByte() {

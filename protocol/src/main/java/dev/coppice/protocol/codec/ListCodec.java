@@ -14,6 +14,9 @@ record ListCodec(Member element) implements ValueCodec {
   public void write(Object value, Output output, int depth) {
     List<?> elements = (List<?>) value;
     output.writeLength(elements.size());
+    if (elements.isEmpty()) {
+      return;
+    }
     for (Object next : elements) {
       element.write(next, output, depth);
     }
@@ -22,6 +25,9 @@ record ListCodec(Member element) implements ValueCodec {
   @Override
   public Object read(Input input, int depth) {
     int elementCount = input.readElementCount();
+    if (elementCount == 0) {
+      return Collections.emptyList();
+    }
     List<@Nullable Object> elements = new ArrayList<>(elementCount);
     for (int index = 0; index < elementCount; index++) {
       if (element.isNullable() || !element.codec().skipUnknownValue(input)) {

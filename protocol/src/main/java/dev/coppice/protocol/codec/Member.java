@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  */
 record Member(String name, ValueCodec codec, boolean isNullable, boolean isAdded) {
   void write(@Nullable Object value, Output output, int depth) {
+    int start = isAdded ? output.startSizedValue() : 0;
+    writeValue(value, output, depth);
     if (isAdded) {
-      output.writeWithSize(() -> writeValue(value, output, depth));
-    } else {
-      writeValue(value, output, depth);
+      output.endSizedValue(start);
     }
   }
 

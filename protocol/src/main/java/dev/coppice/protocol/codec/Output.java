@@ -15,21 +15,23 @@ final class Output {
   private final ByteBuf target;
   private ByteBuffer view;
 
+  /** An index of {@link #target} minus the position of that byte in {@link #view}. */
+  private int viewOffset;
+
   /** The writer index of {@code target} covers the values only after {@link #finish}. */
   Output(ByteBuf target) {
     this.target = target;
-    view = createView(target);
+    view = openView();
   }
 
-  private static ByteBuffer createView(ByteBuf buffer) {
-    return buffer
-        .nioBuffer(buffer.writerIndex(), buffer.writableBytes())
-        .slice()
-        .order(ByteOrder.LITTLE_ENDIAN);
+  private ByteBuffer openView() {
+    ByteBuffer freeSpace = target.nioBuffer(target.writerIndex(), target.writableBytes());
+    viewOffset = target.writerIndex() - freeSpace.position();
+    return freeSpace.order(ByteOrder.LITTLE_ENDIAN);
   }
 
   void finish() {
-    target.writerIndex(target.writerIndex() + view.position());
+    target.writerIndex(viewOffset + view.position());
   }
 
   /** Returns a view with room for {@code byteCount} bytes at its position. */
@@ -47,15 +49,22 @@ final class Output {
         Math.max((long) target.writerIndex() + byteCount + HEADROOM_BYTES, 2L * target.capacity());
     target.capacity((int) Math.min(capacity, target.maxCapacity()));
     target.ensureWritable(byteCount);
-    view = createView(target);
+    view = openView();
   }
 
-  /** Writes the size of what {@code writeValue} appends, and then that. */
-  void writeWithSize(Runnable writeValue) {
+  /** Leaves room for the size of the next value, and returns the argument of its end. */
+  int startSizedValue() {
     writeInt(0);
-    int start = target.writerIndex() + view.position();
-    writeValue.run();
-    target.setIntLE(start - Integer.BYTES, target.writerIndex() + view.position() - start);
+    return viewOffset + view.position();
+  }
+
+  void endSizedValue(int start) {
+    int size = viewOffset + view.position() - start;
+    if (start - Integer.BYTES >= target.writerIndex()) {
+      view.putInt(start - Integer.BYTES - viewOffset, size);
+    } else {
+      target.setIntLE(start - Integer.BYTES, size);
+    }
   }
 
   /** Writes unsigned LEB128: seven bits per byte, lowest first, the top bit set if more follow. */

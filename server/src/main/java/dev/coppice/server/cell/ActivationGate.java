@@ -23,6 +23,10 @@ final class ActivationGate {
     this.isOpen = isOpen;
   }
 
+  boolean isOpen() {
+    return isOpen;
+  }
+
   /** Runs {@code task} now if the gate is open, and otherwise after it opens or times out. */
   void runWhenOpen(Runnable task) {
     if (isOpen) {

@@ -256,6 +256,11 @@ public final class Cell implements StateMachine {
     onCorruptFile.accept(fileId);
   }
 
+  /** Returns whether {@link #runWhenActivated} runs its argument at once. */
+  public boolean isActivated() {
+    return activationGate.isOpen();
+  }
+
   /** Runs {@code scan} at once, unless this is a new cell whose activation is imminent. */
   public void runWhenActivated(Runnable scan) {
     activationGate.runWhenOpen(scan);

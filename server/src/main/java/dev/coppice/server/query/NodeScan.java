@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * cells are scanned again, because that result may have narrowed their scans.
  */
 final class NodeScan {
+
   private static final ErrorReply EXPIRED_REPLY =
       new ErrorReply(ErrorCode.DEADLINE_EXCEEDED, "the query's timeout passed in a scan queue");
   private static final ErrorReply NO_MEMORY_REPLY =

@@ -56,12 +56,16 @@ public final class ScanService implements LocalScanner {
 
     @Override
     public void enqueueScan(ScanScheduler scheduler, QueuedScan scan) {
-      getCell(replica)
-          .runWhenActivated(
-              () ->
-                  scheduler.add(
-                      this,
-                      new QueuedScan(scan.nodeScan(), scan.cellIndex(), scheduler.getNowNanos())));
+      Cell cell = getCell(replica);
+      if (cell.isActivated()) {
+        scheduler.add(this, scan);
+        return;
+      }
+      cell.runWhenActivated(
+          () ->
+              scheduler.add(
+                  this,
+                  new QueuedScan(scan.nodeScan(), scan.cellIndex(), scheduler.getNowNanos())));
     }
   }
 
