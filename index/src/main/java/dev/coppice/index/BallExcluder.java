@@ -60,7 +60,8 @@ final class BallExcluder {
 
   private boolean arePartsExcluded(List<RowView> views, float[] query, double squaredRadius) {
     parts.addParts(views, query, _ -> true, scratch);
-    for (int number; (number = parts.findNearestPart(squaredRadius)) != PartQueue.NO_PART; ) {
+    parts.listParts(views, squaredRadius);
+    for (int number; (number = parts.findNextPart(squaredRadius)) != PartQueue.NO_PART; ) {
       parts.takePart(number, squaredRadius);
       int viewIndex = parts.findViewIndex(number);
       RowView view = views.get(viewIndex);

@@ -2,6 +2,7 @@ package dev.coppice.index;
 
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.PartKernels;
+import dev.coppice.index.kernel.RankKernels;
 import dev.coppice.index.part.PartBounds;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -22,6 +23,9 @@ final class PartQueue {
   /** A part whose squared centroid distance is within this factor of the nearest is as good. */
   private static final float NEAR_FACTOR = 1.3f;
 
+  /** The first lines of more parts would evict each other. */
+  private static final int MAX_PREFETCHED_PART_COUNT = 96;
+
   /** By part: its bound from {@link PartBounds}, or NaN once it is taken. */
   private float[] lowerBounds = FloatArrays.EMPTY_ARRAY;
 
@@ -29,6 +33,21 @@ final class PartQueue {
 
   /** By view: the number of its first part. The next element is the number of all parts. */
   private int[] firstParts = IntArrays.EMPTY_ARRAY;
+
+  // The result of listParts. Each key is a centroid distance with a part in its low bits.
+  private int[] listedKeys = IntArrays.EMPTY_ARRAY;
+  private int[] listedOrder = IntArrays.EMPTY_ARRAY;
+  private int listedCount;
+  private int listPosition;
+  private int partMask;
+
+  /** Keeps the compiler from removing the loads that stand in for prefetches. */
+  @SuppressWarnings("UnusedVariable")
+  private int loadedBits;
+
+  // The last radius and its limit, which takes a square root.
+  private double lastSquaredRadius = Double.NaN;
+  private float lastMaxBound;
 
   private int partCount;
   private int takenCount;
@@ -86,7 +105,55 @@ final class PartQueue {
   /** Returns the remaining part with the nearest centroid among those that meet the ball. */
   int findNearestPart(double squaredRadius) {
     return PartKernels.findNearest(
-        centroidDistances, lowerBounds, 0, partCount, PartBounds.getMaxBound(squaredRadius));
+        centroidDistances, lowerBounds, 0, partCount, getMaxBound(squaredRadius));
+  }
+
+  /**
+   * Prepares {@link #findNextPart} for radii up to this one. It reads the first cache lines of all
+   * remaining parts together, since each would otherwise wait for a chain of cache misses.
+   */
+  void listParts(List<RowView> views, double squaredRadius) {
+    listedKeys = IntArrays.grow(listedKeys, partCount + RankKernels.PADDING_COUNT, 0);
+    listedOrder = IntArrays.grow(listedOrder, partCount, 0);
+    listedCount =
+        PartKernels.findNearParts(lowerBounds, partCount, getMaxBound(squaredRadius), listedKeys);
+    listPosition = 0;
+    partMask = -1 >>> Integer.numberOfLeadingZeros(partCount | 1);
+    int prefetchedCount = Math.min(listedCount, MAX_PREFETCHED_PART_COUNT);
+    for (int index = 0, viewIndex = 0; index < prefetchedCount; viewIndex++) {
+      int firstPart = firstParts[viewIndex];
+      int endPart = firstParts[viewIndex + 1];
+      if (views.get(viewIndex).source() instanceof Segment segment) {
+        for (; index < prefetchedCount && listedKeys[index] < endPart; index++) {
+          loadedBits += segment.getPart(listedKeys[index] - firstPart).prefetch();
+        }
+      }
+    }
+    for (int index = 0; index < listedCount; index++) {
+      listedKeys[index] |=
+          Float.floatToRawIntBits(centroidDistances[listedKeys[index]]) & ~partMask;
+    }
+    RankKernels.sortIndexes(listedKeys, listedCount, listedOrder);
+  }
+
+  /** Does as {@link #findNearestPart} in constant time, after {@link #listParts}. */
+  int findNextPart(double squaredRadius) {
+    float maxBound = getMaxBound(squaredRadius);
+    for (; listPosition < listedCount; listPosition++) {
+      int part = listedKeys[listedOrder[listPosition]] & partMask;
+      if (lowerBounds[part] <= maxBound) {
+        return part;
+      }
+    }
+    return NO_PART;
+  }
+
+  private float getMaxBound(double squaredRadius) {
+    if (squaredRadius != lastSquaredRadius) {
+      lastSquaredRadius = squaredRadius;
+      lastMaxBound = PartBounds.getMaxBound(squaredRadius);
+    }
+    return lastMaxBound;
   }
 
   /** Returns the squared distance of the nearest centroid; infinite if there is no part. */
@@ -101,7 +168,7 @@ final class PartQueue {
 
   /** Removes a part; returns false if it was removed before or does not meet the ball. */
   boolean takePart(int part, double squaredRadius) {
-    boolean isNeeded = lowerBounds[part] <= PartBounds.getMaxBound(squaredRadius);
+    boolean isNeeded = lowerBounds[part] <= getMaxBound(squaredRadius);
     lowerBounds[part] = Float.NaN;
     takenCentroidDistance = centroidDistances[part];
 

@@ -174,9 +174,15 @@ public final class Searcher {
     long scannedCount = 0;
     for (int leader = 0; leader < count; leader++) {
       QueryScan scan = scans[leader];
+      PartQueue parts = scan.getParts();
+      if (!isSeeding) {
+        parts.listParts(views, scan.getSquaredRadius());
+      }
       int partLimit = !isSeeding ? Integer.MAX_VALUE : scan.needsSeeding() ? SEED_PART_COUNT : 0;
-      while (scan.getParts().getTakenCount() < partLimit) {
-        int part = scan.getParts().findNearestPart(scan.getSquaredRadius());
+      while (parts.getTakenCount() < partLimit) {
+        double squaredRadius = scan.getSquaredRadius();
+        int part =
+            isSeeding ? parts.findNearestPart(squaredRadius) : parts.findNextPart(squaredRadius);
         if (part == PartQueue.NO_PART) {
           break;
         }

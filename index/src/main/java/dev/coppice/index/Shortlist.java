@@ -16,9 +16,6 @@ final class Shortlist {
   /** The capacity up to which {@link #releaseLargeBuffers} keeps the buffers: 24 KiB. */
   private static final int MAX_RETAINED_CAPACITY = 1024;
 
-  /** Up to this many rows, a power of two, counting sorts faster than comparisons do. */
-  private static final int MAX_COUNTED_SIZE = 256;
-
   /** The bits of non-negative floats have the order of their values. */
   private int[] estimateBits = IntArrays.EMPTY_ARRAY;
 
@@ -131,17 +128,11 @@ final class Shortlist {
    */
   void sort() {
     pruneRows();
-    if (size <= MAX_COUNTED_SIZE) {
-      for (int index = 0; index < size; index++) {
-        estimateBits[index] = (estimateBits[index] & -MAX_COUNTED_SIZE) | index;
-      }
-      RankKernels.findNearOrder(estimateBits, size, order);
-    } else {
-      for (int index = 0; index < size; index++) {
-        order[index] = index;
-      }
-      IntArrays.radixSortIndirect(order, estimateBits, 0, size, false);
+    int indexMask = -1 >>> Integer.numberOfLeadingZeros(size | 1);
+    for (int index = 0; index < size; index++) {
+      estimateBits[index] = (estimateBits[index] & ~indexMask) | index;
     }
+    RankKernels.sortIndexes(estimateBits, size, order);
   }
 
   /** Updates the radius, and drops the rows beyond it. */

@@ -16,8 +16,8 @@ import jdk.incubator.vector.VectorSpecies;
  * One byte per component for any number of rows. The codes need no training and no weights, so they
  * filter buffered rows, outliers and centroids. Immutable.
  *
- * <p>The components are ordered by descending variance, and divided into stages of eight. A block
- * of rows is dropped after any stage, so a distant row costs about eight bytes.
+ * <p>A stage has eight consecutive components, and the stages are ordered by descending variance. A
+ * block of rows is dropped after any stage, so a distant row costs about eight bytes.
  *
  * <p>A word holds four components of one row. The code of its component {@code j} is the integer
  * {@code word << 8 * j}, of which the lower bytes are a known fraction.
@@ -28,7 +28,9 @@ public final class ByteCodes {
 
   static final int STAGE_COMPONENT_COUNT = 2 * Integer.BYTES;
   static final int BLOCK_WORD_COUNT = 2 * BLOCK_SIZE;
-  private static final int HEADER_WORD_COUNT = 2 * STAGE_COMPONENT_COUNT;
+
+  /** The first stages of a few blocks. The processor prefetches a longer stage by itself. */
+  private static final int LOADED_WORD_COUNT = 20 * BLOCK_SIZE;
 
   private static final VectorSpecies<Float> FLOATS =
       FloatVector.SPECIES_PREFERRED.length() > BLOCK_SIZE
@@ -51,8 +53,8 @@ public final class ByteCodes {
 
   /** The buffers of one thread. */
   public static final class Scratch {
-    /** The scaled components of the query for one stage, and then the limit. */
-    final float[] operands = new float[STAGE_COMPONENT_COUNT + 1];
+    /** The query in code units, padded with zeros to whole stages. */
+    float[] scaledQuery = FloatArrays.EMPTY_ARRAY;
 
     int[] blocks = IntArrays.EMPTY_ARRAY;
     float[] estimates = FloatArrays.EMPTY_ARRAY;
@@ -80,8 +82,8 @@ public final class ByteCodes {
   private final int dimension;
 
   /**
-   * Each stage has the index and the center of each of its components, and then its blocks. A block
-   * has the first word of each row, and then the second.
+   * The center, the first component of each stage, and then the blocks of each stage. A block has
+   * the first word of each row, and then the second.
    */
   private final int[] words;
 
@@ -115,7 +117,8 @@ public final class ByteCodes {
       }
     }
     float[] center = new float[dimension];
-    long[] order = new long[dimension];
+    int stageCount = Math.ceilDiv(dimension, STAGE_COMPONENT_COUNT);
+    float[] spreads = new float[stageCount];
     double maxDeviation = 1 / MAX_MAGNITUDE;
     float magnitude = 0;
     for (int index = 0; index < dimension; index++) {
@@ -125,27 +128,35 @@ public final class ByteCodes {
           Math.max(maxDeviation, Math.max(maxima[index] - middle, middle - minima[index]));
       magnitude = Math.max(magnitude, Math.max(maxima[index], -minima[index]));
       // The order affects only speed, so overflow does no harm.
-      float spread = squareSums[index] - sums[index] * sums[index] / rowCount;
-      order[index] = (long) ~Float.floatToIntBits(spread) << 32 | index;
+      spreads[index / STAGE_COMPONENT_COUNT] +=
+          squareSums[index] - sums[index] * sums[index] / rowCount;
     }
+    long[] order = new long[stageCount];
+    Arrays.setAll(order, stage -> (long) ~Float.floatToIntBits(spreads[stage]) << 32 | stage);
     Arrays.sort(order);
     scale =
         magnitude > MAX_MAGNITUDE || !FloatKernels.HAS_FUSED_MULTIPLY_ADD
             ? 0
             : (float) (MAX_CODE / maxDeviation);
-    words = new int[Math.ceilDiv(dimension, STAGE_COMPONENT_COUNT) * getStageWordCount()];
-    for (int field = dimension - 1; field >= 0; field--) {
-      encodeComponent(vectors, field, (int) order[field], center[(int) order[field]]);
+    int stageWordCount = getBlockCount() * BLOCK_WORD_COUNT;
+    words = new int[dimension + stageCount * (1 + stageWordCount)];
+    for (int stage = 0; stage < stageCount; stage++) {
+      int from = (int) order[stage] * STAGE_COMPONENT_COUNT;
+      words[dimension + stage] = from;
+      for (int index = Math.min(dimension, from + STAGE_COMPONENT_COUNT) - 1;
+          index >= from;
+          index--) {
+        encodeComponent(
+            vectors, index, center[index], dimension + stageCount + stage * stageWordCount);
+      }
     }
   }
 
-  /** Requires that the later fields of the same words are encoded. */
-  private void encodeComponent(float[] vectors, int field, int index, float center) {
-    int header = field / STAGE_COMPONENT_COUNT * getStageWordCount();
-    int position = field % STAGE_COMPONENT_COUNT;
-    words[header + 2 * position] = index;
-    words[header + 2 * position + 1] = Float.floatToRawIntBits(center);
-    int firstWord = header + HEADER_WORD_COUNT + position / Integer.BYTES * BLOCK_SIZE;
+  /** Requires that the later components of the same words are encoded. */
+  private void encodeComponent(float[] vectors, int index, float center, int stageOffset) {
+    words[index] = Float.floatToRawIntBits(center);
+    int position = index % STAGE_COMPONENT_COUNT;
+    int firstWord = stageOffset + position / Integer.BYTES * BLOCK_SIZE;
     int shift = Byte.SIZE * (position % Integer.BYTES);
     for (int row = 0; row < getBlockCount() * BLOCK_SIZE; row++) {
       int offset = firstWord + (row & -BLOCK_SIZE) + row;
@@ -163,8 +174,15 @@ public final class ByteCodes {
     return (rowCount + BLOCK_SIZE - 1) / BLOCK_SIZE;
   }
 
-  private int getStageWordCount() {
-    return HEADER_WORD_COUNT + getBlockCount() * BLOCK_WORD_COUNT;
+  /** Reads the first cache lines that a scan needs, and returns a meaningless value. */
+  public int prefetch() {
+    int sum = 0;
+    for (int index = Math.min(words.length, LOADED_WORD_COUNT) - 1;
+        index >= 0;
+        index -= BLOCK_SIZE) {
+      sum += words[index];
+    }
+    return sum;
   }
 
   /**
@@ -249,40 +267,57 @@ public final class ByteCodes {
       scratch.blocks[block] = block;
     }
     Arrays.fill(scratch.estimates, 0, count * BLOCK_SIZE, 0);
-    float[] operands = scratch.operands;
-    operands[STAGE_COMPONENT_COUNT] = maxEstimate;
-    for (int stage = 0;
-        stage * STAGE_COMPONENT_COUNT < dimension && count > 0 && scale != 0;
-        stage++) {
-      scaleQuery(query, stage, operands);
-      count = estimateStage(words, stage * getStageWordCount() + HEADER_WORD_COUNT, count, scratch);
+    if (scale == 0) {
+      return count;
+    }
+    scratch.scaledQuery =
+        FloatArrays.grow(scratch.scaledQuery, dimension + STAGE_COMPONENT_COUNT, 0);
+    estimateScaledQuery(query, words, scale, scratch.scaledQuery);
+    int stageCount = (dimension + STAGE_COMPONENT_COUNT - 1) / STAGE_COMPONENT_COUNT;
+    int stageWordCount = count * BLOCK_WORD_COUNT;
+    for (int stage = 0; stage < stageCount && count > 0; stage++) {
+      int offset = dimension + stageCount + stage * stageWordCount;
+      count = estimateStage(words, offset, words[dimension + stage], count, maxEstimate, scratch);
     }
     return count;
   }
 
-  /** Writes the components of one stage in code units. Those past the dimension are 0. */
-  private void scaleQuery(float[] query, int stage, float[] target) {
-    int header = stage * getStageWordCount();
-    int count = dimension - stage * STAGE_COMPONENT_COUNT;
-    for (int position = 0; position < STAGE_COMPONENT_COUNT; position++) {
-      float center = Float.intBitsToFloat(words[header + 2 * position + 1]);
-      target[position] =
-          position < count ? (query[words[header + 2 * position]] - center) * scale : 0;
+  /** Writes the query in code units, and zeros to the end of the last stage. */
+  static void estimateScaledQuery(float[] query, int[] centerBits, float scale, float[] target) {
+    int vectorEnd = FLOATS.loopBound(query.length);
+    int index = 0;
+    for (; (index ^ vectorEnd) != 0; index += LANES) {
+      FloatVector.fromArray(FLOATS, query, index)
+          .sub(IntVector.fromArray(INTS, centerBits, index).reinterpretAsFloats())
+          .mul(scale)
+          .intoArray(target, index);
+    }
+    for (; index < query.length; index++) {
+      target[index] = (query[index] - Float.intBitsToFloat(centerBits[index])) * scale;
+    }
+    for (; index % STAGE_COMPONENT_COUNT != 0; index++) {
+      target[index] = 0;
     }
   }
 
   /** Adds one stage to the estimates of the first blocks, and retains those within the limit. */
-  static int estimateStage(int[] words, int stageOffset, int blockCount, Scratch scratch) {
-    float[] operands = scratch.operands;
-    var component0 = FloatVector.broadcast(FLOATS, operands[0]);
-    var component1 = FloatVector.broadcast(FLOATS, operands[1]);
-    var component2 = FloatVector.broadcast(FLOATS, operands[2]);
-    var component3 = FloatVector.broadcast(FLOATS, operands[3]);
-    var component4 = FloatVector.broadcast(FLOATS, operands[4]);
-    var component5 = FloatVector.broadcast(FLOATS, operands[5]);
-    var component6 = FloatVector.broadcast(FLOATS, operands[6]);
-    var component7 = FloatVector.broadcast(FLOATS, operands[7]);
-    var limits = FloatVector.broadcast(FLOATS, operands[STAGE_COMPONENT_COUNT]);
+  static int estimateStage(
+      int[] words,
+      int stageOffset,
+      int firstComponent,
+      int blockCount,
+      float maxEstimate,
+      Scratch scratch) {
+    float[] query = scratch.scaledQuery;
+    var component7 = FloatVector.broadcast(FLOATS, query[firstComponent + 7]);
+    var component0 = FloatVector.broadcast(FLOATS, query[firstComponent]);
+    var component1 = FloatVector.broadcast(FLOATS, query[firstComponent + 1]);
+    var component2 = FloatVector.broadcast(FLOATS, query[firstComponent + 2]);
+    var component3 = FloatVector.broadcast(FLOATS, query[firstComponent + 3]);
+    var component4 = FloatVector.broadcast(FLOATS, query[firstComponent + 4]);
+    var component5 = FloatVector.broadcast(FLOATS, query[firstComponent + 5]);
+    var component6 = FloatVector.broadcast(FLOATS, query[firstComponent + 6]);
+    var limits = FloatVector.broadcast(FLOATS, maxEstimate);
     int[] blocks = scratch.blocks;
     float[] estimates = scratch.estimates;
     int count = 0;

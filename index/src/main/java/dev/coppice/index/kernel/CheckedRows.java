@@ -90,19 +90,36 @@ public final class CheckedRows {
    * in flight.
    */
   private long loadRows(int[] rows, int from, int to) {
-    long firstOffset = Math.min(LINE_END, vectorBytes - Integer.BYTES);
-    long secondOffset = Math.min(LINE_END + LINE_PAIR_BYTES, vectorBytes - Integer.BYTES);
-    long sum = 0;
-    for (int position = from; (position ^ to) != 0; position++) {
-      int row = rows[position];
-      long offset = (long) row * vectorBytes;
-      int value =
-          (int) checksums[row]
-              + vectors.get(INT, offset + firstOffset)
-              + vectors.get(INT, offset + secondOffset)
-              + keys.get(INT, (long) row * KEY_BYTES)
-              + keys.get(INT, (long) row * KEY_BYTES + KEY_BYTES - Integer.BYTES);
-      sum += Integer.toUnsignedLong(value);
+    int lastWord = vectorBytes - Integer.BYTES;
+    int sum =
+        loadWords(
+                vectors,
+                vectorBytes,
+                Math.min(LINE_END, lastWord),
+                Math.min(LINE_END + LINE_PAIR_BYTES, lastWord),
+                rows,
+                from,
+                to)
+            + loadWords(keys, KEY_BYTES, 0, KEY_BYTES - Integer.BYTES, rows, from, to);
+    for (int position = from; position < to; position++) {
+      sum += (int) checksums[rows[position]];
+    }
+    return Integer.toUnsignedLong(sum);
+  }
+
+  /** One loop for all of a row would spill registers, and fewer rows would fit in the pipeline. */
+  private static int loadWords(
+      MemorySegment data,
+      long rowBytes,
+      long firstOffset,
+      long secondOffset,
+      int[] rows,
+      int from,
+      int to) {
+    int sum = 0;
+    for (int position = from; position < to; position++) {
+      long offset = rows[position] * rowBytes;
+      sum += data.get(INT, offset + firstOffset) + data.get(INT, offset + secondOffset);
     }
     return sum;
   }

@@ -3,12 +3,14 @@ package dev.coppice.index.kernel;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Float32 linear algebra. Every method adds in a fixed order: the same rows give the same segment
- * whether or not the code is compiled yet.
+ * Float32 linear algebra. Except for {@link #estimateNormalized}, which only queries use, every
+ * method adds in a fixed order: the same rows give the same segment whether or not the code is
+ * compiled yet.
  */
 public final class FloatKernels {
   /** The unit roundoff of float32. */
@@ -158,6 +160,28 @@ public final class FloatKernels {
     for (; index < query.length; index++) {
       float difference = rows[offset + index] - query[index];
       sum += difference * difference;
+    }
+    return sum;
+  }
+
+  /** Writes {@code (vector - center) * scale} in float32, and returns its float32 squared norm. */
+  public static float estimateNormalized(
+      float[] vector, float[] center, float scale, float[] target) {
+    int vectorEnd = SPECIES.loopBound(vector.length);
+    FloatVector sums = FloatVector.zero(SPECIES);
+    int index = 0;
+    for (; (index ^ vectorEnd) != 0; index += LANES) {
+      FloatVector values =
+          FloatVector.fromArray(SPECIES, vector, index)
+              .sub(FloatVector.fromArray(SPECIES, center, index))
+              .mul(scale);
+      values.intoArray(target, index);
+      sums = values.mul(values).add(sums);
+    }
+    float sum = FloatVector.zero(SPECIES).add(sums).reduceLanes(VectorOperators.ADD);
+    for (; index < vector.length; index++) {
+      target[index] = (vector[index] - center[index]) * scale;
+      sum += target[index] * target[index];
     }
     return sum;
   }

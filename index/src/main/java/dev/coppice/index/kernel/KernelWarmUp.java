@@ -56,6 +56,8 @@ public final class KernelWarmUp {
   private final float[] query;
   private final ByteCodes.Scratch byteScratch = new ByteCodes.Scratch();
   private final int[] byteCodeWords = new int[ByteCodes.BLOCK_WORD_COUNT];
+  private final int[] centerBits;
+  private final int[] nearParts = new int[BLOCK_COUNT * MAX_COLUMN_COUNT];
   private final float[] matrix;
   private final float[] results = new float[MAX_COLUMN_COUNT];
   private final float[] products = new float[MatrixKernels.TILE_ROW_COUNT * MAX_COLUMN_COUNT];
@@ -82,6 +84,8 @@ public final class KernelWarmUp {
     exactDistances = new ExactDistances(dimension);
     query = new float[dimension];
     byteScratch.ensureCapacity(BLOCK_COUNT);
+    byteScratch.scaledQuery = new float[dimension + ByteCodes.STAGE_COMPONENT_COUNT];
+    centerBits = new int[dimension];
     matrix = new float[BLOCK_COUNT * Math.max(dimension, MAX_COLUMN_COUNT)];
     for (int index = 0; index < randomScores.length; index++) {
       randomScores[index] = (short) random.nextInt();
@@ -144,8 +148,15 @@ public final class KernelWarmUp {
                 ByteCodes.estimateStage(
                     byteCodeWords,
                     0,
+                    0,
                     FloatKernels.HAS_FUSED_MULTIPLY_ADD ? drawCount() : 0,
+                    0,
                     byteScratch),
+            () -> ByteCodes.estimateScaledQuery(query, centerBits, 1, byteScratch.scaledQuery),
+            () -> FloatKernels.estimateNormalized(query, query, 1, byteScratch.scaledQuery),
+            () ->
+                PartKernels.findNearParts(
+                    matrix, random.nextInt(300), random.nextInt(2) - 1, nearParts),
             () ->
                 MatrixKernels.combineTile(
                     matrix,

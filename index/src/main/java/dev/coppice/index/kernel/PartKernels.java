@@ -2,6 +2,7 @@ package dev.coppice.index.kernel;
 
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 
 import java.util.stream.IntStream;
@@ -61,6 +62,22 @@ public final class PartKernels {
     int minKey =
         IntVector.broadcast(INTS, Integer.MAX_VALUE).min(minKeys).reduceLanes(VectorOperators.MIN);
     return minKey == Integer.MAX_VALUE ? -1 : minKey & indexMask;
+  }
+
+  /**
+   * Writes the indexes of the {@code bounds[0..count)} that are at most {@code maxBound}, and
+   * returns their number. The bounds must extend to a whole number of vectors.
+   */
+  public static int findNearParts(float[] bounds, int count, float maxBound, int[] indexes) {
+    var limits = FloatVector.broadcast(FLOATS, maxBound);
+    int foundCount = 0;
+    for (int first = 0; first < count; first += LANES) {
+      long bits = FloatVector.fromArray(FLOATS, bounds, first).compare(LE, limits).toLong();
+      for (bits &= -1L >>> -Math.min(LANES, count - first); bits != 0; bits &= bits - 1) {
+        indexes[foundCount++] = first + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return foundCount;
   }
 
   /**

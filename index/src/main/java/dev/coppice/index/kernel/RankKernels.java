@@ -6,6 +6,7 @@ import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.MAX;
 import static jdk.incubator.vector.VectorOperators.MIN;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import jdk.incubator.vector.IntVector;
 
 /**
@@ -14,6 +15,9 @@ import jdk.incubator.vector.IntVector;
  */
 public final class RankKernels {
   public static final int PADDING_COUNT = INTS.length();
+
+  /** Counting takes quadratic time, but up to this many values less than a sort. */
+  private static final int MAX_COUNTED_VALUE_COUNT = 256;
 
   private RankKernels() {}
 
@@ -59,11 +63,19 @@ public final class RankKernels {
     return count;
   }
 
-  /**
-   * Writes the indexes of the distinct {@code values[0..count)} in their order. Takes quadratic
-   * time.
-   */
-  public static void findNearOrder(int[] values, int count, int[] order) {
+  /** Writes the indexes of the distinct {@code values[0..count)} in the order of those values. */
+  public static void sortIndexes(int[] values, int count, int[] order) {
+    if (count <= MAX_COUNTED_VALUE_COUNT) {
+      findNearOrder(values, count, order);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      order[index] = index;
+    }
+    IntArrays.radixSortIndirect(order, values, 0, count, false);
+  }
+
+  static void findNearOrder(int[] values, int count, int[] order) {
     IntVector.broadcast(INTS, Integer.MAX_VALUE).intoArray(values, count);
     int end = INTS.loopBound(count + PADDING_COUNT - 1);
     for (int index = 0; index < count; index++) {

@@ -21,6 +21,9 @@ public final class PartQuery {
   /** Covers the float64 rounding of two squared distances whose difference is taken. */
   private static final double DIFFERENCE_MARGIN = 0x1p-38;
 
+  /** Within this factor of 1, a scale is a float32, and only a distant query overflows. */
+  private static final double MAX_FLOAT_SCALE = 0x1p100;
+
   private final float[] normalized;
   private final float[] features;
 
@@ -55,8 +58,7 @@ public final class PartQuery {
     double scale = map.scale();
     double partRadius = model.radius() * scale;
     double maxNorm = MAX_RELATIVE_NORM * partRadius;
-    FeatureMap.normalize(query, map.centroid(), scale, normalized);
-    float squaredNorm = Matrices.computeSquaredNorm(normalized, 0, query.length);
+    float squaredNorm = normalizeQuery(query, map.centroid(), scale);
     double factor = scale * scale;
     double offset = 0;
     if (squaredNorm > 2 * maxNorm * maxNorm) {
@@ -75,6 +77,15 @@ public final class PartQuery {
             + map.getRelativeError() * (Math.sqrt(squaredNorm) + partRadius);
     radiusMap.set(factor, offset, featureError);
     computeGaps(model.boxGrid().minima(), model.boxGrid().maxima());
+  }
+
+  /** Returns the squared norm of the normalized query. It is infinite only for a distant one. */
+  private float normalizeQuery(float[] query, float[] centroid, double scale) {
+    if (scale < MAX_FLOAT_SCALE && scale > 1 / MAX_FLOAT_SCALE) {
+      return FloatKernels.estimateNormalized(query, centroid, (float) scale, normalized);
+    }
+    FeatureMap.normalize(query, centroid, scale, normalized);
+    return Matrices.computeSquaredNorm(normalized, 0, query.length);
   }
 
   private void computeGaps(float[] minima, float[] maxima) {

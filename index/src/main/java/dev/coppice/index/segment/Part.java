@@ -4,7 +4,9 @@ import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.CheckedChunks;
+import dev.coppice.index.part.BoxGrid;
 import dev.coppice.index.part.CodeStage;
+import dev.coppice.index.part.FeatureMap;
 import dev.coppice.index.part.LookupCodes;
 import dev.coppice.index.part.PartModel;
 import java.lang.foreign.MemorySegment;
@@ -46,6 +48,19 @@ public record Part(
       offset += stageBytes;
     }
     return new Part(model, firstRow, model.rowCount(), isSortedTie, boxes, codes, null, null);
+  }
+
+  /** Reads the objects that a scan visits first, and returns a meaningless value. */
+  public int prefetch() {
+    if (byteCodes != null) {
+      return byteCodes.prefetch();
+    }
+    FeatureMap map = model.featureMap();
+    BoxGrid grid = model.boxGrid();
+    return map.centroid().length
+        + map.axisColumns().length
+        + grid.minima().length
+        + grid.maxima().length;
   }
 
   Part withByteCodes(ByteCodes newByteCodes) {
