@@ -212,6 +212,17 @@ final class ImportTest {
   }
 
   @Test
+  void everyMemberGetsItsRowsWithoutASnapshot() {
+    var test = new ImportCluster(2, 6, /* hasChurn= */ false);
+    long snapshotCount = sumCounters(test, Counter.SNAPSHOTS_INSTALLED);
+
+    assertThat(test.awaitResult(test.startImporter())).isTrue();
+
+    assertThat(sumCounters(test, Counter.SNAPSHOTS_INSTALLED)).isEqualTo(snapshotCount);
+    test.checkPoints();
+  }
+
+  @Test
   void importWithAnotherKeyWaitsAndThenFindsPoints() {
     var test = new ImportCluster(2, 3, /* hasChurn= */ false);
     SimulatedImporter first = test.startImporter();

@@ -47,6 +47,7 @@ final class ImportRun {
   private long checkpointIntervalNanos;
   private long checkpointNanos;
   private long addedRowCount;
+  private boolean isByFiles;
 
   ImportRun(
       CoppiceClient client,
@@ -58,7 +59,7 @@ final class ImportRun {
     this.progress = progress;
     this.checkpointFile = checkpointFile;
     forbidsOverwrite = source.getSummary().overwriteOption() != null;
-    importer = new BulkImporter(client, progress::stepBy, forbidsOverwrite);
+    importer = new BulkImporter(client, this::recordProgress, forbidsOverwrite);
   }
 
   /** Returns the number of rows that an earlier run has let it skip. */
@@ -115,6 +116,13 @@ final class ImportRun {
     return upsertRows(sample, recoveryId);
   }
 
+  private void recordProgress(long rowCount) {
+    progress.stepBy(rowCount);
+    if (isByFiles && progress.getCurrent() == source.getRowCount()) {
+      progress.setExtraMessage("filling cells");
+    }
+  }
+
   private ImportCheckpoint openCheckpoint(Path path, long recoveryId) throws IOException {
     return ImportCheckpoint.open(
         path,
@@ -125,6 +133,7 @@ final class ImportRun {
   }
 
   private long importFiles(float[] sample) {
+    isByFiles = true;
     long skippedRowCount = importer.skipStoredRows(source.getRowCount());
     importer.partitionByRoutingVectors(sample, source.getRowCount());
     progress.setExtraMessage("").stepTo(skippedRowCount);

@@ -72,6 +72,9 @@ public final class SnapshotServer {
     /** Holds the files of a pinned snapshot. */
     final @Nullable SegmentStorage storage;
 
+    /** Whether it counts against {@link #MAX_SESSION_COUNT}. */
+    boolean isLimited;
+
     long receiverNodeId;
     long lastUseNanos;
 
@@ -182,16 +185,39 @@ public final class SnapshotServer {
 
   /** Pins the state of {@code copy}, and offers it. Returns false if it has refused instead. */
   public boolean offerCopy(GroupCopy copy, long receiverNodeId, Request request) {
-    return offerImage(copy, new PinnedImage(copy.getMachine()), receiverNodeId, request);
+    var pinned = new PinnedImage(copy.getMachine());
+    long[] holderNodeIds =
+        sessions.values().stream()
+            .filter(session -> session.isLimited)
+            .mapToLong(session -> session.receiverNodeId)
+            .toArray();
+    if (pinned.getImage().getFileIds().length > 0
+        && !canOpenSession(receiverNodeId, holderNodeIds)) {
+      pinned.close();
+      request.replyError(
+          ErrorCode.OVERLOADED,
+          "the node already serves %d snapshots".formatted(holderNodeIds.length));
+      return false;
+    }
+    offerImage(copy, pinned, receiverNodeId, /* isLimited= */ true, request);
+    return true;
   }
 
-  /** Offers an attachment. A member that needs an applied one gets a snapshot instead. */
+  /**
+   * Offers an attachment. A member that needs an applied one gets a snapshot instead. These
+   * sessions need no limit, because the node builds only a few attachments at a time.
+   */
   public void offerAttachment(AttachmentRequest message, Request request) {
     Replica replica = replicas.find(message.groupId());
     PointStore store =
         replica == null ? null : replica.getAttachments().findStore(message.attachmentId());
     if (replica != null && store != null) {
-      offerImage(replica, new PinnedImage(new byte[0], List.of(store)), message.nodeId(), request);
+      offerImage(
+          replica,
+          new PinnedImage(new byte[0], List.of(store)),
+          message.nodeId(),
+          /* isLimited= */ false,
+          request);
       return;
     }
     if (replica != null) {
@@ -200,30 +226,18 @@ public final class SnapshotServer {
     request.replyError(ErrorCode.NOT_FOUND, "the attachment has been applied or dropped");
   }
 
-  private boolean offerImage(
-      GroupCopy copy, PinnedImage pinned, long receiverNodeId, Request request) {
+  private void offerImage(
+      GroupCopy copy, PinnedImage pinned, long receiverNodeId, boolean isLimited, Request request) {
     long[] fileIds = pinned.getImage().getFileIds();
-    long[] holderNodeIds =
-        sessions.values().stream()
-            .filter(session -> session.pinned != null)
-            .mapToLong(session -> session.receiverNodeId)
-            .toArray();
-    if (fileIds.length > 0 && !canOpenSession(receiverNodeId, holderNodeIds)) {
-      pinned.close();
-      request.replyError(
-          ErrorCode.OVERLOADED,
-          "the node already serves %d snapshots".formatted(holderNodeIds.length));
-      return false;
-    }
     SegmentStorage storage = copy.getSegmentStorage();
     long[] fileSizes =
         Arrays.stream(fileIds).map(fileId -> storage.map(fileId).byteSize()).toArray();
     var session = new Session(pinned, null, fileIds, storage);
     session.receiverNodeId = receiverNodeId;
+    session.isLimited = isLimited;
     double stagingNanosPerByte = (double) STAGING_COPY_NANOS / Arrays.stream(fileSizes).sum();
     session.nanosPerByte = () -> copy.getMachine().isStaging() ? stagingNanosPerByte : 0;
     sendOffer(session, copy.getSnapshotMetadata(), pinned.getImage(), fileSizes, request);
-    return true;
   }
 
   /** One receiver with a slow disk or link can hold all regular sessions for minutes. */
