@@ -188,6 +188,9 @@ final class Endpoints {
       throw new CoppiceException(
           ErrorCode.UNAVAILABLE, "the node reaches no majority of any of its groups");
     }
+    if (node.isSlow()) {
+      throw new CoppiceException(ErrorCode.UNAVAILABLE, "the node stalls or loses packets");
+    }
     if (!node.isRecovered()) {
       throw new CoppiceException(
           ErrorCode.UNAVAILABLE,

@@ -61,7 +61,7 @@ final class Metrics {
 
   Response createResponse(NodeStats stats) {
     List<MetricSnapshot> snapshots = new ArrayList<>(createLoadGauges(stats.load()));
-    boolean isReady = node.isRecovered() && !node.isIsolated();
+    boolean isReady = node.isRecovered() && !node.isIsolated() && !node.isSlow();
     snapshots.add(createGauge("ready", "1 if /readyz returns 200.", isReady ? 1 : 0));
     snapshots.add(createProblemGauge(stats.clusterHealth()));
     snapshots.add(

@@ -422,7 +422,10 @@ class HttpApiTest {
     assertThat(call("GET /metrics", "").getText())
         .contains("{kind=\"DIRECTORY_UNAVAILABLE\"} 1.0\n")
         .doesNotContain("NODES_DOWN");
-    cluster.isIsolated = true;
+    cluster.isSlow = true;
+ assertThat(call("GET /readyz", "").status()).isEqualTo(503);
+ cluster.isSlow = false;
+ cluster.isIsolated = true;
     assertThat(call("GET /readyz", "").status()).isEqualTo(503);
   }
 

@@ -171,6 +171,12 @@ public final class Node {
     return current != null && current.health.isIsolated();
   }
 
+  /** See {@link NodeCondition#isSlow}. Thread-safe. */
+  boolean isSlow() {
+    NodeServices current = services;
+    return current != null && current.replicas.getCondition().isSlow();
+  }
+
   /** Returns the node's copy of the health, or null if it is not ready. Thread-safe. */
   public @Nullable ClusterHealth getClusterHealth() {
     NodeServices current = services;

@@ -257,6 +257,11 @@ public final class NodeProcess implements AutoCloseable {
       return run.node().isIsolated();
     }
 
+ @Override
+ public boolean isSlow() {
+ return run.node().isSlow();
+ }
+
     @Override
     public @Nullable ClusterHealth getClusterHealth() {
       return run.node().getClusterHealth();

@@ -22,7 +22,7 @@ final class FailoverTest {
   private static final long MAX_WRITE_MILLIS = 1500;
 
   /** A write waits for one detection of the failure, not for one per group. */
-  private static final long MAX_IDLE_WRITE_MILLIS = 1100;
+  private static final long MAX_SILENCE_WRITE_MILLIS = 1000;
 
   /** Below every timeout. */
   private static final long MAX_UNDISTURBED_MILLIS = 300;
@@ -71,7 +71,7 @@ final class FailoverTest {
       assertThat(absent.readMillis).as("absent read").isLessThan(MAX_READ_MILLIS);
       assertThat(absent.writeMillis)
           .as("absent write")
-          .isLessThan(isIdle ? MAX_IDLE_WRITE_MILLIS : MAX_WRITE_MILLIS);
+          .isLessThan(fault == Fault.KILL ? MAX_UNDISTURBED_MILLIS : MAX_SILENCE_WRITE_MILLIS);
       assertThat(returned.readMillis).as("returned read").isLessThan(MAX_UNDISTURBED_MILLIS);
       assertThat(returned.writeMillis).as("returned write").isLessThan(MAX_WRITE_MILLIS);
     }

@@ -234,14 +234,20 @@ public final class GroupCaller {
     }
   }
 
-  /** Returns whether the node is connected and responsive, and pings it if not. */
+  /** See {@link Rpc#shouldAvoid}. */
+  boolean shouldAvoid(long nodeId) {
+    String address = map.getAddress(nodeId);
+    return address != null && rpc.shouldAvoid(rpc.getPeer(address));
+  }
+
+  /** Returns whether the node is connected, responsive and not being checked. Pings it if not. */
   boolean isReady(long nodeId) {
     String address = map.getAddress(nodeId);
     if (address == null) {
       return false;
     }
     PeerState peer = rpc.getPeer(address);
-    if (peer.isConnected && !peer.isUnresponsive(scheduler.nanoTime())) {
+    if (peer.isConnected && peer.checkedSinceNanos == PeerState.NOT_WAITING && !peer.isUnresponsive(scheduler.nanoTime())) {
       return true;
     }
     rpc.pingPeer(peer);

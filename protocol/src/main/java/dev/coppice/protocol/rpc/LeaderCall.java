@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -60,11 +61,13 @@ final class LeaderCall {
   /** Longer, because the overloaded leader must receive a batch of megabytes each time. */
   private final Backoff overloadBackoff = new Backoff(MAX_BACKOFF_NANOS / 4, 8 * MAX_BACKOFF_NANOS);
 
-  private int nextVoterIndex;
+  private long attemptStartNanos;
+ private int nextVoterIndex;
   private int noReplyCount;
   private boolean hasUnansweredAttempt;
 
   private boolean wasLastAttemptRelayed;
+ private boolean hasBypassedSlowNode;
 
   /** The next relay: a node that has named the hinted leader, or has just answered a ping. */
   private @Nullable String hintSourceAddress;
@@ -92,7 +95,8 @@ final class LeaderCall {
   }
 
   void startAttempt() {
-    long remainingNanos = deadlineNanos - caller.scheduler.nanoTime();
+    attemptStartNanos = caller.scheduler.nanoTime();
+ long remainingNanos = deadlineNanos - attemptStartNanos;
     if (caller.isRetired(groupId)) {
       finishCall(new RedirectReply(0, caller.map.getPlacement(groupId)), null);
       return;
@@ -114,7 +118,7 @@ final class LeaderCall {
     if (wasLastAttemptRelayed) {
       return;
     }
-    long nodeId = isHintReady ? hint : chooseReadyVoter();
+    long nodeId = bypassSlowNode(isHintReady ? hint : chooseReadyVoter(_ -> true));
     String address = caller.map.getAddress(nodeId);
     if (address == null) {
       retryAfterBackoff();
@@ -192,12 +196,22 @@ final class LeaderCall {
         : 0;
   }
 
-  /** Returns the next voter that can take a request now, or 0. */
-  private long chooseReadyVoter() {
+  /** A slow node gives its leaderships away, and would be slow to say so. Another voter knows. */
+  private long bypassSlowNode(long chosenId) {
+ if (hasBypassedSlowNode || !caller.shouldAvoid(chosenId)) {
+ return chosenId;
+ }
+ hasBypassedSlowNode = true;
+    long voter = chooseReadyVoter(nodeId -> !caller.shouldAvoid(nodeId));
+    return voter == 0 ? chosenId : voter;
+  }
+
+  /** Returns the next voter that can take a request now and {@code isEligible}, or 0. */
+  private long chooseReadyVoter(LongPredicate isEligible) {
     long[] voters = getVoters();
     for (int count = 0; count < voters.length; count++) {
       long voter = voters[nextVoterIndex++ % voters.length];
-      if (caller.isReady(voter)) {
+      if (caller.isReady(voter) && isEligible.test(voter)) {
         return voter;
       }
     }
@@ -245,7 +259,7 @@ final class LeaderCall {
         retryAfter(
             Math.min(
                 overloadBackoff.recordFailure(caller.scheduler.getRandom()),
-                Math.max(0, deadlineNanos - caller.scheduler.nanoTime())));
+                Math.max(0, deadlineNanos - caller.scheduler.nanoTime())), 0);
       }
       default -> {
         caller.leaderHints.put(groupId, nodeId);
@@ -258,15 +272,16 @@ final class LeaderCall {
     caller.leaderHints.remove(groupId, nodeId);
   }
 
+  /** The backoff limits the rate of attempts, so the time of a slow one counts toward it. */
   private void retryAfterBackoff() {
-    retryAfter(backoff.recordFailure(caller.scheduler.getRandom()));
+    retryAfter(backoff.recordFailure(caller.scheduler.getRandom()), caller.scheduler.nanoTime() - attemptStartNanos);
   }
 
-  private void retryAfter(long delayNanos) {
+  private void retryAfter(long delayNanos, long elapsedNanos) {
     if (delayNanos > MAX_BACKOFF_NANOS / 4) {
       caller.synchronizer.refresh(null);
     }
-    caller.scheduler.schedule(delayNanos, this::startAttempt);
+    caller.scheduler.schedule(Math.max(0, delayNanos - elapsedNanos), this::startAttempt);
   }
 
   private void finishCall(Message reply, @Nullable String address) {

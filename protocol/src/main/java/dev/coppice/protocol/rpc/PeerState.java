@@ -67,7 +67,7 @@ public final class PeerState {
   /** The round trip of the last ping of {@link PeerWatcher#checkPeer} that was answered. */
   long checkRoundTripNanos;
 
-  boolean isMeasuringRoundTrip;
+  
   long lastCallNanos;
   long lastPingNanos;
   boolean isWatched;
@@ -82,7 +82,10 @@ public final class PeerState {
   /** A disconnect has happened since the last received envelope. */
   boolean isDisconnected;
 
-  /** Its last ping reply showed that it runs on a disk from before the cluster grew. */
+  /** The start of the first {@link PeerWatcher#checkPeer} since the last received envelope. */
+ long checkedSinceNanos = NOT_WAITING;
+
+ /** Its last ping reply showed that it runs on a disk from before the cluster grew. */
   boolean isOutdated;
 
   /** See {@link PingReply#avoidedShare}. */

@@ -64,44 +64,33 @@ final class PeerWatcher {
     return nowNanos - peer.lastPingNanos >= delayNanos;
   }
 
-  /** See {@link Rpc#checkPeer}. */
+  /**
+   * See {@link Rpc#checkPeer}. Overlapping checks share the time of the first. A reply that comes
+   * too late lets the next check allow for a peer that is only distant.
+   */
   void checkPeer(PeerState peer, Consumer<Boolean> onDone) {
-    Consumer<Boolean> onResult =
-        hasAnswered -> {
-          if (!hasAnswered) {
-            onPeerLoss.accept(peer.address);
-            measureRoundTrip(peer);
-          }
-          onDone.accept(hasAnswered);
-        };
-    if (peer.isUnresponsive(scheduler.nanoTime())) {
-      ping(peer);
-      scheduler.defer(() -> onResult.accept(false));
-    } else {
-      sendTimedPing(peer, CHECK_TIMEOUT_NANOS + peer.checkRoundTripNanos, onResult);
-    }
-  }
-
-  /** Lets the next check allow for a peer that is only distant. */
-  private void measureRoundTrip(PeerState peer) {
-    if (!peer.isMeasuringRoundTrip && !peer.isUnresponsive(scheduler.nanoTime())) {
-      peer.isMeasuringRoundTrip = true;
-      sendTimedPing(peer, MAX_PING_INTERVAL_NANOS, _ -> peer.isMeasuringRoundTrip = false);
-    }
-  }
-
-  private void sendTimedPing(PeerState peer, long timeoutNanos, Consumer<Boolean> onDone) {
     long startNanos = scheduler.nanoTime();
+    var check = new Check(peer, onDone);
+    if (peer.isUnresponsive(startNanos)) {
+      ping(peer);
+      scheduler.defer(() -> check.finish(false));
+      return;
+    }
+    if (!rpc.isLocal(peer.address)) {
+      peer.checkedSinceNanos = Math.min(peer.checkedSinceNanos, startNanos);
+      long endNanos = peer.checkedSinceNanos + CHECK_TIMEOUT_NANOS + peer.checkRoundTripNanos;
+      scheduler.schedule(Math.max(0, endNanos - startNanos), () -> check.finish(peer.lastReceiveNanos > startNanos));
+    }
     rpc.call(
         peer.address,
         new PingRequest(),
-        timeoutNanos,
+        MAX_PING_INTERVAL_NANOS,
         /* failureCount= */ 4,
         reply -> {
           if (!(reply instanceof NoReply)) {
             peer.checkRoundTripNanos = scheduler.nanoTime() - startNanos;
           }
-          onDone.accept(!(reply instanceof NoReply));
+          check.finish(!(reply instanceof NoReply));
         });
   }
 
@@ -142,5 +131,26 @@ final class PeerWatcher {
                     >= call.idleTimeoutNanos()
                 || Math.min(unansweredNanos, nowNanos - call.startNanos())
                     > call.responseTimeoutNanos());
+  }
+
+  private final class Check {
+    private final PeerState peer;
+    private final Consumer<Boolean> onDone;
+    private boolean isDone;
+
+    Check(PeerState peer, Consumer<Boolean> onDone) {
+      this.peer = peer;
+      this.onDone = onDone;
+    }
+
+    void finish(boolean hasAnswered) {
+      if (!isDone) {
+        isDone = true;
+        if (!hasAnswered) {
+          onPeerLoss.accept(peer.address);
+        }
+        onDone.accept(hasAnswered);
+      }
+    }
   }
 }

@@ -75,7 +75,8 @@ public final class NodeCondition implements Rpc.Condition {
     scheduleRound();
   }
 
-  public boolean isSlow() {
+  /** Returns whether the node stalls or loses packets. Thread-safe. */
+ public boolean isSlow() {
     return detector.isSlow();
   }
 

@@ -56,7 +56,7 @@ final class SlownessDetector {
 
   private long suspectUntilNanos;
   private boolean isDelayed;
-  private boolean isSlow;
+  private volatile boolean isSlow;
 
   SlownessDetector(NodeContext context) {
     this.context = context;
