@@ -81,7 +81,9 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Raft core](raft-core.md) **Removed:** read leases.
 - [Replication to many read replicas](replication-to-learners.md) **Removed:** read replicas.
 - [A node fails at peak load](failover.md)
+- [Slow and cold nodes](slow-nodes.md)
 - [Restarting from a disk that may be old](restart-rule.md)
+- [A proof of an intact disk that survives a reboot](stop-tickets.md)
 - [Recovery of lost groups](recovery.md)
 - [History ids](history-ids.md)
 - [Identities of clusters and nodes](node-identity.md)
@@ -410,7 +412,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A node that needed over 8 s to sync a segment never finished its snapshot](slow-disk-restarts-snapshot.md)
 - [Behind a slow link, snapshot downloads restarted from zero](slow-link-restarts-snapshots.md)
 - [One slow receiver held all snapshot sessions](slow-receiver-holds-snapshot-sessions.md)
-- [Open: a returning node copies a cell in an endless loop under steady writes](snapshot-loop-under-writes.md)
+- [A returning node copied a cell in an endless loop under steady writes](snapshot-loop-under-writes.md)
 
 ### Status and diagnostics
 

@@ -25,7 +25,7 @@ a new test shows the link up. An expiry time would have caused two elections per
 The stopping node tells the other voters, which then leave it 30 s. The cost is a longer window for the opposite case: if it stays down and another voter *reboots* within
 those 30 s, the group waits, where it would have served after 5 to 10 s.
 
-A node that returns in a new container has lost its proof in `/dev/shm`, so this does not help it. Two designs for a proof elsewhere were examined and not built:
+A node that returns in a new container has lost its proof in `/dev/shm`, so this does not help it. [Stop tickets](stop-tickets.md) do. Two designs for a proof elsewhere were examined at first, and the second became that one:
 
 - **Each other voter keeps it.** Unsafe: one copy of the stopped disk can commit with B, and another copy later with A, which has not heard of that.
 - **The directory keeps it, and accepts it once.** A start that trusts `/dev/shm` instead must then void it, or a restored copy could still redeem it.
