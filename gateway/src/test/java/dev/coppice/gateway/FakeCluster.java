@@ -63,7 +63,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   final AtomicInteger failureCount = new AtomicInteger();
   volatile ClusterHealth health = new ClusterHealth(List.of(), true);
   volatile boolean isIsolated;
- volatile boolean isSlow;
+  volatile boolean isSlow;
   volatile boolean isReady = true;
   volatile Write lastWrite;
   volatile String lastCollectionName;
@@ -84,11 +84,11 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
- public boolean isSlow() {
- return isSlow;
- }
+  public boolean isSlow() {
+    return isSlow;
+  }
 
- @Override
+  @Override
   public boolean isIsolated() {
     return isIsolated;
   }

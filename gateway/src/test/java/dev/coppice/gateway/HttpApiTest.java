@@ -423,9 +423,9 @@ class HttpApiTest {
         .contains("{kind=\"DIRECTORY_UNAVAILABLE\"} 1.0\n")
         .doesNotContain("NODES_DOWN");
     cluster.isSlow = true;
- assertThat(call("GET /readyz", "").status()).isEqualTo(503);
- cluster.isSlow = false;
- cluster.isIsolated = true;
+    assertThat(call("GET /readyz", "").status()).isEqualTo(503);
+    cluster.isSlow = false;
+    cluster.isIsolated = true;
     assertThat(call("GET /readyz", "").status()).isEqualTo(503);
   }
 

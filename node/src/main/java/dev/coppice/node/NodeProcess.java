@@ -257,10 +257,10 @@ public final class NodeProcess implements AutoCloseable {
       return run.node().isIsolated();
     }
 
- @Override
- public boolean isSlow() {
- return run.node().isSlow();
- }
+    @Override
+    public boolean isSlow() {
+      return run.node().isSlow();
+    }
 
     @Override
     public @Nullable ClusterHealth getClusterHealth() {

@@ -17,8 +17,8 @@ public interface NodeAccess {
   /** Returns whether the node reaches neither the directory nor a majority of any of its groups. */
   boolean isIsolated();
 
- /** Returns whether the node has found that it stalls or loses packets. */
- boolean isSlow();
+  /** Returns whether the node has found that it stalls or loses packets. */
+  boolean isSlow();
 
   /** Returns the node's copy of the cluster's health, or null if the node is not ready. */
   @Nullable ClusterHealth getClusterHealth();

@@ -247,7 +247,9 @@ public final class GroupCaller {
       return false;
     }
     PeerState peer = rpc.getPeer(address);
-    if (peer.isConnected && peer.checkedSinceNanos == PeerState.NOT_WAITING && !peer.isUnresponsive(scheduler.nanoTime())) {
+    if (peer.isConnected
+        && peer.checkedSinceNanos == PeerState.NOT_WAITING
+        && !peer.isUnresponsive(scheduler.nanoTime())) {
       return true;
     }
     rpc.pingPeer(peer);

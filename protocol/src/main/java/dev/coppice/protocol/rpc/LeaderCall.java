@@ -1,6 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -19,6 +18,7 @@ import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.runtime.Backoff;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +62,12 @@ final class LeaderCall {
   private final Backoff overloadBackoff = new Backoff(MAX_BACKOFF_NANOS / 4, 8 * MAX_BACKOFF_NANOS);
 
   private long attemptStartNanos;
- private int nextVoterIndex;
+  private int nextVoterIndex;
   private int noReplyCount;
   private boolean hasUnansweredAttempt;
 
   private boolean wasLastAttemptRelayed;
- private boolean hasBypassedSlowNode;
+  private boolean hasBypassedSlowNode;
 
   /** The next relay: a node that has named the hinted leader, or has just answered a ping. */
   private @Nullable String hintSourceAddress;
@@ -96,7 +96,7 @@ final class LeaderCall {
 
   void startAttempt() {
     attemptStartNanos = caller.scheduler.nanoTime();
- long remainingNanos = deadlineNanos - attemptStartNanos;
+    long remainingNanos = deadlineNanos - attemptStartNanos;
     if (caller.isRetired(groupId)) {
       finishCall(new RedirectReply(0, caller.map.getPlacement(groupId)), null);
       return;
@@ -198,10 +198,10 @@ final class LeaderCall {
 
   /** A slow node gives its leaderships away, and would be slow to say so. Another voter knows. */
   private long bypassSlowNode(long chosenId) {
- if (hasBypassedSlowNode || !caller.shouldAvoid(chosenId)) {
- return chosenId;
- }
- hasBypassedSlowNode = true;
+    if (hasBypassedSlowNode || !caller.shouldAvoid(chosenId)) {
+      return chosenId;
+    }
+    hasBypassedSlowNode = true;
     long voter = chooseReadyVoter(nodeId -> !caller.shouldAvoid(nodeId));
     return voter == 0 ? chosenId : voter;
   }
@@ -259,7 +259,8 @@ final class LeaderCall {
         retryAfter(
             Math.min(
                 overloadBackoff.recordFailure(caller.scheduler.getRandom()),
-                Math.max(0, deadlineNanos - caller.scheduler.nanoTime())), 0);
+                Math.max(0, deadlineNanos - caller.scheduler.nanoTime())),
+            0);
       }
       default -> {
         caller.leaderHints.put(groupId, nodeId);
@@ -274,7 +275,9 @@ final class LeaderCall {
 
   /** The backoff limits the rate of attempts, so the time of a slow one counts toward it. */
   private void retryAfterBackoff() {
-    retryAfter(backoff.recordFailure(caller.scheduler.getRandom()), caller.scheduler.nanoTime() - attemptStartNanos);
+    retryAfter(
+        backoff.recordFailure(caller.scheduler.getRandom()),
+        caller.scheduler.nanoTime() - attemptStartNanos);
   }
 
   private void retryAfter(long delayNanos, long elapsedNanos) {

@@ -67,7 +67,6 @@ public final class PeerState {
   /** The round trip of the last ping of {@link PeerWatcher#checkPeer} that was answered. */
   long checkRoundTripNanos;
 
-  
   long lastCallNanos;
   long lastPingNanos;
   boolean isWatched;
@@ -83,9 +82,9 @@ public final class PeerState {
   boolean isDisconnected;
 
   /** The start of the first {@link PeerWatcher#checkPeer} since the last received envelope. */
- long checkedSinceNanos = NOT_WAITING;
+  long checkedSinceNanos = NOT_WAITING;
 
- /** Its last ping reply showed that it runs on a disk from before the cluster grew. */
+  /** Its last ping reply showed that it runs on a disk from before the cluster grew. */
   boolean isOutdated;
 
   /** See {@link PingReply#avoidedShare}. */

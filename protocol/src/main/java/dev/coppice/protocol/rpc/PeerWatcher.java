@@ -79,7 +79,9 @@ final class PeerWatcher {
     if (!rpc.isLocal(peer.address)) {
       peer.checkedSinceNanos = Math.min(peer.checkedSinceNanos, startNanos);
       long endNanos = peer.checkedSinceNanos + CHECK_TIMEOUT_NANOS + peer.checkRoundTripNanos;
-      scheduler.schedule(Math.max(0, endNanos - startNanos), () -> check.finish(peer.lastReceiveNanos > startNanos));
+      scheduler.schedule(
+          Math.max(0, endNanos - startNanos),
+          () -> check.finish(peer.lastReceiveNanos > startNanos));
     }
     rpc.call(
         peer.address,

@@ -375,7 +375,7 @@ public final class Rpc implements Transport.Listener {
         connectedPeers.add(peer);
       }
       peer.isDisconnected = false;
- peer.checkedSinceNanos = PeerState.NOT_WAITING;
+      peer.checkedSinceNanos = PeerState.NOT_WAITING;
       lastRejection = null;
       if (envelope.requestId() == Transport.PROGRESS_REQUEST_ID) {
         peer.lastTransferNanos = peer.lastReceiveNanos;

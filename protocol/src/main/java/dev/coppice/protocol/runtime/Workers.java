@@ -45,8 +45,11 @@ public interface Workers {
     return getProcessCpuNanos();
   }
 
-  /** Returns the CPU time of the owner thread, which must be the caller. */
-  default long getLoopCpuNanos() {
+  /**
+   * Returns for how long the owner thread, which must be the caller, has run or waited for a core.
+   * Unlike {@link #getLoopBusyNanos}, that omits a pause of the process.
+   */
+  default long getLoopRunnableNanos() {
     return getLoopBusyNanos();
   }
 

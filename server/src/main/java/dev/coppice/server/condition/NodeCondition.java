@@ -2,6 +2,7 @@ package dev.coppice.server.condition;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -45,7 +46,7 @@ public final class NodeCondition implements Rpc.Condition {
   private static final double BUSY_PROCESS_UTILIZATION = 0.5;
 
   /** Totals since the start. */
-  private record Usage(long timeNanos, long loopCpuNanos, long processCpuNanos) {}
+  private record Usage(long timeNanos, long loopRunnableNanos, long processCpuNanos) {}
 
   private final NodeContext context;
   private final double cpuCapacity;
@@ -76,7 +77,7 @@ public final class NodeCondition implements Rpc.Condition {
   }
 
   /** Returns whether the node stalls or loses packets. Thread-safe. */
- public boolean isSlow() {
+  public boolean isSlow() {
     return detector.isSlow();
   }
 
@@ -119,13 +120,14 @@ public final class NodeCondition implements Rpc.Condition {
   private Usage readUsage() {
     return new Usage(
         context.nanoTime(),
-        context.workers().getLoopCpuNanos(),
+        context.workers().getLoopRunnableNanos(),
         context.workers().getProcessCpuNanos());
   }
 
   private boolean wasBusy(Usage usage) {
     long nanos = usage.timeNanos() - lastRoundUsage.timeNanos();
-    return usage.loopCpuNanos() - lastRoundUsage.loopCpuNanos() > BUSY_LOOP_UTILIZATION * nanos
+    return usage.loopRunnableNanos() - lastRoundUsage.loopRunnableNanos()
+            > BUSY_LOOP_UTILIZATION * nanos
         || usage.processCpuNanos() - lastRoundUsage.processCpuNanos()
             > BUSY_PROCESS_UTILIZATION * cpuCapacity * nanos;
   }
@@ -165,8 +167,9 @@ public final class NodeCondition implements Rpc.Condition {
     if (isSlow()) {
       context.counters().increment(Counter.SLOW_PERIODS);
       LOGGER.warn(
-          "This node is slow: its process stalls, or its network loses packets. It gives up its"
-              + " leaderships and queries.");
+          "This node is slow, and gives up its leaderships and queries. Its process stalls, or its"
+              + " network loses packets; its timers have been late by {} ms in the last 6 s.",
+          NANOSECONDS.toMillis(detector.computeLagNanos()));
     } else {
       LOGGER.info("This node is no longer slow");
     }

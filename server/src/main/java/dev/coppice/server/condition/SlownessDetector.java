@@ -86,7 +86,7 @@ final class SlownessDetector {
    *
    * @param dueNanos when this round was to run
    * @param lagNanos how late the event loop runs its timers or reads its sockets
-   * @param isBusy the node has used much CPU time since the last round
+   * @param isBusy the node has used or waited for much CPU time since the last round
    */
   void runRound(long dueNanos, long lagNanos, boolean isBusy) {
     long nowNanos = context.nanoTime();
@@ -140,11 +140,18 @@ final class SlownessDetector {
   }
 
   private boolean isLagging() {
-    return lags.stream().mapToLong(Lag::nanos).sum() > DELAYED_NANOS;
+    return computeLagNanos() > DELAYED_NANOS;
   }
 
+  /** A node that is paused again and again is also busy in between, but lags little then. */
   private boolean isLateFromLoad() {
-    return lags.stream().filter(Lag::isBusy).mapToLong(Lag::nanos).sum() > DELAYED_NANOS / 2;
+    long busyNanos = lags.stream().filter(Lag::isBusy).mapToLong(Lag::nanos).sum();
+    return busyNanos > Math.max(DELAYED_NANOS / 2, computeLagNanos() / 5);
+  }
+
+  /** Returns the total lateness of the event loop's rounds in the window. */
+  long computeLagNanos() {
+    return lags.stream().mapToLong(Lag::nanos).sum();
   }
 
   /**

@@ -4,12 +4,14 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.IntUnaryOperator;
 
@@ -19,6 +21,8 @@ import java.util.function.IntUnaryOperator;
  */
 public final class Linux {
   static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
+  private static final boolean HAS_SCHEDULER_STATISTICS = Files.isReadable(SCHEDULER_STATISTICS);
 
   /** The thread id that stands for the calling thread. */
   static final int CURRENT_THREAD = 0;
@@ -124,6 +128,18 @@ public final class Linux {
       throw new IllegalStateException("clock_gettime returned status=" + status);
     }
     return timespec.getAtIndex(JAVA_LONG, 0) * 1_000_000_000L + timespec.getAtIndex(JAVA_LONG, 1);
+  }
+
+  /** Returns for how long this thread has waited for a core; 0 if the kernel does not say. */
+  public static long readRunQueueNanos() {
+    if (!HAS_SCHEDULER_STATISTICS) {
+      return 0;
+    }
+    try {
+      return Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", -1)[1]);
+    } catch (IOException _) {
+      return 0; // The process has no free descriptor.
+    }
   }
 
   /** Returns how many page faults of this process have read the disk; 0 on other systems. */

@@ -158,8 +158,8 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
-  public long getLoopCpuNanos() {
-    return THREADS.getCurrentThreadCpuTime();
+  public long getLoopRunnableNanos() {
+    return THREADS.getCurrentThreadCpuTime() + Linux.readRunQueueNanos();
   }
 
   @Override
