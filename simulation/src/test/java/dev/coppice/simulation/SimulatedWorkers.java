@@ -39,7 +39,7 @@ final class SimulatedWorkers implements Workers {
         switch (lane) {
           case SCAN, LONG_SCAN -> SCAN_DURATION;
           case LOG, PREFETCH -> LOG_DURATION;
-          case COPY, PLANNING -> COPY_DURATION;
+          case COPY, PLANNING, CLASSIFICATION -> COPY_DURATION;
           case BACKGROUND -> BACKGROUND_DURATION;
         };
     long nowNanos = events.getNowNanos();

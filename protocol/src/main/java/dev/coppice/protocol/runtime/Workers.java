@@ -18,10 +18,15 @@ public interface Workers {
     /** Copies, exports and the balancer, which must not queue behind a build. */
     COPY,
     /**
-     * The geometry of splits and rebuilds, and the builds of a split's new cell. It has the low
-     * priority of a build, in its own queue.
+     * The geometry of splits and rebuilds, and the builds of a split's new cell. Its priority is
+     * between those of queries and builds.
      */
     PLANNING,
+    /**
+     * Finds the moving points of a handoff at low priority, since all copies of a cell do so at
+     * once.
+     */
+    CLASSIFICATION,
     /** Short reads that wait for the disk, so that the owner thread finds their pages cached. */
     PREFETCH
   }

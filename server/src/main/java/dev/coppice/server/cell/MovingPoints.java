@@ -109,7 +109,8 @@ public final class MovingPoints {
     isSelectionInUse = true;
     // A merge from before the handoff replaces segments, which then need classifying again.
     boolean areSegmentsFinal = !store.isLargeRewriteRunning();
-    runTask(Workers.Lane.PLANNING, current::precomputeRows, () -> onClassified(areSegmentsFinal));
+    runTask(
+        Workers.Lane.CLASSIFICATION, current::precomputeRows, () -> onClassified(areSegmentsFinal));
   }
 
   private void onClassified(boolean areSegmentsFinal) {

@@ -31,6 +31,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService backgroundPool;
   private final ExecutorService copyPool;
   private final ExecutorService planningPool;
+  private final ExecutorService classificationPool;
   private final ExecutorService prefetchPool;
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -59,6 +60,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     longScanPool = createLowPriorityPool(Lane.LONG_SCAN, "long-scan-");
     backgroundPool = createLowPriorityPool(Lane.BACKGROUND, "background-");
     planningPool = createLowPriorityPool(Lane.PLANNING, "planning-");
+    classificationPool = createLowPriorityPool(Lane.CLASSIFICATION, "classification-");
   }
 
   private ExecutorService createLowPriorityPool(Lane lane, String namePrefix) {
@@ -94,6 +96,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
           case PLANNING -> planningPool;
+          case CLASSIFICATION -> classificationPool;
           case PREFETCH -> prefetchPool;
         };
     executeUnlessClosed(
@@ -130,7 +133,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     return switch (lane) {
       case SCAN, LONG_SCAN -> coreCount;
       case LOG -> 1;
-      case COPY, PLANNING -> 4;
+      case COPY, PLANNING, CLASSIFICATION -> 4;
       case PREFETCH -> 16;
       // At least two, so that file I/O does not wait behind a build.
       case BACKGROUND -> Math.max(2, coreCount);
@@ -171,7 +174,15 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    List.of(scanPool, longScanPool, logThread, backgroundPool, copyPool, planningPool, prefetchPool)
+    List.of(
+            scanPool,
+            longScanPool,
+            logThread,
+            backgroundPool,
+            copyPool,
+            planningPool,
+            classificationPool,
+            prefetchPool)
         .forEach(ExecutorService::close);
   }
 }
