@@ -18,7 +18,9 @@ import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.departure.PeerCursors;
+import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.DepartureCursor;
 import dev.coppice.server.message.DepartureWindow;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
@@ -29,7 +31,9 @@ import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.NodeTuning;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -48,6 +52,7 @@ class QueryExecutionTest {
   private NodeContext context = createContext();
   private double maxDistance = Double.POSITIVE_INFINITY;
   private int timeoutMillis = 10_000;
+  private LocalScanner localScanner = new NoReplicas();
   private final PeerCursors peerCursors = new PeerCursors();
   private final PrunedShares prunedShares = new PrunedShares();
 
@@ -322,6 +327,22 @@ class QueryExecutionTest {
     assertThat(context.counters().get(Counter.QUERY_RESTARTS)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharesConfirmationsSinceItsStartOnlyUntilItSeesADeparture(boolean hasDeparture) {
+    cluster.scanSquaredDistance = 1;
+    cluster.map.publishFacts(List.of(new Placement(2, 2, new long[] {1}, new long[0])));
+    context = createContext(1, "0");
+    var departure = new Departure(9, 2, new float[] {0.1f}, new float[] {0.9f}, 2);
+    var replicas = new AllReplicas(hasDeparture ? List.of(departure) : List.of());
+    localScanner = replicas;
+
+    assertThat(runQuery(false, false)).isInstanceOf(SearchReply.class);
+
+    assertThat(replicas.roundCountsByLabel)
+        .containsEntry(2L, hasDeparture ? ScanConfirmer.NEW_ROUND : AllReplicas.ROUND_COUNT);
+  }
+
   @Test
   void singleScanNeedsNoCursor() {
     cluster.scanSquaredDistance = 0;
@@ -436,7 +457,7 @@ class QueryExecutionTest {
         };
     HomeScan.start(
         QueryAttempt.create(
-            new CoordinatorState(context, new NoReplicas(), peerCursors, prunedShares),
+            new CoordinatorState(context, localScanner, peerCursors, prunedShares),
             CollectionSpec.DEFAULT_ID,
             0,
             request,
@@ -454,7 +475,7 @@ class QueryExecutionTest {
     return reply.resultNow();
   }
 
-  private static final class NoReplicas implements LocalScanner {
+  private static class NoReplicas implements LocalScanner {
     @Override
     public Readiness getReadiness(long label) {
       return Readiness.NOT_READY;
@@ -483,11 +504,50 @@ class QueryExecutionTest {
     }
   }
 
+  /** Has every cell, and records the {@code earlierRoundCount} of the scans of each. */
+  private final class AllReplicas extends NoReplicas {
+    static final long ROUND_COUNT = 7;
+
+    final Map<Long, Long> roundCountsByLabel = new HashMap<>();
+    private final List<Departure> departures;
+
+    AllReplicas(List<Departure> departures) {
+      this.departures = departures;
+    }
+
+    @Override
+    public Readiness getReadiness(long label) {
+      return Readiness.READY;
+    }
+
+    @Override
+    public long getRoundCount() {
+      return ROUND_COUNT;
+    }
+
+    @Override
+    public Runnable startScan(
+        ScanRequest message,
+        ProvisionalReply provisionalReply,
+        long earlierRoundCount,
+        Consumer<Message> onReply) {
+      roundCountsByLabel.put(message.labels()[0], earlierRoundCount);
+      ScriptedNode node = cluster.nodes.getFirst();
+      node.departures = departures;
+      cluster.scheduler.defer(() -> onReply.accept(node.answer(message)));
+      return () -> {};
+    }
+  }
+
   private NodeContext createContext() {
-    var rpc = new Rpc(cluster.scheduler, cluster, "coordinator");
+    return createContext(0, "coordinator");
+  }
+
+  private NodeContext createContext(long nodeId, String address) {
+    var rpc = new Rpc(cluster.scheduler, cluster, address);
     var synchronizer = new MapSynchronizer(rpc, cluster.map, List.of("0"));
     return new NodeContext(
-        0,
+        nodeId,
         cluster.scheduler,
         cluster.scheduler,
         rpc,

@@ -37,6 +37,7 @@ import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
+import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.DepartureCursor;
 import dev.coppice.server.message.ScanMessage.CellOutcome;
 import dev.coppice.server.message.ScanMessage.ScanReply;
@@ -152,6 +153,7 @@ final class ScriptedCluster implements Transport {
 
     @Nullable ScanRequest lastScanRequest;
 
+    List<Departure> departures = List.of();
     int loadMicros = 100;
     boolean isOverloaded;
     boolean isReplicaUnready;
@@ -193,7 +195,7 @@ final class ScriptedCluster implements Transport {
       }
     }
 
-    private Message answer(Message request) {
+    Message answer(Message request) {
       return switch (request) {
         case MapPageRequest _ -> new MapPage(map.createDelta(0), null);
         case SyncRequest sync -> {
@@ -230,7 +232,7 @@ final class ScriptedCluster implements Transport {
                   .toList(),
               ids,
               LongStream.of(ids).mapToDouble(_ -> scanSquaredDistance).toArray(),
-              List.of(),
+              departures,
               scan.lookbackNanos(),
               1,
               scanNanos + workNanos,
