@@ -92,3 +92,5 @@ still disables class linking.
 
 In about 1 of 150 starts, C2 compiled `foldMinima` with a virtual call on its loop variable, so it kept allocating. The warm-up then
 waited 15 s and skipped the remaining kernels. With the loaded vector as the receiver, 600 starts took at most 1.7 s.
+
+The young generation, the tenuring threshold and the priorities have [changed since](slow-seconds.md).
