@@ -226,13 +226,12 @@ def test_stale_token_is_renewed_without_a_backoff(server: ScriptedServer) -> Non
     assert len(server.bodies) == 16
 
 
-def test_point_always_uses_one_client_id(server: ScriptedServer) -> None:
-    client = server.connect_client(concurrency=4)
-    client.delete(np.arange(100))
-    client.delete(np.arange(99, 0, -3))
-    pairs = {(point_id, request["client_id"]) for request in server.get_requests() for point_id in request["ids"]}
-    assert len(pairs) == 100
-    assert len({client_id for _, client_id in pairs}) == 4
+@pytest.mark.parametrize(("id_count", "stream_count"), [(1000, 1), (1001, 2), (5000, 4)])
+def test_only_a_large_write_is_divided_among_streams(server: ScriptedServer, id_count: int, stream_count: int) -> None:
+    server.connect_client(concurrency=4).delete(np.arange(id_count))
+    requests = server.get_requests()
+    assert sorted(int(point_id) for request in requests for point_id in request["ids"]) == list(range(id_count))
+    assert len({request["client_id"] for request in requests}) == stream_count
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
@@ -397,7 +396,7 @@ def test_worker_sends_nothing_after_an_interrupt_has_ended_the_call(
         patches.setattr(time, "sleep", sleep)
         patches.setattr(threading.Thread, "join", interrupt_join)
         with pytest.raises(KeyboardInterrupt):
-            client.delete(np.arange(100))
+            client.delete(np.arange(2000))
     request_count = len(server.bodies)
     has_call_ended.set()
     join_thread(workers[0])

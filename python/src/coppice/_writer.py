@@ -1,6 +1,7 @@
 """Writes in batches, with retries that cannot overwrite a later write."""
 
 import json
+import math
 import time
 import uuid
 from collections import deque
@@ -27,6 +28,8 @@ _NO_IDS = np.empty(0, dtype=np.uint64)
 _RESERVATION_S = 0.3
 _MAX_PAYLOAD_BYTES_PER_BATCH = 4 << 20
 _ROWS_PER_CHECK = 1 << 16
+# Each request costs a thread, and a log entry in every ID shard, so a small write is not divided.
+_MIN_ROWS_PER_STREAM = 1000
 
 
 @dataclass(frozen=True, eq=False)
@@ -75,7 +78,7 @@ class _Stream:
 
 
 class _StreamPool:
-    """The idle streams of one share of the ids. A batch never waits for one, so a stuck call blocks no other."""
+    """The idle streams of one share of a write. A batch never waits for one, so a stuck call blocks no other."""
 
     def __init__(self) -> None:
         self._idle_streams: deque[_Stream] = deque()
@@ -109,8 +112,9 @@ class Writer:
         waiters = MemoryWaiters()
         with refuse_at_deadline(write.ids):
             distinct_rows = _select_last_rows(write.ids)
-            rows_by_pool = _divide_rows(write.ids, distinct_rows, len(self._pools))
-        for pool, rows in zip(self._pools, rows_by_pool, strict=True):
+            pools = self._pools[: _count_useful_streams(write)]
+            rows_by_pool = _divide_rows(write.ids, distinct_rows, len(pools))
+        for pool, rows in zip(pools, rows_by_pool, strict=True):
             if len(rows):
                 tasks.append(partial(self._write_rows, write, pool, rows, outcomes, waiters))
         run_tasks(tasks, len(self._pools))
@@ -256,8 +260,16 @@ def _select_last_rows(ids: NDArray[np.uint64]) -> NDArray[np.intp]:
     return np.sort(len(ids) - 1 - reversed_indexes)
 
 
+def _count_useful_streams(write: Write) -> int:
+    payload_bytes = 0 if write.payload_sizes is None else int(write.payload_sizes.sum())
+    row_share = len(write.ids) / min(write.batch_size, _MIN_ROWS_PER_STREAM)
+    return math.ceil(max(row_share, payload_bytes / _MAX_PAYLOAD_BYTES_PER_BATCH))
+
+
 def _divide_rows(ids: NDArray[np.uint64], rows: NDArray[np.intp], pool_count: int) -> list[NDArray[np.intp]]:
     """Returns the rows of each pool, by the hashes of their ids."""
+    if pool_count == 1:
+        return [rows]
     pieces_by_pool: list[list[NDArray[np.intp]]] = [[rows[:0]] for _ in range(pool_count)]
     for start in range(0, len(rows), _ROWS_PER_CHECK):
         get_scope().check_deadline()
