@@ -33,6 +33,11 @@ public final class DepartureLog {
 
   private static final int MAX_RECORD_COUNT = 20_000;
 
+  /** A charge outlives its records, so several share one. Each costs the garbage collector time. */
+  private static final int MIN_CHARGE_BYTES = 8 << 10;
+
+  private static final int RECORD_OVERHEAD_BYTES = 120;
+
   /** Limits the size of a handoff's {@code Activate} entry. */
   private static final int MAX_HISTORY_BYTES = 256 << 10;
 
@@ -60,6 +65,8 @@ public final class DepartureLog {
   /** A value that was issued after the last {@code Stage} entry had been committed. */
   private long stageValue;
 
+  private long unchargedBytes;
+
   public DepartureLog(DepartureCounter counter, CacheBudget budget) {
     this.counter = counter;
     this.budget = budget;
@@ -71,7 +78,11 @@ public final class DepartureLog {
   public void addDeparture(Departure departure) {
     long value = counter.advanceCursor().value();
     appendRecord(new NumberedDeparture(value, departure));
-    budget.chargeEntry(departure.getBytes(), () -> dropRecordsUntil(value));
+    unchargedBytes += departure.getBytes() + RECORD_OVERHEAD_BYTES;
+    if (unchargedBytes >= MIN_CHARGE_BYTES) {
+      budget.chargeEntry(unchargedBytes, () -> dropRecordsUntil(value));
+      unchargedBytes = 0;
+    }
   }
 
   private synchronized void appendRecord(NumberedDeparture added) {

@@ -8,7 +8,6 @@ import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.write.order.ThinnedHistory.Sample;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -62,7 +61,7 @@ public final class WriteOrder {
   /** Those writes are in no later entry. Without a snapshot's record, the first batch bounds it. */
   private long unrecordedLogIndex = Long.MAX_VALUE;
 
-  private final List<WriteTable.Entry> lastBatchEntries = new ArrayList<>();
+  private List<long[]> lastBatchIds = List.of();
   private long writeEndIndex = FIRST_LOG_INDEX;
 
   /** The last import may have written any id. It had started by this position. */
@@ -128,10 +127,9 @@ public final class WriteOrder {
     }
     // Any other entry was in the log when the replica started.
     lastAppendCounter = append == null ? creationCounter : append.getValue();
-    lastBatchEntries.clear();
+    lastBatchIds = admittedIds;
     for (long[] ids : admittedIds) {
-      lastBatchEntries.add(
-          recentWrites.allWrites.recordAdmission(collectionId, logIndex, lastAppendCounter, ids));
+      recentWrites.allWrites.recordAdmission(collectionId, logIndex, lastAppendCounter, ids);
     }
     // The node's HTTP tokens then cover this batch, whichever node its writes came through.
     recentWrites.getShardTokens().mergeToken(shardIndex, createToken(WriteToken.UNKNOWN_START));
@@ -169,7 +167,8 @@ public final class WriteOrder {
    * knows, so that the writes that queued behind it are not stale.
    */
   public void setStartCounter(int admissionIndex, long startCounter) {
-    lastBatchEntries.get(admissionIndex).startCounter = startCounter;
+    recentWrites.allWrites.setStartCounter(
+        collectionId, lastLogIndex, startCounter, lastBatchIds.get(admissionIndex));
   }
 
   /** Returns a counter by which a request that arrives now had started. */
@@ -184,7 +183,7 @@ public final class WriteOrder {
   /** Returns a counter by which the recorded writes of {@code id} had started. */
   public long getLastStartCounter(long id) {
     WriteTable.Entry entry = recentWrites.allWrites.findEntry(collectionId, id);
-    return entry == null ? NO_COUNTER : entry.startCounter;
+    return entry == null ? NO_COUNTER : entry.startCounter();
   }
 
   public WriteToken createToken(long requestStartCounter) {
@@ -250,7 +249,7 @@ public final class WriteOrder {
 
   private boolean hasLaterEntry(Position token, long id, WriteTable table) {
     WriteTable.Entry entry = table.findEntry(collectionId, id);
-    return entry != null && token.mayPrecede(entry.startCounter, entry.logIndex);
+    return entry != null && token.mayPrecede(entry.startCounter(), entry.logIndex());
   }
 
   /** Returns a position at which the caller had not stopped waiting. */

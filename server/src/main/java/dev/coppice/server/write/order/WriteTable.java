@@ -4,8 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,50 +12,61 @@ import org.jspecify.annotations.Nullable;
  * the older one is dropped, the horizon replaces its entries.
  */
 final class WriteTable {
-  /** The position of one admission. Its ids share the instance. */
-  static final class Entry {
-    final long logIndex;
-
-    /**
-     * This write, and every earlier one of its ids, had started by this value of the write counter.
-     */
-    long startCounter;
-
-    Entry(long logIndex, long startCounter) {
-      this.logIndex = logIndex;
-      this.startCounter = startCounter;
-    }
-  }
+  /**
+   * The position of an id's last admission.
+   *
+   * @param startCounter this write, and every earlier one of its id, had started by this value of
+   *     the write counter
+   */
+  record Entry(long logIndex, long startCounter) {}
 
   /**
    * Collections have the same ids, but their log indexes cannot be compared.
    *
-   * <p>The hash tables hold indexes into a list, because each reference that is stored at a random
-   * position of a large array adds about 2 us to the next pause of the garbage collector.
+   * <p>It holds only numbers. An object per write would prolong each marking of the garbage
+   * collector, and a reference at a random position of a large array adds about 2 us to a pause.
    */
   private static final class Generation {
     private static final int ABSENT = -1;
 
     private final Int2ObjectMap<Long2IntMap> indexesByCollection = new Int2ObjectOpenHashMap<>();
 
-    /** Has one element per id. */
-    private final List<Entry> entries = new ArrayList<>();
+    // Both have one element per id.
+    private final LongArrayList logIndexes = new LongArrayList();
+    private final LongArrayList startCounters = new LongArrayList();
 
-    @Nullable Entry findEntry(int collectionId, long id) {
+    private int findIndex(int collectionId, long id) {
       Long2IntMap indexes = indexesByCollection.get(collectionId);
-      int index = indexes == null ? ABSENT : indexes.get(id);
-      return index == ABSENT ? null : entries.get(index);
+      return indexes == null ? ABSENT : indexes.get(id);
     }
 
-    void putEntry(int collectionId, long id, Entry entry) {
+    boolean trySetStartCounter(int collectionId, long id, long logIndex, long startCounter) {
+      int index = findIndex(collectionId, id);
+      boolean isFound = index != ABSENT && logIndexes.getLong(index) == logIndex;
+      if (isFound) {
+        startCounters.set(index, startCounter);
+      }
+      return isFound;
+    }
+
+    @Nullable Entry findEntry(int collectionId, long id) {
+      int index = findIndex(collectionId, id);
+      return index == ABSENT
+          ? null
+          : new Entry(logIndexes.getLong(index), startCounters.getLong(index));
+    }
+
+    void putEntry(int collectionId, long id, long logIndex, long startCounter) {
       int index =
           indexesByCollection
               .computeIfAbsent(collectionId, (int _) -> createIndexTable())
-              .putIfAbsent(id, entries.size());
+              .putIfAbsent(id, logIndexes.size());
       if (index == ABSENT) {
-        entries.add(entry);
+        logIndexes.add(logIndex);
+        startCounters.add(startCounter);
       } else {
-        entries.set(index, entry);
+        logIndexes.set(index, logIndex);
+        startCounters.set(index, startCounter);
       }
     }
 
@@ -67,7 +77,7 @@ final class WriteTable {
     }
 
     long getIdCount() {
-      return entries.size();
+      return logIndexes.size();
     }
 
     /** Keeps the capacity of a sole collection's table, which saves the pauses of its growth. */
@@ -76,20 +86,19 @@ final class WriteTable {
         indexesByCollection.clear();
       }
       indexesByCollection.values().forEach(Long2IntMap::clear);
-      entries.clear();
+      logIndexes.clear();
+      startCounters.clear();
     }
   }
 
-  /** A key and an index in a table that is at least 3/8 full, and a reference in the list. */
-  private static final int ID_BYTES = 36;
-
-  private static final int ENTRY_BYTES = 32;
+  /** A key and an index in a table that is at least 3/8 full, and an entry. */
+  private static final int ID_BYTES = 48;
 
   private final WriteCounter counter;
   private final long maxGenerationBytes;
   private Generation currentEntries = new Generation();
   private Generation previousEntries = new Generation();
-  private long currentEntryCount;
+
   private long previousEndCounter = Long.MIN_VALUE;
   private long horizonCounter = Long.MIN_VALUE;
 
@@ -113,18 +122,22 @@ final class WriteTable {
   }
 
   /** Records that the batch at {@code logIndex} admits a write of {@code ids}. */
-  Entry recordAdmission(int collectionId, long logIndex, long startCounter, long[] ids) {
-    var entry = new Entry(logIndex, startCounter);
-    currentEntryCount += Math.min(1, ids.length);
+  void recordAdmission(int collectionId, long logIndex, long startCounter, long[] ids) {
     for (long id : ids) {
-      // An id keeps at most one entry reachable.
-      long entryCount = Math.min(currentEntryCount, currentEntries.getIdCount());
-      if (currentEntries.getIdCount() * ID_BYTES + entryCount * ENTRY_BYTES >= maxGenerationBytes) {
+      if (currentEntries.getIdCount() * ID_BYTES >= maxGenerationBytes) {
         startGeneration();
       }
-      currentEntries.putEntry(collectionId, id, entry);
+      currentEntries.putEntry(collectionId, id, logIndex, startCounter);
     }
-    return entry;
+  }
+
+  /** Sets the counter of those {@code ids} whose last write is that at {@code logIndex}. */
+  void setStartCounter(int collectionId, long logIndex, long startCounter, long[] ids) {
+    for (long id : ids) {
+      if (!currentEntries.trySetStartCounter(collectionId, id, logIndex, startCounter)) {
+        previousEntries.trySetStartCounter(collectionId, id, logIndex, startCounter);
+      }
+    }
   }
 
   private void startGeneration() {
@@ -134,6 +147,5 @@ final class WriteTable {
     previousEntries = currentEntries;
     previousEndCounter = counter.nextValue();
     currentEntries = reusedEntries;
-    currentEntryCount = 1;
   }
 }
