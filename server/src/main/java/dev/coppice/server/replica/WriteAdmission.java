@@ -26,8 +26,6 @@ public final class WriteAdmission {
   /** A cell's leader gets the writes of all nodes, and pays for only one replica of them. */
   private static final int CELL_FACTOR = 4;
 
-  private static final int MAX_SMALL_ROW_COUNT = 8;
-
   /** A row of this dimension counts as one. Half of its cost grows with the dimension. */
   private static final double REFERENCE_DIMENSION = 64;
 
@@ -46,9 +44,11 @@ public final class WriteAdmission {
   private final MemoryUsage memory;
   private final WritePacer pacer;
 
+  private final WriteQueue queue;
+
   // Small writes have throttles of their own, because a large one leaves its throttle in debt.
-  private final WriteQueue smallWrites;
-  private final WriteQueue largeWrites;
+  private final WriteThrottle smallThrottle;
+  private final WriteThrottle largeThrottle;
   private final WriteThrottle smallCellThrottle;
   private final WriteThrottle largeCellThrottle;
 
@@ -69,8 +69,17 @@ public final class WriteAdmission {
             context.workers()::getLoopBusyNanos,
             context.workers().getCoreCount());
 
-    smallWrites = createQueue(handler);
-    largeWrites = createQueue(handler);
+    queue =
+        new WriteQueue(
+            context.scheduler(),
+            Math.max(
+                MIN_CLIENT_WINDOW_BYTES,
+                context.tuning().writeMemoryBytes() / CLIENT_WINDOW_DIVISOR),
+            pacer::scheduleWrites,
+            this::tryAdmitClientWrite,
+            handler);
+    smallThrottle = createThrottle(1);
+    largeThrottle = createThrottle(1);
     smallCellThrottle = createThrottle(CELL_FACTOR);
     largeCellThrottle = createThrottle(CELL_FACTOR);
   }
@@ -82,19 +91,11 @@ public final class WriteAdmission {
         this::isCongested);
   }
 
-  private WriteQueue createQueue(Consumer<Request> handler) {
-    WriteThrottle throttle = createThrottle(1);
-    return new WriteQueue(
-        context.scheduler(),
-        Math.max(
-            MIN_CLIENT_WINDOW_BYTES, context.tuning().writeMemoryBytes() / CLIENT_WINDOW_DIVISOR),
-        pacer::scheduleWrites,
-        write ->
-            !memory.isFull()
-                && tryAcquire(
-                    throttle,
-                    write.ids().length * getRowCost(Ids.getShardGroupId(write.shardIndex()))),
-        handler);
+  private boolean tryAdmitClientWrite(WriteRequest write) {
+    return !memory.isFull()
+        && tryAcquire(
+            WriteQueue.isSmall(write) ? smallThrottle : largeThrottle,
+            write.ids().length * getRowCost(Ids.getShardGroupId(write.shardIndex())));
   }
 
   /** Sets the source of the time for which a query waits on this node. */
@@ -120,20 +121,19 @@ public final class WriteAdmission {
 
   /** Passes {@code request} to the handler when it may start, or refuses it. */
   void addClientWrite(WriteRequest message, Request request) {
-    boolean isSmall = message.ids().length <= MAX_SMALL_ROW_COUNT;
-    WriteQueue queue = isSmall ? smallWrites : largeWrites;
-    queue.add(message, request);
-    // A large request amortizes its own messages.
-    if (!isSmall || !pacer.shouldWaitForTick(message.timeoutMillis())) {
-      queue.startWrites();
-    }
+    queue.addWrite(
+        message,
+        request,
+        WriteQueue.isSmall(message) && pacer.shouldWaitForTick(message.timeoutMillis()));
   }
 
   /** Returns whether a cell's leader may propose {@code write}, which its sender repeats if not. */
   boolean tryAdmitCellWrite(CellWrite write) {
     int rowCount = write.changes().insertions().size();
     return tryAcquire(
-        rowCount <= CELL_FACTOR * MAX_SMALL_ROW_COUNT ? smallCellThrottle : largeCellThrottle,
+        rowCount <= CELL_FACTOR * WriteQueue.MAX_SMALL_ROW_COUNT
+            ? smallCellThrottle
+            : largeCellThrottle,
         rowCount * getRowCost(write.groupId()));
   }
 

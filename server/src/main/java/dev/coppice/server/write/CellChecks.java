@@ -6,6 +6,7 @@ import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.write.admission.WriteQueue;
 import dev.coppice.server.write.intent.CellMonitor;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -27,9 +28,6 @@ final class CellChecks {
 
   /** A row needs this multiple of its cell's delay: for a commit, two steps and the reply. */
   private static final int CELL_DELAY_FACTOR = 4;
-
-  /** Requests up to this size may fill a cell's window twice, so that they pass a bulk load. */
-  private static final int MAX_SMALL_ROW_COUNT = 8;
 
   private final NodeContext context;
   private final ShardView view;
@@ -160,7 +158,8 @@ final class CellChecks {
     boolean hasBacklog =
         view.checkCellBacklog(
             leaf.owner(),
-            message.ids().length <= MAX_SMALL_ROW_COUNT ? 2 : 1,
+            // A small write may fill the window twice, so that it passes a bulk load.
+            WriteQueue.isSmall(message) ? 2 : 1,
             (expiryNanos - context.nanoTime()) / CELL_DELAY_FACTOR);
     if (hasBacklog) {
       backloggedLeaf = leaf;

@@ -12,6 +12,8 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,19 +29,37 @@ import java.util.function.Predicate;
  * has a window of bytes in progress, so a flood waits here and does not delay other clients. A
  * write that cannot wait is refused with {@code OVERLOADED}. Blocked writes have a second window,
  * so that they do not delay their client's other writes.
+ *
+ * <p>Small and large writes have a lane each, with its own turns and windows, so that a bulk load
+ * delays no small write. All waiting writes share one budget.
  */
 public final class WriteQueue {
+  /** The most rows of a small write. A larger one amortizes its own messages. */
+  public static final int MAX_SMALL_ROW_COUNT = 8;
+
   /** What a request takes on the heap apart from its ids and vectors. */
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
-  /** The window of the node is this many windows of a client; twice as much may wait. */
+  /** The window of a lane is this many windows of a client; twice as much may wait in all. */
   private static final int CLIENT_WINDOW_COUNT = 8;
 
   /** Half of the time after which a client repeats an attempt. */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
 
+  private static final class Lane {
+    final Map<String, Client> clientsById = new LinkedHashMap<>();
+
+    /** The clients with a waiting write and room in their window, in the order of their turns. */
+    final SequencedSet<Client> readyClients = new LinkedHashSet<>();
+
+    long waitingBytes;
+    long startedBytes;
+    long blockedBytes;
+  }
+
   private static final class Client {
     final Deque<QueuedWrite> waitingWrites = new ArrayDeque<>();
+    long waitingBytes;
     long startedBytes;
     long blockedBytes;
   }
@@ -49,14 +69,8 @@ public final class WriteQueue {
   private final long clientWindowBytes;
   private final Predicate<WriteRequest> tryAdmitRows;
   private final Consumer<Request> handler;
-  private final Map<String, Client> clientsById = new LinkedHashMap<>();
-
-  /** The clients with a waiting write and room in their window, in the order of their turns. */
-  private final SequencedSet<Client> readyClients = new LinkedHashSet<>();
-
-  private long waitingBytes;
-  private long startedBytes;
-  private long blockedBytes;
+  private final Lane smallLane = new Lane();
+  private final Lane largeLane = new Lane();
   private boolean isPollScheduled;
 
   /**
@@ -77,26 +91,42 @@ public final class WriteQueue {
     this.handler = handler;
   }
 
-  /** Queues {@code request}, whose message is {@code message}, or refuses it. */
-  public void add(WriteRequest message, Request request) {
-    Client client = clientsById.computeIfAbsent(message.clientId(), _ -> new Client());
-    var write = new QueuedWrite(client, message, request);
+  public static boolean isSmall(WriteRequest message) {
+    return message.ids().length <= MAX_SMALL_ROW_COUNT;
+  }
+
+  /**
+   * Queues {@code request}, whose message is {@code message}, or refuses it.
+   *
+   * @param waitsForTick if false, the writes of its lane start at once, as far as they may
+   */
+  public void addWrite(WriteRequest message, Request request, boolean waitsForTick) {
+    Lane lane = isSmall(message) ? smallLane : largeLane;
+    Client client = lane.clientsById.computeIfAbsent(message.clientId(), _ -> new Client());
+    var write = new QueuedWrite(lane, client, message, request);
     client.waitingWrites.add(write);
-    waitingBytes += write.byteCount;
+    write.chargeBudget(write.byteCount);
     updateClient(write);
-    while (waitingBytes > 2 * CLIENT_WINDOW_COUNT * clientWindowBytes + write.byteCount) {
-      refuseWrite(findLongestQueue().removeLast());
+    while (getWaitingBytes() > 2 * CLIENT_WINDOW_COUNT * clientWindowBytes + write.byteCount) {
+      refuseWrite(findLargestClient().waitingWrites.removeLast());
+    }
+    if (!waitsForTick) {
+      startWrites(lane);
     }
     schedulePoll();
   }
 
+  private long getWaitingBytes() {
+    return smallLane.waitingBytes + largeLane.waitingBytes;
+  }
+
   /** Starts as many writes as the windows and {@code tryAdmitRows} allow. */
-  public void startWrites() {
-    while (!readyClients.isEmpty()
-        && startedBytes < CLIENT_WINDOW_COUNT * clientWindowBytes
-        && tryAdmitRows.test(readyClients.getFirst().waitingWrites.element().message)) {
-      QueuedWrite write = readyClients.removeFirst().waitingWrites.remove();
-      waitingBytes -= write.byteCount;
+  private void startWrites(Lane lane) {
+    while (!lane.readyClients.isEmpty()
+        && lane.startedBytes < CLIENT_WINDOW_COUNT * clientWindowBytes
+        && tryAdmitRows.test(lane.readyClients.getFirst().waitingWrites.element().message)) {
+      QueuedWrite write = lane.readyClients.removeFirst().waitingWrites.remove();
+      write.chargeBudget(-write.byteCount);
       write.chargeWindow(write.byteCount);
       write.deductWaitFromTimeout();
       updateClient(write);
@@ -104,30 +134,28 @@ public final class WriteQueue {
     }
   }
 
-  private Deque<QueuedWrite> findLongestQueue() {
-    Deque<QueuedWrite> longest = new ArrayDeque<>();
-    for (Client client : clientsById.values()) {
-      if (client.waitingWrites.size() > longest.size()) {
-        longest = client.waitingWrites;
-      }
-    }
-    return longest;
+  /** Returns the client with the most waiting bytes in the lane that has more. */
+  private Client findLargestClient() {
+    Lane lane = smallLane.waitingBytes > largeLane.waitingBytes ? smallLane : largeLane;
+    return Collections.max(
+        lane.clientsById.values(), Comparator.comparingLong(client -> client.waitingBytes));
   }
 
   private void updateClient(QueuedWrite write) {
     Client client = write.client;
+    Lane lane = write.lane;
     if (!client.waitingWrites.isEmpty() && client.startedBytes < clientWindowBytes) {
-      readyClients.add(client);
+      lane.readyClients.add(client);
     } else {
-      readyClients.remove(client);
+      lane.readyClients.remove(client);
       if (client.waitingWrites.isEmpty() && client.startedBytes + client.blockedBytes == 0) {
-        clientsById.remove(write.message.clientId());
+        lane.clientsById.remove(write.message.clientId());
       }
     }
   }
 
   private void schedulePoll() {
-    if (!isPollScheduled && waitingBytes > 0) {
+    if (!isPollScheduled && getWaitingBytes() > 0) {
       isPollScheduled = true;
       nextTick.execute(this::poll);
     }
@@ -135,28 +163,37 @@ public final class WriteQueue {
 
   private void poll() {
     isPollScheduled = false;
-    startWrites();
+    pollLane(smallLane);
+    pollLane(largeLane);
+    schedulePoll();
+  }
+
+  private void pollLane(Lane lane) {
+    startWrites(lane);
+    if (lane.waitingBytes == 0) {
+      return;
+    }
     long nowNanos = scheduler.nanoTime();
-    for (Client client : List.copyOf(clientsById.values())) {
+    for (Client client : List.copyOf(lane.clientsById.values())) {
       while (!client.waitingWrites.isEmpty()
           && client.waitingWrites.element().isExpired(nowNanos)) {
         refuseWrite(client.waitingWrites.remove());
       }
     }
-    schedulePoll();
   }
 
   private void refuseWrite(QueuedWrite write) {
-    waitingBytes -= write.byteCount;
+    write.chargeBudget(-write.byteCount);
     updateClient(write);
     write.request.replyError(
         ErrorCode.OVERLOADED,
         "writes arrive faster than the node stores them (waitingBytes=%d, startedBytes=%d)"
-            .formatted(waitingBytes, startedBytes));
+            .formatted(getWaitingBytes(), write.lane.startedBytes));
   }
 
   /** A request whose reply frees its share of the windows. */
   private final class QueuedWrite implements QueuedRequest {
+    final Lane lane;
     final Client client;
     final Request request;
     final long byteCount;
@@ -164,7 +201,8 @@ public final class WriteQueue {
     WriteRequest message;
     boolean isBlocked;
 
-    QueuedWrite(Client client, WriteRequest message, Request request) {
+    QueuedWrite(Lane lane, Client client, WriteRequest message, Request request) {
+      this.lane = lane;
       this.client = client;
       this.message = message;
       this.request = request;
@@ -194,21 +232,26 @@ public final class WriteQueue {
     public boolean tryMarkBlocked() {
       if (!isBlocked
           && client.blockedBytes < clientWindowBytes
-          && blockedBytes < CLIENT_WINDOW_COUNT * clientWindowBytes) {
+          && lane.blockedBytes < CLIENT_WINDOW_COUNT * clientWindowBytes) {
         chargeWindow(-byteCount);
         isBlocked = true;
         chargeWindow(byteCount);
         updateClient(this);
       }
-      return isBlocked || waitingBytes == 0;
+      return isBlocked || lane.waitingBytes == 0;
+    }
+
+    private void chargeBudget(long addedBytes) {
+      lane.waitingBytes += addedBytes;
+      client.waitingBytes += addedBytes;
     }
 
     private void chargeWindow(long addedBytes) {
       if (isBlocked) {
-        blockedBytes += addedBytes;
+        lane.blockedBytes += addedBytes;
         client.blockedBytes += addedBytes;
       } else {
-        startedBytes += addedBytes;
+        lane.startedBytes += addedBytes;
         client.startedBytes += addedBytes;
       }
     }

@@ -47,7 +47,7 @@ final class WriteQueueTest {
     for (int index = 0; index < 3; index++) {
       scheduler.advanceMillis(3);
       var message = new WriteRequest(0, "client", index, 0, new long[1], new float[0], 1000);
-      queue.add(message, new RecordingRequest(message));
+      queue.addWrite(message, new RecordingRequest(message), /* waitsForTick= */ true);
     }
     assertThat(started).isEmpty();
     scheduler.advanceMillis(1);
@@ -75,6 +75,20 @@ final class WriteQueueTest {
   }
 
   @Test
+  void largeWritesShareTheBudgetButNeitherDelayNorDisplaceSmallOnes() {
+    for (int index = 0; index < 100; index++) {
+      var message = new WriteRequest(0, "large", index, 0, new long[9], new float[2300], 1000);
+      queue.addWrite(message, new RecordingRequest(message), /* waitsForTick= */ false);
+    }
+    int refusedCount = refusedClientIds.size();
+
+    addWrites("small", 5);
+
+    assertThat(getStartedClientIds()).containsExactly("large", "large", "small", "small");
+    assertThat(refusedClientIds).hasSizeGreaterThan(refusedCount).containsOnly("large");
+  }
+
+  @Test
   void waitCountsAgainstTheTimeoutAndEndsInARefusal() {
     addWrites("client", 4);
     scheduler.advanceMillis(295);
@@ -94,8 +108,7 @@ final class WriteQueueTest {
   private void addWrites(String clientId, int count) {
     for (int index = 0; index < count; index++) {
       var message = new WriteRequest(0, clientId, index, 0, new long[1], new float[2300], 1000);
-      queue.add(message, new RecordingRequest(message));
-      queue.startWrites();
+      queue.addWrite(message, new RecordingRequest(message), /* waitsForTick= */ false);
     }
   }
 
