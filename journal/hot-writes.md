@@ -68,7 +68,7 @@ starts with the buffers if the last buffered row is nearer than every centroid. 
 35 ms. A slower VM, at 91% CPU before the jump, still failed 6,474. The run before also had turns of 200 to 470 ms, whose cause was not found.
 
 ## Why 16 nodes still fail
-[The manual](../docs/write-performance.md#writes-into-a-hotspot) has the runs. An earlier build failed 108,850 and 273 queries on another seed of
+In single runs of 0.5.0 on 16 nodes at 70% of the highest rate, the first hotspot failed no query, and the second 283,524 on `towns` and 68,541 on `drives`. An earlier build failed 108,850 and 273 queries on another seed of
 `towns`, and 63,821 and 0 on one of `drives`.
 
 - **Some hotspots need the whole cluster without any hot write.** The second on `towns` lies where a query scores four times as many rows as the mean. Its

@@ -33,3 +33,15 @@ holds until the cluster's feature level lets a node set it.
 A fixture contains only the record types that its short run wrote, and no messages. `SchemaTest` therefore compares declarations
 with a description that each release keeps. It ignores the names of components and of records without a tag, as the codec does,
 except that a name may not move to another index, which reveals a swap of two components of the same type.
+
+## Generated classes, with cold caches
+A profile of nodes under queries showed the codec at 110 to 165 us per single write, much of it in interface dispatch. So a generator was built
+again, with the class-file API: straight code that calls each component's codec directly. The benchmark encoded and decoded the messages
+and records of one write, after streaming 4 MiB through the caches. Two runs each, with the node's inlining limits:
+
+| | Cold, us | Compilation, s |
+|---|---|---|
+| Composed handles | 7.2, 9.5 | 2.7, 2.7 |
+| Generated classes | 7.4, 7.9 | 3.3, 3.6 |
+
+It gained nothing and was removed. Its profile was flat: bounds checks, buffer views and small copies.

@@ -7,7 +7,7 @@ Both cases were accepted limits of 0.5.0, found by reading. They lose acknowledg
 | Damage that covers the last batch and its sync marker, such as one zeroed sector or a truncation, counted as a torn write | After each sync, the empty file `synced-SEQUENCE` is renamed. A log that ends before that sequence is corrupt. | `detectsLossOfTheLastBatchTogetherWithItsSyncMarker` |
 | After a failed sync, replay counted cached pages as durable if the kernel did not evict them | Replay writes the last marker and the records after it again, and syncs them | `persistsRecordsOfAFailedSyncThatThePageCacheDoesNotEvict` |
 
-**Cost.** One rename per batch. Earlier releases ignore the file.
+**Cost.** One rename per batch; [later](cheap-writes.md) one per 100 ms, except for sole voters. Earlier releases ignore the file.
 
 ## After a power loss
 

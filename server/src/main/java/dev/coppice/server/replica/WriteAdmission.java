@@ -67,6 +67,7 @@ public final class WriteAdmission {
             context.scheduler(),
             () -> context.counters().get(Counter.SCAN_NANOS),
             context.workers()::getLoopBusyNanos,
+            context.workers()::getProcessCpuNanos,
             context.workers().getCoreCount());
 
     queue =

@@ -27,7 +27,8 @@ public final class WritePacer {
   /** The cores that scans must use before the CPU time of writes matters. */
   private static final double MIN_SCAN_CORES = 0.05;
 
-  private static final double MIN_BUSY_UTILIZATION = 0.5;
+  /** Of the owner thread or of all cores, whichever is higher. */
+  private static final double MIN_BUSY_UTILIZATION = 0.55;
 
   private enum Load {
     IDLE,
@@ -38,6 +39,7 @@ public final class WritePacer {
   private final Scheduler scheduler;
   private final LongSupplier scanClock;
   private final LongSupplier loopClock;
+  private final LongSupplier processClock;
   private final int coreCount;
   private final ClockTick shortTick;
   private final ClockTick longTick;
@@ -45,6 +47,7 @@ public final class WritePacer {
   private long sampleStartNanos;
   private long startScanNanos;
   private long startLoopNanos;
+  private long startProcessNanos;
   private Load load = Load.IDLE;
   private long lastWriteNanos;
 
@@ -53,9 +56,15 @@ public final class WritePacer {
    *
    * @param scanClock returns the total time of the node's scans
    * @param loopClock returns the total time in which the owner thread was busy
+   * @param processClock returns the CPU time of all threads
    */
   public WritePacer(
-      Scheduler scheduler, LongSupplier scanClock, LongSupplier loopClock, int coreCount) {
+      Scheduler scheduler,
+      LongSupplier scanClock,
+      LongSupplier loopClock,
+      LongSupplier processClock,
+      int coreCount) {
+    this.processClock = processClock;
     this.scheduler = scheduler;
     this.scanClock = scanClock;
     this.loopClock = loopClock;
@@ -97,16 +106,19 @@ public final class WritePacer {
     if (elapsedNanos >= SAMPLING_INTERVAL_NANOS) {
       long scanNanos = scanClock.getAsLong() - startScanNanos;
       long loopNanos = loopClock.getAsLong() - startLoopNanos;
+      long processNanos = processClock.getAsLong() - startProcessNanos;
       if (scanNanos < MIN_SCAN_CORES * elapsedNanos) {
         load = Load.IDLE;
       } else {
         boolean isBusy =
-            Math.max(loopNanos, scanNanos / coreCount) >= MIN_BUSY_UTILIZATION * elapsedNanos;
+            Math.max(loopNanos, Math.max(scanNanos, processNanos) / coreCount)
+                >= MIN_BUSY_UTILIZATION * elapsedNanos;
         load = isBusy ? Load.BUSY : Load.MODERATE;
       }
       sampleStartNanos += elapsedNanos;
       startScanNanos += scanNanos;
       startLoopNanos += loopNanos;
+      startProcessNanos += processNanos;
     }
     return load;
   }

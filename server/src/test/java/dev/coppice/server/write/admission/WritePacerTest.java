@@ -12,8 +12,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class WritePacerTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private double scanNanos;
+  private double processCpuRatio = 2;
   private final WritePacer pacer =
-      new WritePacer(scheduler, () -> (long) scanNanos, () -> (long) (2 * scanNanos), 1);
+      new WritePacer(
+          scheduler,
+          () -> (long) scanNanos,
+          () -> (long) (2 * scanNanos),
+          () -> (long) (processCpuRatio * scanNanos),
+          1);
 
   @ParameterizedTest
   @CsvSource({
@@ -29,9 +35,13 @@ final class WritePacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1, 11, 0", "0.3, 23, 3"})
-  void usesTheLongTickAndTheSyncTickOnlyWhileTheLoopIsBusy(
-      double scanCores, long writeDelayMillis, long commitDelayMillis) {
+  @CsvSource({"0.1, 2, 11, 0", "0.3, 1, 23, 3", "0.1, 6, 23, 3"})
+  void usesTheLongTickAndTheSyncTickOnlyOnABusyNode(
+      double scanCores,
+      double processCpuPerScanCpu,
+      long writeDelayMillis,
+      long commitDelayMillis) {
+    processCpuRatio = processCpuPerScanCpu;
     sendWrites(scanCores, 7, 10_000);
     scheduler.advanceMillis(25 - scheduler.currentTimeMillis() % 24);
     List<Long> delays = new ArrayList<>();
