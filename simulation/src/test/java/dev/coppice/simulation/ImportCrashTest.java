@@ -37,7 +37,9 @@ final class ImportCrashTest {
     PAUSE_SENDER,
     ERASE_RECEIVER,
     KILL_ALL,
-    DROP_MESSAGES
+    DROP_MESSAGES,
+    ISOLATE_SENDER,
+    RESTORE_RECEIVER
   }
 
   private static final String ATTACHED_ENTRY = "an entry with an attachment";
@@ -202,6 +204,19 @@ final class ImportCrashTest {
         receiver.kill();
         restartLater(receiver, new InMemoryDisk());
       }
+      case RESTORE_RECEIVER -> {
+        InMemoryDisk oldDisk = receiver.disk.copy();
+        cluster.events.runFor(MILLISECONDS.toNanos(test.random.nextInt(1000)));
+        receiver.kill();
+        restartLater(receiver, oldDisk);
+      }
+      case ISOLATE_SENDER ->
+          cluster.network.addRule(
+              (from, to, _) ->
+                  from.equals(sender.address) || to.equals(sender.address)
+                      ? SimulatedNetwork.Rule.DROP
+                      : 0,
+              MILLISECONDS.toNanos(test.random.nextInt(500, 8000)));
       case KILL_IMPORTER -> {
         importer.kill();
         cluster.events.runFor(

@@ -418,11 +418,12 @@ final class ImportTest {
     test.cluster.waitForReadOnlyPeriod();
 
     assertThat(test.getImport().isRunning()).isFalse();
-    assertThat(importer.result.isCompletedExceptionally())
-        .isEqualTo(stage != BulkImport.Stage.ENDED);
-    if (stage == BulkImport.Stage.LOADING) {
+    assertThat(importer.result).isDone();
+    // The last cell may be filled before the groups halt. A success always requires all rows.
+    boolean hasFailed = importer.result.isCompletedExceptionally();
+    if (hasFailed && stage == BulkImport.Stage.LOADING) {
       test.expectedById.clear();
-    } else if (stage == BulkImport.Stage.FILLING && (lostKinds & 2) != 0) {
+    } else if (hasFailed && (lostKinds & 2) != 0) {
       // The lost shard's rows remain as far as the cells had them.
       List<Long> foundIds =
           test.cluster.await(test::startSearchOfAllPoints).neighbors().stream()

@@ -91,7 +91,7 @@ final class LeafIndex {
     int maxBytes = context.tuning().chunkBytes();
     submitTask(
         context.workers(),
-        Workers.Lane.COPY,
+        Workers.Lane.PREFETCH,
         () -> createPage(pull.region(), firstPosition, maxBytes),
         onPage,
         onDamage);
