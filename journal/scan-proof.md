@@ -50,8 +50,9 @@ collector. If the collector's radius ends at `U` or less, no other row can belon
 versions of one id, and the scan is repeated with twice as many rows in place of k.
 
 **Features.** A part has a centroid `c`, a power of two `t` that brings its largest centered component to `[1, 2)`, and
-`p <= 64` axes `B`. Let `v = t (x - c)`, computed in float64 and rounded once, and let `R >= max(1, |v|)` for all rows. A
-distant query is contracted first (see below), so `|v_q| < 46 R` and nothing overflows. The build checks in float64 that
+`p <= 64` axes `B`. Let `v = t (x - c)`, rounded once, and let `R >= max(1, |v|)` for all rows. A
+distant query is contracted first (see below), so `|v_q| < 46 R` and nothing overflows. Where `2^-100 < t < 2^100`, a query takes the
+difference in float32, which overflows only if the query is distant. The build checks in float64 that
 `|B B' - I| <= h = 2^-15`, so there is a `Q` with orthonormal rows and `|B - Q| <= h`. Define
 
     F(v) = (Q v, |v - Q'Q v| - m)      with a constant m <= R, or F(v) = v for a part without axes.
@@ -129,6 +130,33 @@ plus `2^(o_(j+1) - o_j)` times the word shifted by `o_(j+1)`. Multiplying each s
 weights `f` with errors `e'`, for the largest `j <= 8` with `2^j |e| C + sqrt(n) C / 2 < 32,767`, so `f.l` is exact in 16
 bits too. Adding `floor(f.l / 2^j)` to the score replaces `|e| C` by `|e'| C / 2^j`.
 
+**Lookup codes** replace filters 3 and 4 in a part with axes. Feature `i` has an origin `o` and a step `w >= 2^-40`. The level `c` of a row is
+`(y_i - o) / w`, limited to `[0, 63]` and rounded down. Computing it is off by less than `2^-15`, so `y_i` lies more than `2^-11 w` inside the interval
+from `o + (c - 2^-10) w` to `o + (c + 1 + 2^-10) w`. The interval of level 0 has no lower end, and that of level 63 no upper end.
+
+Let `d_i = |z_i - y_i|`, let `g_i <= (1 + u) d_i` be the computed distance from `z_i` to the range of the feature, and let `G` be the sum of their squares, lowered as in filter 2.
+The query takes a float32 factor `k` with
+
+    k^2 <= 253 (1 + 3 u) / max(rho^2 - G, rho^2 / 64, G / 64).
+
+Here `rho` is first limited to `2^20`, which exceeds every distance between features. It is at least `2^-13`, so no product below overflows, and underflow is negligible.
+
+- *A gap.* The kernel multiplies `w`, `z_i - o` and `g_i` by `k`, and takes the distance to each end of the interval with one fused multiplication.
+  A positive distance to a finite end implies `|z_i - o| <= 65 w + d_i`, so it is off by at most `k (195 u w + 3 u d_i)`. The inner margin covers the first term.
+  The gap `a_i` is the largest of these two distances and of `h_i`, the rounded `k g_i`. Therefore `h_i <= a_i <= k d_i (1 + 4 u)`.
+- *An entry.* It computes `a_i^2 + (B - h_i^2)` for `B = 2^15 + 2^-7`, with two roundings. Since `h_i^2 < 2^14`, each is off by at most `2^-9` below saturation, and the result is at least `2^15`.
+  The entry is the integer part of its excess over `2^15`, limited to 255. So it is at most `a_i^2 - h_i^2 + 3 * 2^-8`.
+- *The sum.* A part has at most 65 features, and the entries of padding are 0. Saturation only lowers a sum. For a feature of a later stage,
+  `k^2 d_i^2 (1 + 9 u) - h_i^2` is not negative, and the `h_i^2` sum to at least `k^2 G`. With `k^2 rho^2 < 2^14`, the score after any stage is
+
+      S <= k^2 (1 + 9 u) rho^2 - k^2 G + 0.77 <= k^2 (rho^2 - G) + 1 < 255.
+
+So a row within the radius never saturates, and a block is dropped once all its rows have. The middle term also holds for any smaller radius, and is the threshold of a deferred row.
+
+A box holds the lowest and highest level of a block. Its score takes the entry of the level between them that is nearest to the query's own level.
+That level's interval contains `z_i` or is the first or last, and rounding is monotonic, so the entries never decrease away from it. A box thus scores at most as much as any of its rows.
+A query without a good radius first scores some blocks at a guessed radius. That round only picks rows to re-rank. All blocks are then scored at the true radius, and only those rows are skipped.
+
 **Byte codes,** for buffered rows, wide parts and centroids. The rows of a group or part share a center `c` and a scale `s` that keeps every component of `s (x - c)` below `2^31`. A code is within
 `2^23 + 1` of that, and converting it to float32 adds at most 64. The query `s (q - c)` is rounded twice, so it is off by at most
 `2^-22.9 (s r + 2^31 sqrt(d))` in norm. The two are thus at most `s r (1 + 2^-20) + (2^23 + 2^11) sqrt(d)` apart, and the test of filter 5
@@ -148,6 +176,7 @@ its byte code, or, for the last rows of a write buffer, filter 5. It needs no bo
 The partitioning, the choice of axes, stages and widths, the visiting order and the "likely" threshold affect only speed.
 `SearcherTest` compares searches with a linear scan on 14 data families, including denormals, components near the largest
 float and ties, at vector widths of 512, 256 and 128 bits. `LowerBoundTest` checks that every row passes filters 1 to 4, after every stage, at a
-radius of its own distance. `PartBoundsTest` does so for filter 1, at scales from `2^-140` to `2^105`, with offsets, ties and
+radius of its own distance. `LookupBoundTest` does so for lookup codes and their boxes, at scales from `2^-135` to `2^123`, with offsets, lattices, duplicates, and queries up to `2^24` radii away.
+`PartBoundsTest` does so for filter 1, at scales from `2^-140` to `2^105`, with offsets, ties and
 duplicates, and with queries on the normal through the outermost row, where a half-space is tight. `ByteCodesTest` puts each row exactly on the radius, at magnitudes
 from `2^-150` to `2^126`. Every search of `SearcherTest` also checks that the ball through its nearest row is not reported as empty.

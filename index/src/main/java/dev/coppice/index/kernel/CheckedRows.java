@@ -33,10 +33,8 @@ public final class CheckedRows {
 
   private static final int LINE_PAIR_BYTES = 128;
 
-  // No vector is long enough to use the last salts.
-  private static final long ID_SALT = getSaltPair(WORD_SALTS.length - 2);
-  private static final long VERSION_SALT = getSaltPair(WORD_SALTS.length - 4);
-  private static final long LAST_WORD_SALT = getSaltPair(WORD_SALTS.length - 6);
+  /** The index of the first salt of a key. No vector is long enough to use it. */
+  private static final int KEY_SALT_INDEX = 35_000;
 
   final MemorySegment vectors;
   private final MemorySegment keys;
@@ -56,19 +54,17 @@ public final class CheckedRows {
     }
   }
 
-  private static long getSaltPair(int index) {
-    return (long) WORD_SALTS[index + 1] << Integer.SIZE | Integer.toUnsignedLong(WORD_SALTS[index]);
-  }
-
   private long hashKey(int row, long id) {
     long offset = (long) row * KEY_BYTES;
-    return hashPair(id ^ ID_SALT)
-        + hashPair(keys.get(LONG, offset + Long.BYTES) ^ VERSION_SALT)
-        + hashPair(Integer.toUnsignedLong(keys.get(INT, offset + 2 * Long.BYTES)) ^ LAST_WORD_SALT);
+    return hashPair(id, KEY_SALT_INDEX)
+        + hashPair(keys.get(LONG, offset + Long.BYTES), KEY_SALT_INDEX + 2)
+        + hashPair(keys.get(INT, offset + 2 * Long.BYTES) & LOW_WORD_MASK, KEY_SALT_INDEX + 4);
   }
 
-  private static long hashPair(long pair) {
-    return (pair & LOW_WORD_MASK) * (pair >>> Integer.SIZE) + pair;
+  private static long hashPair(long pair, int saltIndex) {
+    long low = (pair + WORD_SALTS[saltIndex]) & LOW_WORD_MASK;
+    long high = ((pair >>> Integer.SIZE) + WORD_SALTS[saltIndex + 1]) & LOW_WORD_MASK;
+    return low * high + (high << Integer.SIZE | low);
   }
 
   /**

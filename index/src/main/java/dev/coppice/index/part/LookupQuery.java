@@ -16,6 +16,9 @@ public final class LookupQuery {
   /** Exceeds every squared distance between features. */
   private static final double MAX_SQUARED_RADIUS = 0x1p40;
 
+  /** Keeps the unit of the scores finite where the rows of each block are equal. */
+  private static final double MIN_SQUARED_GUESS = 0x1p-12;
+
   /** Covers the rounding of the entries of all tables, in units of a score. */
   private static final double SCORE_MARGIN = 1;
 
@@ -73,8 +76,7 @@ public final class LookupQuery {
    * @param squaredMultiple scales the squared guess
    */
   public boolean guessRadius(LookupCodes codes, double squaredRadius, double squaredMultiple) {
-    double squaredGuess =
-        squaredMultiple * (codes.blockSpread() + squaredGap + stepSum * stepSum / 64 + 0x1p-30);
+    double squaredGuess = squaredMultiple * (codes.blockSpread() + squaredGap + MIN_SQUARED_GUESS);
     double squaredLimit = getSquaredSpan(squaredRadius);
     setSpan(Math.min(squaredGuess, squaredLimit));
     return squaredGuess < squaredLimit;
