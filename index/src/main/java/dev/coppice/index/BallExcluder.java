@@ -60,7 +60,11 @@ final class BallExcluder {
 
   private boolean arePartsExcluded(List<RowView> views, float[] query, double squaredRadius) {
     parts.addParts(views, query, _ -> true, scratch);
-    parts.listParts(views, squaredRadius);
+    // An attempt that will probably exceed the limit would only repeat the work of the search.
+    if ((long) parts.listParts(squaredRadius) * PART_COST > remainingCost) {
+      return false;
+    }
+    parts.sortListedParts(views);
     for (int number; (number = parts.findNextPart(squaredRadius)) != PartQueue.NO_PART; ) {
       parts.takePart(number, squaredRadius);
       int viewIndex = parts.findViewIndex(number);

@@ -108,15 +108,20 @@ final class PartQueue {
         centroidDistances, lowerBounds, 0, partCount, getMaxBound(squaredRadius));
   }
 
-  /**
-   * Prepares {@link #findNextPart} for radii up to this one. It reads the first cache lines of all
-   * remaining parts together, since each would otherwise wait for a chain of cache misses.
-   */
-  void listParts(List<RowView> views, double squaredRadius) {
+  /** Lists the remaining parts that meet the ball, and returns their number. */
+  int listParts(double squaredRadius) {
     listedKeys = IntArrays.grow(listedKeys, partCount + RankKernels.PADDING_COUNT, 0);
     listedOrder = IntArrays.grow(listedOrder, partCount, 0);
     listedCount =
         PartKernels.findNearParts(lowerBounds, partCount, getMaxBound(squaredRadius), listedKeys);
+    return listedCount;
+  }
+
+  /**
+   * Prepares {@link #findNextPart} for the listed parts. It reads their first cache lines together,
+   * since each would otherwise wait for a chain of cache misses.
+   */
+  void sortListedParts(List<RowView> views) {
     listPosition = 0;
     partMask = -1 >>> Integer.numberOfLeadingZeros(partCount | 1);
     int prefetchedCount = Math.min(listedCount, MAX_PREFETCHED_PART_COUNT);
@@ -136,7 +141,7 @@ final class PartQueue {
     RankKernels.sortIndexes(listedKeys, listedCount, listedOrder);
   }
 
-  /** Does as {@link #findNearestPart} in constant time, after {@link #listParts}. */
+  /** Does as {@link #findNearestPart} in constant time, after {@link #sortListedParts}. */
   int findNextPart(double squaredRadius) {
     float maxBound = getMaxBound(squaredRadius);
     for (; listPosition < listedCount; listPosition++) {

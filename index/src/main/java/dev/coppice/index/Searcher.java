@@ -176,7 +176,8 @@ public final class Searcher {
       QueryScan scan = scans[leader];
       PartQueue parts = scan.getParts();
       if (!isSeeding) {
-        parts.listParts(views, scan.getSquaredRadius());
+        parts.listParts(scan.getSquaredRadius());
+ parts.sortListedParts(views);
       }
       int partLimit = !isSeeding ? Integer.MAX_VALUE : scan.needsSeeding() ? SEED_PART_COUNT : 0;
       while (parts.getTakenCount() < partLimit) {
