@@ -177,7 +177,7 @@ public final class Searcher {
       PartQueue parts = scan.getParts();
       if (!isSeeding) {
         parts.listParts(scan.getSquaredRadius());
- parts.sortListedParts(views);
+        parts.sortListedParts(views);
       }
       int partLimit = !isSeeding ? Integer.MAX_VALUE : scan.needsSeeding() ? SEED_PART_COUNT : 0;
       while (parts.getTakenCount() < partLimit) {
