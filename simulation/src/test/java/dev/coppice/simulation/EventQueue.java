@@ -3,6 +3,7 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -11,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The virtual clock and the only source of randomness of a run. */
-final class EventQueue {
+sealed class EventQueue permits ParallelEventQueue {
   private static final long NEAR_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
@@ -24,9 +25,12 @@ final class EventQueue {
     }
   }
 
+  private record RemoteEvent(EventQueue destination, long timeNanos, Runnable task) {}
+
   // Most events are due within milliseconds. Their heap stays shallow without the long timers.
   private final PriorityQueue<Event> nearEvents = new PriorityQueue<>();
   private final PriorityQueue<Event> farEvents = new PriorityQueue<>();
+  private final List<RemoteEvent> remoteEvents = new ArrayList<>();
   private final SplittableRandom random;
   private long nowNanos = SECONDS.toNanos(1);
   private long eventCount;
@@ -64,6 +68,32 @@ final class EventQueue {
     }
     (delayNanos < NEAR_DELAY_NANOS ? nearEvents : farEvents)
         .add(new Event(nowNanos + Math.max(1, delayNanos), eventCount++, task));
+  }
+
+  /** Returns the queue for the events of a new host. */
+  EventQueue assignHostQueue() {
+    return this;
+  }
+
+  /** Like {@link #schedule}, but another queue gets the event with {@link #sendRemoteEvents}. */
+  void scheduleOn(EventQueue destination, long delayNanos, Runnable task) {
+    if (destination == this) {
+      schedule(delayNanos, task);
+    } else {
+      remoteEvents.add(new RemoteEvent(destination, nowNanos + delayNanos, task));
+    }
+  }
+
+  /** No other queue may be running, and none may have passed the time of an event for it. */
+  void sendRemoteEvents() {
+    for (RemoteEvent event : remoteEvents) {
+      long delayNanos = event.timeNanos() - event.destination().nowNanos;
+      if (delayNanos < 0) {
+        throw new AssertionError("a remote event has delayNanos=" + delayNanos);
+      }
+      event.destination().schedule(delayNanos, event.task());
+    }
+    remoteEvents.clear();
   }
 
   void runFor(long durationNanos) {

@@ -49,6 +49,11 @@ final class HotspotScenario {
     private final Histogram latencyNanos = new Histogram(2);
     int failureCount;
 
+    synchronized void recordRequest(boolean isSuccess, long durationNanos) {
+      latencyNanos.recordValue(durationNanos);
+      failureCount += isSuccess ? 0 : 1;
+    }
+
     long getRequestCount() {
       return latencyNanos.getTotalCount();
     }
@@ -308,14 +313,9 @@ final class HotspotScenario {
   }
 
   private void sendRequest(Function<ClientCore, CompletableFuture<?>> request, boolean isWrite) {
-    long startNanos = cluster.events.getNowNanos();
-    cluster.sendUnmeasured(
+    cluster.sendTimed(
         request,
-        isSuccess -> {
-          Results results = isWrite ? writes : queries;
-          results.latencyNanos.recordValue(cluster.events.getNowNanos() - startNanos);
-          results.failureCount += isSuccess ? 0 : 1;
-        });
+        (isSuccess, nanos) -> (isWrite ? writes : queries).recordRequest(isSuccess, nanos));
   }
 
   private ClusterMap getMap() {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
@@ -53,7 +54,7 @@ final class MeteredCluster {
       double p99Millis,
       int cacheCount) {}
 
-  private record Client(SimulatedProcess process, CompletableFuture<ClientCore> core) {}
+  private record Client(MeteredHost host, CompletableFuture<ClientCore> core) {}
 
   final EventQueue events;
 
@@ -93,10 +94,10 @@ final class MeteredCluster {
     this.model = model;
     network = new MeteredHost.Network(model.costs());
     centers = new float[clusterCount][];
-    events = new EventQueue(seed);
-    if (model.costs().isBandwidthLimited()) {
-      events.maxEventCount = Long.MAX_VALUE;
-    }
+    events =
+        model.costs().isBandwidthLimited()
+            ? new ParallelEventQueue(seed, model.costs().latencyNanos())
+            : new EventQueue(seed);
     var environment =
         new Environment(
             createParameters(serverCount, coreCount, isBalancerEnabled),
@@ -245,22 +246,39 @@ final class MeteredCluster {
             Math.max(1, parameters.queryLoopCount()));
     InMemoryDisk disk =
         address.equals(seeds.getFirst()) ? ManualCluster.createFoundingDisk() : new InMemoryDisk();
-    var host = new MeteredHost(environment, network, address, Role.NODE);
+    var host = createHost(environment, address, Role.NODE);
     QueryLoops queryLoops = host.startQueryLoops(parameters.queryLoopCount());
     Transport transport = queryLoops == null ? host : queryLoops.getOwnerTransport();
+    int index = nodes.size();
+    nodes.add(null);
     host.process.execute(
         () ->
-            nodes.add(new Node(config, host.process, transport, host, disk, () -> {}, queryLoops)));
+            nodes.set(
+                index,
+                new Node(config, host.process, transport, host, disk, () -> {}, queryLoops)));
   }
 
   private void startClient(
       Environment environment, String address, List<String> seeds, List<Client> group) {
-    var host = new MeteredHost(environment, network, address, Role.READ_WRITE);
+    var host = createHost(environment, address, Role.READ_WRITE);
     Duration timeout = environment.parameters().requestTimeout();
+    int index = group.size();
+    group.add(null);
     host.process.execute(
         () ->
-            group.add(
-                new Client(host.process, ClientCore.connect(host.process, host, seeds, timeout))));
+            group.set(
+                index, new Client(host, ClientCore.connect(host.process, host, seeds, timeout))));
+  }
+
+  private MeteredHost createHost(Environment shared, String address, Role role) {
+    var environment =
+        new Environment(
+            shared.parameters(),
+            events.assignHostQueue(),
+            shared.network(),
+            shared.coverage(),
+            _ -> {});
+    return new MeteredHost(environment, network, address, role);
   }
 
   /** Runs {@code task} as a Poisson process. */
@@ -324,6 +342,19 @@ final class MeteredCluster {
         () -> onDone.accept(false));
   }
 
+  /** Like {@link #sendUnmeasured}, but {@code onDone} also gets the duration, on any thread. */
+  void sendTimed(
+      Function<ClientCore, CompletableFuture<?>> request, ObjLongConsumer<Boolean> onDone) {
+    Client client = events.chooseElement(clients);
+    EventQueue clientEvents = client.host().events;
+    long startNanos = events.getNowNanos();
+    send(
+        client,
+        request,
+        () -> onDone.accept(true, clientEvents.getNowNanos() - startNanos),
+        () -> onDone.accept(false, clientEvents.getNowNanos() - startNanos));
+  }
+
   Function<ClientCore, CompletableFuture<?>> createUpsert(int cluster) {
     return createUpsert(drawIndexesOfOneShard(cluster), cluster);
   }
@@ -362,16 +393,19 @@ final class MeteredCluster {
       Function<ClientCore, CompletableFuture<?>> request,
       Runnable onSuccess,
       Runnable onFailure) {
-    client
-        .process()
-        .execute(
-            () -> {
-              var _ =
-                  request
-                      .apply(client.core().resultNow())
-                      .whenComplete(
-                          (_, failure) -> (failure == null ? onSuccess : onFailure).run());
-            });
+    Runnable start =
+        () -> {
+          var _ =
+              request
+                  .apply(client.core().resultNow())
+                  .whenComplete((_, failure) -> (failure == null ? onSuccess : onFailure).run());
+        };
+    MeteredHost host = client.host();
+    if (host.events == events) {
+      host.process.execute(start);
+    } else {
+      events.scheduleOn(host.events, 0, () -> host.process.execute(start));
+    }
   }
 
   float[] drawVector(float[] center, double deviation) {

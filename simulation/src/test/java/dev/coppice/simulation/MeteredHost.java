@@ -71,10 +71,10 @@ final class MeteredHost implements Transport, Workers {
   }
 
   final SimulatedProcess process;
+  final EventQueue events;
 
   private final Environment environment;
   private final Network network;
-  private final EventQueue events;
   private final SimulatedWorkers threads;
   private final Role role;
   private final Map<String, Socket> socketsByAddress = new HashMap<>();
@@ -330,7 +330,8 @@ final class MeteredHost implements Transport, Workers {
       long departureNanos =
           Math.max(nowNanos, Math.max(isolationEndNanos, peer.getHost().isolationEndNanos));
       lastArrivalNanos = Math.max(lastArrivalNanos, departureNanos + delayNanos);
-      events.schedule(lastArrivalNanos - nowNanos, () -> peer.receive(packet, isFirst));
+      events.scheduleOn(
+          peer.getHost().events, lastArrivalNanos - nowNanos, () -> peer.receive(packet, isFirst));
     }
 
     void receive(Packet packet, boolean isFirst) {
