@@ -20,6 +20,7 @@ final class ScenarioBuilder {
   private static final int MOVING_REGION_COUNT = 4;
   private static final double FAR_OFFSET = 1e6;
   private static final int RAMP_STEP_COUNT = 8;
+  private static final int SEQUENCE_STEP_COUNT = 30;
   private static final double ALTERNATION_SECONDS = 10;
   private static final double MAX_SECONDS_BEFORE_JUMP = 10;
 
@@ -75,6 +76,7 @@ final class ScenarioBuilder {
         addHotPhase("hotspot", seconds, createHotspot(region, spec.hotQueryShare()));
       }
       case HOTSPOT_RAMP -> addRampPhases();
+      case HOTSPOT_SEQUENCE -> addSequencePhases();
       case HOTSPOT_ALTERNATING -> addAlternatingPhases();
       case HOTSPOT_MOVING -> {
         addMixedPhase("uniform", seconds, uniformQueries);
@@ -145,6 +147,23 @@ final class ScenarioBuilder {
       addHotPhase("ramp-" + step, spec.durationSeconds() / RAMP_STEP_COUNT, hotspot);
     }
     addHotPhase("hotspot", spec.durationSeconds(), createHotspot(region, spec.hotQueryShare()));
+  }
+
+  /** A ramp of queries and writes, a jump elsewhere, and a phase for faults at that peak. */
+  private void addSequencePhases() {
+    double seconds = spec.durationSeconds();
+    List<Hotspot> hotspots = createHotspotPair();
+    addMixedPhase("uniform", seconds, uniformQueries);
+    for (int step = 1; step <= SEQUENCE_STEP_COUNT; step++) {
+      double intensity = (double) step / SEQUENCE_STEP_COUNT;
+      addHotPhase(
+          "ramp-" + step,
+          seconds / SEQUENCE_STEP_COUNT,
+          createHotspot(hotspots.getFirst().region(), intensity * spec.hotQueryShare()),
+          intensity * spec.hotWriteRate());
+    }
+    addHotPhase("jump", seconds, hotspots.getLast());
+    addHotPhase("faults", seconds, hotspots.getLast());
   }
 
   private void addAlternatingPhases() {
@@ -254,7 +273,11 @@ final class ScenarioBuilder {
   }
 
   private void addHotPhase(String name, double seconds, Hotspot hotspot) {
-    double rate = spec.writeRate() + spec.hotWriteRate();
+    addHotPhase(name, seconds, hotspot, spec.hotWriteRate());
+  }
+
+  private void addHotPhase(String name, double seconds, Hotspot hotspot, double hotWriteRate) {
+    double rate = spec.writeRate() + hotWriteRate;
     LongFunction<Mutation> hotWrites = patterns.createRegionWrites(hotspot.region());
     LongFunction<Mutation> mixedWrites = patterns.createMixedWrites();
     RandomStream choices = stream.derive("hot writes");
@@ -264,7 +287,7 @@ final class ScenarioBuilder {
         hotspot.queries(),
         rate,
         index ->
-            (choices.createGenerator(index).nextDouble(rate) < spec.hotWriteRate()
+            (choices.createGenerator(index).nextDouble(rate) < hotWriteRate
                     ? hotWrites
                     : mixedWrites)
                 .apply(index));

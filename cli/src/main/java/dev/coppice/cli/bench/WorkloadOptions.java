@@ -16,7 +16,8 @@ final class WorkloadOptions {
   static final String NAMES =
       "arcs, blobs, drives, grains or towns (steady skewed load), or a scenario: steady, uniform,"
           + " hotspot, hotspot-jump, hotspot-ramp, hotspot-moving, hotspot-alternating,"
-          + " repeated-query, identical-vectors, hotspot-ending, moving-cell, stale-routers,"
+          + " repeated-query, identical-vectors, hotspot-ending, hotspot-sequence,"
+          + " moving-cell, stale-routers,"
           + " growth, shrink, churn.";
 
   private static final long DEFAULT_COUNT = 1_000_000;
