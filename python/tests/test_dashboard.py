@@ -171,6 +171,7 @@ def test_works_by_touch_on_narrow_screen(browser: WebDriver, cluster: LocalClust
     status["events"] = [{"time_ms": 0, "kind": "ADD_READ_REPLICA", "label": "1234", "reason": "a long reason " * 9}]
     open_with_status(browser, cluster, status)
     wait_for_text(browser, "node-rows", "80%")
+    wait_for_text(browser, "event-rows", "add caches")
     assert browser.execute_script("return document.querySelector('#event-rows td:last-child').offsetWidth") > 300
     assert browser.execute_script("return document.documentElement.scrollWidth") == 390
     position = browser.find_element(By.ID, "treemap").location

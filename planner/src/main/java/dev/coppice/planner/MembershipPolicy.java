@@ -81,7 +81,7 @@ final class MembershipPolicy {
   }
 
   /**
-   * Removes the learners that no operation needs: read replicas of 0.6.0, or those of a lost move.
+   * Removes the learners that no operation needs: those of a lost move, or of a hot cell in 0.6.0.
    */
   void planLearnerRemovals() {
     for (GroupModel group : model.groups) {

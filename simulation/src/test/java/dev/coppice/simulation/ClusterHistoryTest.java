@@ -288,9 +288,7 @@ final class ClusterHistoryTest {
     assertThat(result.neighbors()).map(SearchResult.Neighbor::id).containsExactly(1L, 300L);
   }
 
-  /**
-   * A stub at the absent node's address reports a replica that is no voter, like a read replica.
-   */
+  /** A stub at the absent node's address reports a replica that is no voter, like a learner. */
   @ParameterizedTest
   @CsvSource({"1, 1, TRUST_DISKS", "1000, 1, REBUILD", "1, 1000, REBUILD"})
   void cellIsNotReleasedBesideANewerReplica(long term, long index, Action expectedAction) {

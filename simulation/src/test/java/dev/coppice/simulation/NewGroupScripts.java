@@ -70,7 +70,7 @@ final class NewGroupScripts {
     SimulatedMachine absent = events.chooseElement(simulation.cluster.getVoters(cell));
     simulation.faults.injectFault(Fault.POWER_LOSS, absent, SECONDS.toNanos(3));
     events.runFor(SECONDS.toNanos(1));
-    simulation.operator.sendOrder(Order.ADD_READ_REPLICA, cell);
+    simulation.operator.sendOrder(Order.ADD_LEARNER, cell);
     events.runFor(SECONDS.toNanos(1));
     simulation.faults.injectFault(
         Fault.CLUSTER_POWER_LOSS,

@@ -31,7 +31,7 @@ final class Operator {
     MERGE,
     MOVE,
     TRANSFER_LEADER,
-    ADD_READ_REPLICA,
+    ADD_LEARNER,
     REPAIR_FAN_OUT,
     REBUILD_SUBTREE,
     DROP_UNUSED_BALLS
@@ -160,7 +160,7 @@ final class Operator {
       }
       case TRANSFER_LEADER ->
           new Operation.Reconfigure(groupId, voters, learners, voters[voterIndex]);
-      case ADD_READ_REPLICA -> {
+      case ADD_LEARNER -> {
         long[] newLearners =
             LongStream.concat(Arrays.stream(learners), LongStream.of(unusedNodeId)).toArray();
         yield unusedNodeId == 0 ? null : new Operation.Reconfigure(groupId, voters, newLearners, 0);

@@ -114,8 +114,7 @@ final class RebalancingScripts {
     }
     List<Order> orders =
         events.chooseElement(
-            List.of(
-                List.of(Order.SPLIT, Order.MERGE), List.of(Order.MOVE, Order.ADD_READ_REPLICA)));
+            List.of(List.of(Order.SPLIT, Order.MERGE), List.of(Order.MOVE, Order.ADD_LEARNER)));
     movePoints(simulation, orders, roundNanos, events.getRandom().nextLong(3 * roundNanos));
   }
 

@@ -25,6 +25,11 @@ const EVENT_COLORS = {
   NODE_STATE: "red",
 };
 
+/** The API has kept the names of the events from the releases with read replicas. */
+function formatEventKind(kind) {
+  return kind.replace("READ_REPLICA", "CACHES").toLowerCase().replaceAll("_", " ");
+}
+
 const charts = [
   new Chart("latency-chart", createLogarithmicAxis(100), [
     { key: "max_p99_ms", name: "p99 of slowest node", color: "orange" },
@@ -150,7 +155,7 @@ function renderEvents() {
     .map((event) =>
       createRow(
         createElement("span", "muted", formatTime(event.time_ms)),
-        createElement("span", `badge ${EVENT_COLORS[event.kind] ?? "muted"}`, event.kind.toLowerCase().replaceAll("_", " ")),
+        createElement("span", `badge ${EVENT_COLORS[event.kind] ?? "muted"}`, formatEventKind(event.kind)),
         formatGroup(event),
         event.reason,
       ),

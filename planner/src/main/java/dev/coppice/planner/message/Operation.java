@@ -22,7 +22,7 @@ public sealed interface Operation {
    * Hands at most half of a cell to a new cell, whose first voter leads. The leader declines if it
    * finds no useful predicate.
    *
-   * @param learnerNodeIds empty; only release 0.6.0 gave the new cell read replicas
+   * @param learnerNodeIds empty; only release 0.6.0 gave the new cell learners
    */
   record Split(
       long groupId, SplitCause cause, long newLabel, long[] voterNodeIds, long[] learnerNodeIds)

@@ -91,7 +91,7 @@ public sealed interface MembershipMessage extends NodeMessage {
    * The map delta that the reporting node lacks.
    *
    * @param delta null if it is large. The node then fetches it from any node that has it.
-   * @param orders empty; only release 0.6.0 repeated its orders of read replicas here
+   * @param orders empty; only release 0.6.0 repeated its orders of learners here
    * @param departureCursor issued after the report arrived; null from release 0.6.0
    */
   record ReportReply(

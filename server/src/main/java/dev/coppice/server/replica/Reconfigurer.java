@@ -77,7 +77,7 @@ final class Reconfigurer {
     return Arrays.equals(nodeIds, target.voterNodeIds());
   }
 
-  /** Returns whether the node is to become a voter of a group that needs no read replica. */
+  /** Returns whether the node is to become a voter of a group that keeps no learner. */
   boolean isPacedCopy(long nodeId) {
     return target.learnerNodeIds().length == 0
         && !contains(

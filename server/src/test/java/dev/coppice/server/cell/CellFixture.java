@@ -95,7 +95,7 @@ public final class CellFixture implements Transport {
     donor = createCell(DONOR);
   }
 
-  /** Places the donor on the nodes 1 to 3, with read replicas on {@code learnerNodeIds}. */
+  /** Places the donor on the nodes 1 to 3, with learners on {@code learnerNodeIds}. */
   public void placeDonor(long... cacheNodeIds) {
     context
         .map()
