@@ -66,8 +66,13 @@ final class CacheGroup {
 
   /** Returns the nodes that answer the first cell's queries. */
   private List<NodeModel> getNodes() {
-    var nodes = new ArrayList<>(cacheNodes);
-    nodes.subList(0, CacheSet.countIdleRelays(nodes.size())).clear();
+    var nodes = new ArrayList<NodeModel>();
+    int index = 0;
+    for (NodeModel node : cacheNodes) {
+      if (!CacheSet.isRelay(index++, cacheNodes.size(), CacheSet.FAN_OUT)) {
+        nodes.add(node);
+      }
+    }
     if (cacheNodes.size() < CacheSet.MIN_COUNT_FOR_IDLE_VOTERS) {
       nodes.addAll(voterNodes);
     }

@@ -1,5 +1,6 @@
 package dev.coppice.planner;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -140,7 +141,9 @@ final class CachePolicy {
 
   private void addCaches(CacheGroup group, double utilization) {
     Set<GroupModel> changedCells = new LinkedHashSet<>();
-    double maxNodeCount = group.demandCores / (MIN_SCAN_TO_WRITE_RATIO * group.writeCores);
+    double maxNodeCount =
+        Math.min(
+            CacheSet.MAX_COUNT, group.demandCores / (MIN_SCAN_TO_WRITE_RATIO * group.writeCores));
     for (NodeModel node : new CacheDestinations(model, budget, group, utilization).rankNodes()) {
       if (group.fitsUtilization(utilization) || group.getCopyCount() + 1 > maxNodeCount) {
         break;

@@ -4,7 +4,9 @@ import dev.coppice.planner.message.Operation.SetCaches;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,9 +66,17 @@ final class CacheTracker {
     chargeCopy(cell, node);
   }
 
+  /** The last caches take the indexes of the removed ones, so all others keep their sources. */
   void removeCaches(GroupModel cell, Predicate<ReplicaModel> isRemoved) {
     cell.caches.stream().filter(isRemoved).forEach(cache -> cache.node.cachedCells.remove(cell));
-    cell.caches = cell.caches.stream().filter(isRemoved.negate()).toList();
+    var kept = new ArrayList<>(cell.caches);
+    for (int index = kept.size() - 1; index >= 0; index--) {
+      if (isRemoved.test(kept.get(index))) {
+        Collections.swap(kept, index, kept.size() - 1);
+        kept.removeLast();
+      }
+    }
+    cell.caches = List.copyOf(kept);
     cell.isCacheSetUnpublished = true;
   }
 
@@ -102,7 +112,6 @@ final class CacheTracker {
   private void chargeCopy(GroupModel cell, NodeModel node) {
     budget.chargeCopy(Priority.SCALE_OUT, cell, node);
     tracker.addCacheCopy();
-    cell.recordCacheCopy(model.nowNanos);
   }
 
   private static SetCaches createOrder(GroupModel cell) {

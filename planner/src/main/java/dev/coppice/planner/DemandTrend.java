@@ -12,8 +12,10 @@ final class DemandTrend {
   /** Exceeds the time from an order until its caches serve. */
   private static final long HORIZON_NANOS = SECONDS.toNanos(5);
 
-  /** A smaller predicted increase may be noise, and the nodes have room for it. */
+  /** A predicted increase below both may be noise, and the nodes have room for it. */
   private static final double MIN_RELATIVE_INCREASE = 0.5;
+
+  private static final double MIN_INCREASE_CORES = 2;
 
   /** The slopes of a jump whose reports arrive over several intervals differ by more. */
   private static final double MAX_SLOPE_RATIO = 2.5;
@@ -46,19 +48,19 @@ final class DemandTrend {
   }
 
   /** Returns the increase of the scan rate within the horizon if it is a ramp, and otherwise 0. */
-  double predictRampIncrease() {
+  double predictRampIncrease(double coresPerScan) {
     double minSlope = Math.min(firstSlope, Math.min(secondSlope, thirdSlope));
     double maxSlope = Math.max(firstSlope, Math.max(secondSlope, thirdSlope));
     double increase = minSlope * HORIZON_NANOS;
-    return maxSlope < MAX_SLOPE_RATIO * minSlope && increase > MIN_RELATIVE_INCREASE * scanRate
+    return maxSlope < MAX_SLOPE_RATIO * minSlope
+            && (increase > MIN_RELATIVE_INCREASE * scanRate
+                || increase * coresPerScan > MIN_INCREASE_CORES)
         ? increase
         : 0;
   }
 
-  /** Returns that increase if the rate has just doubled and that starts a ramp, and otherwise 0. */
+  /** Returns that increase if the latest change of the rate starts a ramp. */
   double predictSurgeIncrease() {
-    return scanRate > 2 * earlierSampleRate
-        ? (scanRate - earlierSampleRate) * HORIZON_NANOS / INTERVAL_NANOS
-        : 0;
+    return Math.max(0, scanRate - earlierSampleRate) * HORIZON_NANOS / INTERVAL_NANOS;
   }
 }

@@ -63,6 +63,9 @@ final class GroupModel {
 
   double forecastRate;
 
+  /** The cost of a scan in the last forecast. */
+  double plannedCoresPerScan = Double.MAX_VALUE;
+
   final DemandTrend trend = new DemandTrend();
   double writeRate;
 
@@ -123,11 +126,6 @@ final class GroupModel {
 
   /** The same as a scan rate. */
   double provisionedRate;
-
-  /** The cost of a scan before the latest copies of caches, and until when they disturb it. */
-  private double coresPerScanBeforeCopies;
-
-  private long disturbanceEndNanos = ClusterModel.NEVER;
 
   /** The part of {@link #scanRate} that caches report which have only just become ready. */
   double newCacheScanRate;
@@ -197,22 +195,6 @@ final class GroupModel {
 
   boolean hasUnreadyCache() {
     return !caches.isEmpty() && !caches.stream().allMatch(ReplicaModel::answersScans);
-  }
-
-  /** Notes that a cache is being copied, which disturbs the costs. */
-  void recordCacheCopy(long nowNanos) {
-    if (nowNanos >= disturbanceEndNanos) {
-      coresPerScanBeforeCopies = scanRate > 0 ? scanCores / scanRate : Double.MAX_VALUE;
-    }
-    disturbanceEndNanos = nowNanos + CACHE_SETTLE_NANOS;
-  }
-
-  /** Copies and new connections make scans seem expensive, which must not cause more copies. */
-  double getPlannedCoresPerScan(long nowNanos) {
-    double coresPerScan = scanRate > 0 ? scanCores / scanRate : 0;
-    return nowNanos < disturbanceEndNanos
-        ? Math.min(coresPerScan, coresPerScanBeforeCopies)
-        : coresPerScan;
   }
 
   /** Returns the demand up to what the copies can serve. Beyond that it is an extrapolation. */

@@ -30,8 +30,15 @@ final class HiddenDemand {
             * model.eligibleNodes.stream().mapToDouble(NodeModel::getCores).sum()
             / Math.max(1, model.cells.stream().filter(cell -> isSurging(model, cell)).count());
     for (GroupModel cell : model.cells) {
-      double coresPerScan = cell.getPlannedCoresPerScan(model.nowNanos);
-      double trendCores = cell.trend.predictRampIncrease() * coresPerScan;
+      double coresPerScan = cell.scanRate > 0 ? cell.scanCores / cell.scanRate : 0;
+      if (cell.newCacheScanRate > 0) {
+        // The handshakes of new caches make scans seem expensive, which must not cause more copies.
+        coresPerScan = Math.min(coresPerScan, cell.plannedCoresPerScan);
+      }
+      cell.plannedCoresPerScan = coresPerScan > 0 ? coresPerScan : Double.MAX_VALUE;
+      // The clients of saturated nodes reveal a jump gradually, which looks like a ramp.
+      double trendCores =
+          cell.scanCores > cell.servingCores ? 0 : cell.trend.predictRampIncrease(coresPerScan) * coresPerScan;
       double scanRate = cell.scanRate;
       if (cell.newCacheScanRate > 0) {
         // New caches report the clients' backlog at once, while the voters' reports still count it.

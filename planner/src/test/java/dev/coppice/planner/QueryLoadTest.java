@@ -385,7 +385,7 @@ final class QueryLoadTest {
     cluster.runFor(20);
 
     CacheSet second = cluster.getCacheSets().iterator().next();
-    assertThat(second.nodeIds()).startsWith(first.readyNodeIds()).doesNotContain(stalledNodeIds);
+    assertThat(second.nodeIds()).contains(first.readyNodeIds()).doesNotContain(stalledNodeIds);
     assertThat(second.readyNodeIds()).isEqualTo(second.nodeIds());
     assertThat(cluster.runFor(5)).isLessThan(0.8);
   }

@@ -226,8 +226,7 @@ final class MeteredCluster {
                 defaults.scrubIntervalNanos(),
                 defaults.writeMemoryBytes())
             // The writes come at their production rate, which small replies could not carry.
-            .withMaxPullBytes(
-                model.costs().isBandwidthLimited() ? defaults.maxPullBytes() : CHUNK_BYTES),
+            .withMaxPullBytes(defaults.maxPullBytes()),
         PlannerOptions.createDefault(),
         coreCount == 1 ? 0 : coreCount);
   }
@@ -246,16 +245,23 @@ final class MeteredCluster {
             Math.max(1, parameters.queryLoopCount()));
     InMemoryDisk disk =
         address.equals(seeds.getFirst()) ? ManualCluster.createFoundingDisk() : new InMemoryDisk();
+    disk.mapOffHeap();
     var host = createHost(environment, address, Role.NODE);
     QueryLoops queryLoops = host.startQueryLoops(parameters.queryLoopCount());
     Transport transport = queryLoops == null ? host : queryLoops.getOwnerTransport();
     int index = nodes.size();
     nodes.add(null);
-    host.process.execute(
+    Runnable start =
         () ->
             nodes.set(
-                index,
-                new Node(config, host.process, transport, host, disk, () -> {}, queryLoops)));
+                index, new Node(config, host.process, transport, host, disk, () -> {}, queryLoops));
+    if (host.events == events) {
+      host.process.execute(start);
+    } else {
+      // Real processes do not start in the same millisecond, which would align all their reports.
+      long delayNanos = index < seeds.size() ? 0 : events.getRandom().nextLong(SECONDS.toNanos(1));
+      host.events.schedule(delayNanos, () -> host.process.execute(start));
+    }
   }
 
   private void startClient(

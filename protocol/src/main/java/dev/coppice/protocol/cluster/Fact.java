@@ -3,6 +3,7 @@ package dev.coppice.protocol.cluster;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.schema.Added;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.LongStream;
@@ -149,31 +150,45 @@ public sealed interface Fact
      */
     public static final int MIN_COUNT_FOR_IDLE_VOTERS = 8;
 
-    /** The caches that pull from one follower or relay. */
-    public static final int FAN_OUT = 10;
+    /** The caches that pull from one relay, or from one follower if the set has no relays. */
+    public static final int FAN_OUT = 12;
 
-    private static final int MIN_COUNT_FOR_IDLE_RELAYS = 3 * FAN_OUT;
+    /** The size at which each follower feeds {@link #FAN_OUT} relays. */
+    public static final int MAX_COUNT = countDirectCaches(FAN_OUT) * (FAN_OUT + 1);
 
     public CacheSet(long label, long version, long[] nodeIds) {
       this(label, version, nodeIds, new long[0]);
     }
 
-    /** Returns how many of the first caches of a set get no queries. */
-    public static int countIdleRelays(int cacheCount) {
-      return cacheCount < MIN_COUNT_FOR_IDLE_RELAYS ? 0 : countRelays(cacheCount, FAN_OUT);
+    /** Returns whether a set is too large for all of its caches to pull from the followers. */
+    public static boolean hasRelays(int cacheCount, int fanOut) {
+      return cacheCount > countDirectCaches(fanOut);
     }
 
-    /** Returns how many of the first caches of a set have children in its pull tree. */
-    public static int countRelays(int cacheCount, int fanOut) {
-      return Math.max(0, Math.ceilDiv(cacheCount, fanOut) - (ClusterSettings.CELL_VOTER_COUNT - 1));
+    /** Returns how many caches the followers can feed. */
+    public static int countDirectCaches(int fanOut) {
+      return (ClusterSettings.CELL_VOTER_COUNT - 1) * fanOut;
     }
 
     /**
-     * Returns those of {@code candidateIds} that callers should use. The relays of a large set get
-     * no queries, whose delays they would pass on to all their children.
+     * Returns whether the cache at {@code index} is a relay. Its children follow it in the set, so
+     * caches that are appended get new relays, and their start does not delay the others' pulls.
+     */
+    public static boolean isRelay(int index, int cacheCount, int fanOut) {
+      return hasRelays(cacheCount, fanOut) && index % (fanOut + 1) == 0;
+    }
+
+    /**
+     * Returns those of {@code candidateIds} that callers should use. Relays get no queries, whose
+     * delays they would pass on to all their children.
      */
     public long[] excludeRelays(long[] candidateIds) {
-      var relayIds = LongArrayList.wrap(nodeIds, countIdleRelays(nodeIds.length));
+      var relayIds = new LongOpenHashSet();
+      for (int index = 0; index < nodeIds.length; index++) {
+        if (isRelay(index, nodeIds.length, FAN_OUT)) {
+          relayIds.add(nodeIds[index]);
+        }
+      }
       return Arrays.stream(candidateIds).filter(nodeId -> !relayIds.contains(nodeId)).toArray();
     }
   }

@@ -21,20 +21,18 @@ final class CacheRoutes {
   /** The most caches that a caller uses before its load requires more. */
   static final int MAX_PREFERRED_COUNT = 4;
 
-  /** A client prefers one cache per this many, so that none gets the handshakes of all clients. */
-  private static final int CACHES_PER_PREFERRED = 16;
-
   /**
-   * @param cacheCount includes the caches that still copy the cell
+   * @param cacheCount includes the caches that still copy the cell, but no relays
    * @param preferredPeers the first of all caches, including those that still copy the cell
    * @param readyNodeIds the nodes of {@code readyPeers}
    */
   record Route(
       int cacheCount,
+      boolean hasRelays,
       List<PeerState> preferredPeers,
       List<PeerState> readyPeers,
       long[] readyNodeIds) {
-    static final Route EMPTY = new Route(0, List.of(), List.of(), new long[0]);
+    static final Route EMPTY = new Route(0, false, List.of(), List.of(), new long[0]);
 
     /** Returns whether most caches still copy the cell, through the few that are ready. */
     boolean isStarting() {
@@ -57,7 +55,12 @@ final class CacheRoutes {
     this.map = map;
   }
 
-  /** During an upgrade from 0.6.0, the read replicas of that release stand in for caches. */
+  Route getRoute(long label) {
+    Placement placement = map.getPlacement(label);
+    return placement == null ? Route.EMPTY : getRoute(placement);
+  }
+
+  /** During an upgrade from 0.6.0, the learners of a hot cell stand in for caches. */
   Route getRoute(Placement placement) {
     CacheSet cacheSet = map.getCacheSet(placement.groupId());
     long[] nodeIds =
@@ -80,9 +83,8 @@ final class CacheRoutes {
       route =
           new Route(
               nodeIds.length,
-              getPeers(
-                  sortNodeIds(nodeIds),
-                  Math.clamp(nodeIds.length / CACHES_PER_PREFERRED, 1, MAX_PREFERRED_COUNT)),
+              cacheSet != null && cacheSet.nodeIds().length > nodeIds.length,
+              getPeers(sortNodeIds(nodeIds), MAX_PREFERRED_COUNT),
               getPeers(readyNodeIds, readyNodeIds.length),
               readyNodeIds);
       routesByLabel.put(placement.groupId(), route);

@@ -14,6 +14,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -232,6 +233,20 @@ public final class GroupCaller {
       map.learnFacts(List.of(placement));
       synchronizer.refresh(address);
     }
+  }
+
+  /** Returns whether {@link #callLeader} would probably open no connection. */
+  public boolean isLeaderConnected(long groupId) {
+    Placement placement = map.getPlacement(groupId);
+    return placement == null
+        || hasOpenConnection(leaderHints.get(groupId))
+        || Arrays.stream(placement.voterNodeIds()).allMatch(this::hasOpenConnection);
+  }
+
+  private boolean hasOpenConnection(long nodeId) {
+    String address = map.getAddress(nodeId);
+    return address != null
+        && (rpc.isLocal(address) || rpc.getPeer(address).hasOpenConnection(scheduler.nanoTime()));
   }
 
   /** See {@link Rpc#shouldAvoid}. */

@@ -108,7 +108,7 @@ public final class PeerState {
   }
 
   /** Returns whether a request would be sent without first opening a connection. */
-  boolean hasOpenConnection(long nowNanos) {
+  public boolean hasOpenConnection(long nowNanos) {
     return isConnected && nowNanos - lastReceiveNanos < Transport.IDLE_TIMEOUT.toNanos();
   }
 

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 final class ReadAttempt {
   final PeerState peer;
   final long sentNanos;
+  final boolean isToCache;
 
   /** The call makes another attempt if this one finds a cell unavailable. */
   boolean willRetry;
@@ -31,6 +32,7 @@ final class ReadAttempt {
     this.peer = peer;
     this.isProxy = isProxy;
     this.sentNanos = sentNanos;
+    isToCache = caller.selector.isReadyCache(queue.groupId, peer);
     window = queue.getWindow(peer);
     window.acquireCredit();
     holdsProxyCredit = isProxy;
@@ -61,11 +63,17 @@ final class ReadAttempt {
   void finishAttempt(Message reply, long nowNanos) {
     releaseCredit();
     updateWindow(window, reply, nowNanos);
+    caller.selector.cacheConnector.recordReply(
+        queue.groupId,
+        reply instanceof SearchReply search ? search.homePlacementVersion() : 0,
+        nowNanos);
     queue.useCredits(peer, nowNanos);
     if (isProxy) {
       releaseProxyCredit();
       updateWindow(queue.proxyWindow, reply, nowNanos);
-      if (reply instanceof SearchReply search && search.pauseMicros() == 0) {
+      if (reply instanceof SearchReply search
+          && search.pauseMicros() == 0
+          && !search.isCongested()) {
         caller.selector.dialReplica(queue, nowNanos);
       }
       queue.dispatchWaiters(nowNanos);

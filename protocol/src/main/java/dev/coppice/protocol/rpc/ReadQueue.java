@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * ones follow, with the credits that new reads leave, once the demand falls or the group has more
  * replicas. A read that has waited for half of its timeout shows a lasting overload of its nodes,
  * during which their reads fail as soon as they are late (journal/overload-control.md).
+ *
+ * <p>New caches end an overload soon. So all reads stay in order, and may wait longer,
+ * meanwhile.
  */
 final class ReadQueue {
   /** The age from which a read is late, and the interval of {@link #checkWaiters}. */
@@ -26,6 +29,8 @@ final class ReadQueue {
   /** Bounds the memory. A longer queue is an overload as well. */
   private static final int MAX_LENGTH = 200_000;
 
+  private static final long NOT_WAITING = Long.MAX_VALUE;
+
   record Key(long groupId, int costClass) {}
 
   final long groupId;
@@ -33,22 +38,11 @@ final class ReadQueue {
   /** Limits the reads through proxies, which would flood replicas that are too busy to answer. */
   final CreditWindow proxyWindow = new CreditWindow();
 
-  /** The answers since the client last connected to a replica of the group. */
-  int answerCountSinceDial;
-
-  /** Until when the voters get no reads, because they copy the cell to its caches; or 0. */
-  long voterPauseEndNanos;
-
-  int readyCacheCountAtPause;
-
-  /** When most of the cell's caches were last seen to be still copying it. */
-  long lastCacheStartNanos = Long.MIN_VALUE;
-
-  /** Whether the cache set at {@link #lastCacheStartNanos} was large enough to pause the voters. */
-  boolean isCacheSetLarge;
-
   /** Since when every reply has reported an unavailable cell; see {@link OutageWait}. */
   long outageStartNanos = Long.MAX_VALUE;
+
+  /** When the last request took the demand count along. */
+  long lastSendNanos;
 
   private final GroupCaller caller;
   final ReadBacklog backlog;
@@ -59,8 +53,11 @@ final class ReadQueue {
   private long sheddingEndNanos;
   private @Nullable PeerState affinePeer;
   private long answerEndNanos;
+  private long cacheWaitStartNanos = NOT_WAITING;
+  private long lastCheckNanos;
   private boolean isUsed;
   private int demandCount;
+  private int answerCount;
 
   // New reads overtake until this time, which is extended while the queue shrinks below this
   // length.
@@ -124,15 +121,43 @@ final class ReadQueue {
   }
 
   /** Returns the reads that have started since the previous call, whether sent or not. */
-  int takeDemandCount() {
+  int takeDemandCount(long nowNanos) {
+    lastSendNanos = nowNanos;
     int count = Math.min(demandCount, Limits.MAX_DEMAND_COUNT);
     demandCount = 0;
     return count;
   }
 
   void recordAnswer(long nowNanos) {
-    answerCountSinceDial++;
+    answerCount++;
     answerEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
+  }
+
+  /** Returns the answers since the previous call. */
+  int takeAnswerCount() {
+    int count = answerCount;
+    answerCount = 0;
+    return count;
+  }
+
+  /**
+   * A wait for caches begins while most of them copy the cell. It ends with the backlog of all
+   * clients, which shows in a period without a waiting read.
+   */
+  void recordCacheState(boolean areCachesStarting, long nowNanos) {
+    if (areCachesStarting) {
+      cacheWaitStartNanos = Math.min(cacheWaitStartNanos, nowNanos);
+    } else if (waiters.isEmpty() && nowNanos - lastCheckNanos > Limits.MAX_PAUSE_NANOS) {
+      cacheWaitStartNanos = NOT_WAITING;
+    }
+  }
+
+  boolean isAwaitingCaches() {
+    return cacheWaitStartNanos != NOT_WAITING;
+  }
+
+  long getCacheWaitNanos(long nowNanos) {
+    return isAwaitingCaches() ? nowNanos - cacheWaitStartNanos : 0;
   }
 
   boolean hasRecentAnswer(long nowNanos) {
@@ -207,7 +232,8 @@ final class ReadQueue {
   }
 
   boolean mayOvertake(ReplicaCall call, long nowNanos) {
-    return waiters.isEmpty() || (nowNanos < overtakingEndNanos && !isLate(call, nowNanos));
+    return waiters.isEmpty()
+        || (nowNanos < overtakingEndNanos && !isAwaitingCaches() && !isLate(call, nowNanos));
   }
 
   private static boolean isLate(ReplicaCall call, long nowNanos) {
@@ -217,6 +243,10 @@ final class ReadQueue {
   /** Fails the expired reads, and offers the others to replicas that the group has gained. */
   private void checkWaiters() {
     long nowNanos = caller.scheduler.nanoTime();
+    lastCheckNanos = nowNanos;
+    if (isAwaitingCaches() && !waiters.isEmpty()) {
+      backlog.recordCacheWait(nowNanos);
+    }
     if (nowNanos >= nextExpiryNanos
         || nowNanos >= outageStartNanos
         || getShedWaitNanos(nowNanos) > 0
@@ -225,7 +255,7 @@ final class ReadQueue {
       removeExpiredWaiters(nowNanos);
     }
     if (!waiters.isEmpty()) {
-      caller.synchronizer.refresh(null);
+      caller.synchronizer.refresh(caller.selector.cacheConnector.findMapSource(groupId, nowNanos));
       affinePeer = caller.selector.findAffinePeer(groupId, nowNanos);
     }
     if (nowNanos < overtakingEndNanos && waiters.size() < overtakingLength) {
@@ -288,6 +318,8 @@ final class ReadQueue {
       }
     }
     if (isCongested && !failedCalls.isEmpty()) {
+      cacheWaitStartNanos = NOT_WAITING; // The caches have not ended the overload.
+      nextExpiryNanos = nowNanos;
       caller.selector.markShedding(groupId, nowNanos + backlog.getShedWaitNanos(nowNanos));
     }
     // Only now, because sending a read or ending one can change the queue.

@@ -81,6 +81,9 @@ final class ReadRouter {
         return preferred;
       }
     }
+    if ((triedPeers.isEmpty() || wasRefused) && selector.checkCaches(queue, nowNanos)) {
+      return NoDestination.AWAIT_CREDIT;
+    }
     PeerState replica = selector.chooseReplica(queue, triedPeers, true, nowNanos);
     if (replica == null) {
       if (allowsFallback && unavailableCount >= GroupCaller.MAX_UNAVAILABLE_COUNT) {
@@ -91,12 +94,12 @@ final class ReadRouter {
           ? chooseAnyProxy(nowNanos)
           : NoDestination.ROUND_ENDED;
     }
-    if (triedPeers.isEmpty() && selector.isAwaitedCache(queue, replica, nowNanos)) {
-      return NoDestination.AWAIT_CREDIT;
+    boolean isConnected = selector.isConnected(replica, nowNanos);
+    // The other replicas are probably as busy, and have no time for handshakes.
+    if (!isConnected && wasRefused && !triedPeers.isEmpty()) {
+      return NoDestination.ROUND_ENDED;
     }
-    if (allowsProxy
-        && !selector.isConnected(replica, nowNanos)
-        && !selector.hasCaches(queue.groupId)) {
+    if (allowsProxy && !isConnected && !selector.isReadyCache(queue.groupId, replica)) {
       if (!hasProxyCredit(nowNanos)) {
         return NoDestination.AWAIT_CREDIT;
       }

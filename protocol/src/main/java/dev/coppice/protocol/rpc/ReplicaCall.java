@@ -79,21 +79,11 @@ final class ReplicaCall {
     return (deadlineNanos - startNanos) / 2;
   }
 
-  /**
-   * A read that has waited for new caches may go on waiting, since they soon end the overload. The
-   * backlog of a large cache set would overload it for many seconds, so that wait ends a tenth of
-   * the timeout after most caches are ready.
-   */
+  /** A read that waits for new caches, or behind their backlog, may use nine tenths of its timeout. */
   long getExpiryNanos() {
-    long defaultNanos = startNanos + getMaxWaitNanos();
-    if (startNanos > queue.lastCacheStartNanos) {
-      return defaultNanos;
-    }
-    long marginNanos = getMaxWaitNanos() / 5;
-    long latestNanos = deadlineNanos - marginNanos;
-    return queue.isCacheSetLarge
-        ? Math.max(defaultNanos, Math.min(queue.lastCacheStartNanos + marginNanos, latestNanos))
-        : latestNanos;
+    return queue.isAwaitingCaches() || queue.backlog.isAwaitingCaches(caller.scheduler.nanoTime())
+        ? deadlineNanos - getMaxWaitNanos() / 5
+        : startNanos + getMaxWaitNanos();
   }
 
   boolean isPastDeadline(long nowNanos) {
@@ -184,14 +174,15 @@ final class ReplicaCall {
     boolean willRetry = mayRetryOutage(nowNanos);
     Message request =
         requestFactory.createRequest(
-            target == ReadTarget.RANDOM_NODE ? 1 : queue.takeDemandCount(),
+            target == ReadTarget.RANDOM_NODE ? 1 : queue.takeDemandCount(nowNanos),
             queue.getWindow(peer).isLastCredit(),
             outageWait.getCellTimeoutMillis(nowNanos),
             willRetry);
     var attempt = new ReadAttempt(caller, queue, peer, isProxy, nowNanos);
     attempt.willRetry = willRetry;
     openAttempts.add(attempt);
-    setTimer(caller.hedgePolicy.getDelayNanos(), this::checkAttempts);
+    // A cache's pull takes about as long again as a voter's whole answer.
+    setTimer(caller.hedgePolicy.getDelayNanos() * (attempt.isToCache ? 2 : 1), this::checkAttempts);
     caller.rpc.call(
         peer.address,
         request,
@@ -218,9 +209,12 @@ final class ReplicaCall {
     boolean isLate =
         nowNanos - last.sentNanos >= ATTEMPT_TIMEOUT_NANOS && target != ReadTarget.RANDOM_NODE;
     boolean isPeerLost = isLate || last.peer.isUnresponsive(nowNanos);
-    // A coordinator that answers other reads hedges this one's scans by itself.
+    // A coordinator that answers other reads hedges this one's scans by itself. A cache that has
+    // not
+    // stopped is slow because of the voters, on which every other copy depends too.
     boolean isSuspect =
         target != ReadTarget.RANDOM_NODE
+            && !last.isToCache
             && (target == ReadTarget.REPLICA || last.peer.lastReceiveNanos < last.sentNanos)
             && !queue.hasWaiters();
     if (isLate) {

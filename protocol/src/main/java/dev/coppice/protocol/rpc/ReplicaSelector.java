@@ -48,11 +48,16 @@ public final class ReplicaSelector {
    */
   public static final int MAX_CACHE_ATTEMPT_COUNT = 2;
 
-  /** The voters of a cell that needs this many caches could answer few of its queries. */
-  private static final int MIN_CACHE_COUNT_FOR_PAUSE = 24;
+  /** In a large cluster a client uses its first caches alone, while this many of them are idle. */
+  private static final int USED_CACHE_COUNT = 2;
 
   /** Outlasts the first copy, and ends before a waiting query with the default timeout fails. */
   private static final long VOTER_PAUSE_NANOS = SECONDS.toNanos(4);
+
+  /** During the pause, one query in this time tells the planner of the waiting ones. */
+  private static final long DEMAND_REPORT_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  final CacheConnector cacheConnector;
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -74,6 +79,7 @@ public final class ReplicaSelector {
     this.synchronizer = synchronizer;
     random = rpc.getScheduler().getRandom();
     cacheRoutes = new CacheRoutes(rpc, map);
+    cacheConnector = new CacheConnector(rpc, map, synchronizer, cacheRoutes);
   }
 
   /** Returns the rendezvous hash of a group and a node, on which all callers agree. */
@@ -121,8 +127,7 @@ public final class ReplicaSelector {
 
   /**
    * Returns a responsive replica that is not among {@code triedPeers}. It lacks a credit only if
-   * all alternatives do, and a connection only if all do and {@code mayConnect}. It may also be an
-   * {@linkplain #isAwaitedCache awaited cache}.
+   * all alternatives do, and a connection only if all do and {@code mayConnect}.
    */
   @Nullable PeerState chooseReplica(
       ReadQueue queue, List<PeerState> triedPeers, boolean mayConnect, long nowNanos) {
@@ -135,21 +140,14 @@ public final class ReplicaSelector {
       return null;
     }
     Route route = cacheRoutes.getRoute(placement);
-    if (route.isStarting()) {
-      queue.lastCacheStartNanos = nowNanos;
-      queue.isCacheSetLarge = route.cacheCount() >= MIN_CACHE_COUNT_FOR_PAUSE;
-    }
     if (triedPeers.size() < MAX_CACHE_ATTEMPT_COUNT) {
       collectCaches(queue, route, triedPeers, nowNanos);
     }
     int connectedCacheCount = connected.size();
     int unconnectedCacheCount = unconnected.size();
-    boolean hasCache = connectedCacheCount + unconnectedCacheCount > 0;
-    if (triedPeers.isEmpty() && areVotersPaused(queue, placement, route, nowNanos)) {
-      if (!hasCache) {
-        return route.preferredPeers().getFirst();
-      }
-    } else if (!hasCache || !route.hasIdleVoters()) {
+    if (triedPeers.size() >= MAX_CACHE_ATTEMPT_COUNT
+        || !hasConnectedCache(route, nowNanos)
+        || !(route.hasIdleVoters() || areVotersPaused(queue, route, nowNanos))) {
       for (long nodeId : placement.voterNodeIds()) {
         collectPeer(queue, findResponsivePeer(nodeId, nowNanos), triedPeers, nowNanos);
       }
@@ -162,6 +160,7 @@ public final class ReplicaSelector {
       preferBlockVoters(queue.groupId, nowNanos);
     }
     PeerState best = chooseCandidate(isHot ? 0 : queue.groupId, nowNanos);
+    int answerCount = queue.takeAnswerCount();
     if (unconnected.isEmpty() || !mayConnect) {
       return best;
     }
@@ -169,68 +168,71 @@ public final class ReplicaSelector {
     if (best == null) {
       return unconnectedCacheCount > 0 ? unconnected.getFirst() : chooseDialTarget(unconnected);
     }
-    // Each further connection gains less, and all clients of a hot cell dial at the same time.
-    if (queue.answerCountSinceDial >= ANSWERS_PER_DIAL * Math.max(1, connectedCacheCount)
-        && (unconnectedCacheCount > 0 || route.preferredPeers().isEmpty())
-        && (candidates.isEmpty() || best.isBusy(nowNanos))) {
-      queue.answerCountSinceDial = 0;
+    // Each further connection gains less. A count of answers would expire in all clients together.
+    if ((unconnectedCacheCount > 0 || route.cacheCount() == 0)
+        && (candidates.isEmpty() || best.isBusy(nowNanos) || lacksPreferredCache(route))
+        && random.nextInt(ANSWERS_PER_DIAL * Math.max(1, connectedCacheCount)) < answerCount) {
       connectToPeer(isHot ? unconnected.getFirst() : chooseDialTarget(unconnected), nowNanos);
     }
     return best;
   }
 
   /**
-   * Returns whether this client leaves congested voters alone, so that they have time to start the
-   * copies of a large cache set. That ends if no further cache becomes ready for a while.
+   * Notes the state of the cell's caches for a new or refused read, and returns whether that read
+   * should wait for this client's first cache.
    */
-  private boolean areVotersPaused(
-      ReadQueue queue, Placement placement, Route route, long nowNanos) {
-    if (route.cacheCount() < MIN_CACHE_COUNT_FOR_PAUSE
-        || !route.isStarting()
-        || route.preferredPeers().isEmpty()) {
-      queue.voterPauseEndNanos = 0;
-      return false;
+  boolean checkCaches(ReadQueue queue, long nowNanos) {
+    Route route = cacheRoutes.getRoute(queue.groupId);
+    queue.recordCacheState(route.isStarting(), nowNanos);
+    boolean shouldWait =
+        areVotersPaused(queue, route, nowNanos) && !hasConnectedCache(route, nowNanos);
+    if (shouldWait) {
+      cacheConnector.requireConnection(queue.groupId);
     }
-    int readyCount = route.readyPeers().size();
-    if (queue.voterPauseEndNanos == 0
-        ? isCongested(queue, placement, nowNanos)
-        : readyCount > queue.readyCacheCountAtPause) {
-      queue.readyCacheCountAtPause = readyCount;
-      queue.voterPauseEndNanos = nowNanos + VOTER_PAUSE_NANOS;
-    }
-    return nowNanos < queue.voterPauseEndNanos;
+    return shouldWait;
   }
 
-  /** A client without a connection to the voters sees their congestion through its proxies. */
-  private boolean isCongested(ReadQueue queue, Placement placement, long nowNanos) {
-    for (long nodeId : placement.voterNodeIds()) {
-      String address = map.getAddress(nodeId);
-      if (address != null && queue.getWindow(rpc.getPeer(address)).isCongested(nowNanos)) {
+  /**
+   * Returns whether this client leaves overloaded voters alone, so that they have time for the
+   * writes, and for the copies. They could answer few of the queries of a set that needs relays.
+   */
+  private static boolean areVotersPaused(ReadQueue queue, Route route, long nowNanos) {
+    return route.hasRelays()
+        && route.isStarting()
+        && queue.hasWaiters()
+        && nowNanos - queue.lastSendNanos < DEMAND_REPORT_INTERVAL_NANOS
+        && queue.getCacheWaitNanos(nowNanos) < VOTER_PAUSE_NANOS;
+  }
+
+  private boolean lacksPreferredCache(Route route) {
+    int index = route.readyPeers().indexOf(unconnected.getFirst());
+    return index >= 0 && index < USED_CACHE_COUNT;
+  }
+
+  private boolean hasConnectedCache(Route route, long nowNanos) {
+    for (PeerState peer : route.readyPeers()) {
+      if (isConnected(peer, nowNanos) && !peer.isUnresponsive(nowNanos)) {
         return true;
       }
     }
-    return queue.hasWaiters() || queue.proxyWindow.isCongested(nowNanos);
-  }
-
-  /** Returns whether {@code peer} is no replica to read from yet, but a cache to wait for. */
-  boolean isAwaitedCache(ReadQueue queue, PeerState peer, long nowNanos) {
-    return nowNanos < queue.voterPauseEndNanos && !isReadFrom(queue, peer, nowNanos);
+    return false;
   }
 
   /** Collects the connected caches that are ready, and the next one to connect to. */
   private void collectCaches(
       ReadQueue queue, Route route, List<PeerState> triedPeers, long nowNanos) {
-    // The handshakes overlap with the copies.
-    for (PeerState peer : route.preferredPeers()) {
-      if (!peer.hasOpenConnection(nowNanos) && !peer.isUnresponsive(nowNanos)) {
-        connectToPeer(peer, nowNanos);
-      }
-    }
+    int idleCount = 0;
     for (PeerState peer : route.readyPeers()) {
       // The handshakes of all clients would stall the first caches, and every copy behind them.
       boolean mayDial = unconnected.isEmpty() && !route.isStarting();
       if ((mayDial || isConnected(peer, nowNanos)) && checkResponsive(peer, nowNanos)) {
+        int previousCount = candidates.size();
         collectPeer(queue, peer, triedPeers, nowNanos);
+        idleCount += candidates.size() > previousCount && !peer.isBusy(nowNanos) ? 1 : 0;
+      }
+      // The oldest caches have the most connections, and would otherwise get the most queries.
+      if (idleCount == USED_CACHE_COUNT && rpc.getDialedPeerCount() >= FREE_CONNECTION_COUNT) {
+        return;
       }
     }
   }
@@ -309,20 +311,17 @@ public final class ReplicaSelector {
     return affine;
   }
 
-  /** Extends {@link PeerState#sheddingEndNanos} of the group's replicas to {@code endNanos}. */
+  /** Extends {@link PeerState#sheddingEndNanos} of the group's voters to {@code endNanos}. */
   void markShedding(long groupId, long endNanos) {
     Placement placement = map.getPlacement(groupId);
     if (placement == null) {
       return;
     }
-    for (long[] nodeIds :
-        List.of(placement.voterNodeIds(), cacheRoutes.getRoute(placement).readyNodeIds())) {
-      for (long nodeId : nodeIds) {
-        String address = map.getAddress(nodeId);
-        if (address != null) {
-          PeerState peer = rpc.getPeer(address);
-          peer.sheddingEndNanos = Math.max(peer.sheddingEndNanos, endNanos);
-        }
+    for (long nodeId : placement.voterNodeIds()) {
+      String address = map.getAddress(nodeId);
+      if (address != null) {
+        PeerState peer = rpc.getPeer(address);
+        peer.sheddingEndNanos = Math.max(peer.sheddingEndNanos, endNanos);
       }
     }
   }
@@ -349,9 +348,12 @@ public final class ReplicaSelector {
     return cacheRoutes.getRoute(placement).hasIdleVoters();
   }
 
-  boolean hasCaches(long groupId) {
-    Placement placement = map.getPlacement(groupId);
-    return placement != null && !cacheRoutes.getRoute(placement).readyPeers().isEmpty();
+  private boolean hasCaches(long groupId) {
+    return !cacheRoutes.getRoute(groupId).readyPeers().isEmpty();
+  }
+
+  boolean isReadyCache(long groupId, PeerState peer) {
+    return cacheRoutes.getRoute(groupId).readyPeers().contains(peer);
   }
 
   /** Returns whether {@code peer} has a replica that the reads of {@code queue} should use. */
@@ -362,9 +364,9 @@ public final class ReplicaSelector {
     }
     Route route = cacheRoutes.getRoute(placement);
     return route.readyPeers().contains(peer)
-        || (!route.hasIdleVoters()
-            && nowNanos >= queue.voterPauseEndNanos
-            && containsPeer(placement.voterNodeIds(), peer));
+        || (containsPeer(placement.voterNodeIds(), peer)
+            && !areVotersPaused(queue, route, nowNanos)
+            && !(route.hasIdleVoters() && hasConnectedCache(route, nowNanos)));
   }
 
   private boolean containsPeer(long[] nodeIds, PeerState peer) {

@@ -19,9 +19,6 @@ import java.util.function.Consumer;
 
 /** Copies a cell into memory: from an earlier cache of its set, or else from a voter. */
 final class CacheFetch extends SnapshotFetch {
-  /** The shape of the copy tree assumes a cell of 32 MiB, since all caches must agree on it. */
-  private static final long TYPICAL_CHUNK_COUNT = 64;
-
   private final CacheManager manager;
   private final NodeContext context;
   private final CacheSet cacheSet;
@@ -64,7 +61,8 @@ final class CacheFetch extends SnapshotFetch {
 
   @Override
   protected void findSources(Consumer<List<Source>> onSources) {
-    var nodeIds = new LongArrayList(topology.listCopySources(context.map(), TYPICAL_CHUNK_COUNT));
+    var nodeIds =
+        new LongArrayList(topology.listCopySources(context.map(), cacheSet.readyNodeIds()));
     var voterNodeIds = new LongArrayList(topology.voterNodeIds());
     Collections.shuffle(voterNodeIds, context.scheduler().getRandom());
     nodeIds.addAll(voterNodeIds);

@@ -183,7 +183,11 @@ public final class CacheManager {
         copy.close();
       }
     } else if (copy instanceof CellCache cache) {
-      cache.getPuller().setTopology(topology);
+      // The first children of a new relay would wait for the queries that it still gets.
+      if (cacheSet.readyNodeIds().length > CacheSet.countDirectCaches(topology.fanOut())
+          || topology.getDepth() <= cache.getPuller().getTopology().getDepth()) {
+        cache.getPuller().setTopology(topology);
+      }
     } else if (!fetchesByLabel.containsKey(label)
         && (stagedLabels.contains(label) || !isStaging(label))) {
       var fetch = new CacheFetch(this, cacheSet, topology);

@@ -1,6 +1,7 @@
 package dev.coppice.server.cache;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -49,7 +50,13 @@ final class CachePuller {
   private static final long FALLBACK_DELAY_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Pulls overlap only on a network so slow that they would be at least this far apart. */
-  private static final long MIN_OVERLAP_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+  private static final long MIN_OVERLAP_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
+  /** The overlapping pulls of all its children reach a source this far apart. */
+  private static final long SOURCE_INTERVAL_NANOS = MICROSECONDS.toNanos(500);
+
+  /** Each further open pull shortens the wait for the next one. */
+  private static final int MAX_OPEN_PULL_COUNT = 4;
 
   private static final double DURATION_WINDOW_PULL_COUNT = 32;
 
@@ -171,7 +178,7 @@ final class CachePuller {
     long dueNanos = getDueNanos();
     if (nowNanos < dueNanos) {
       if (nowNanos >= getOverlapNanos()) {
-        sendPull(requireNonNull(latestPull).nodeId(), latestPull.peer(), nowNanos);
+        sendOverlappingPull(requireNonNull(latestPull), nowNanos);
       }
       timer.setDeadline(
           Math.min(Math.min(dueNanos, getOverlapNanos()), nowNanos + IDLE_INTERVAL_NANOS));
@@ -198,17 +205,33 @@ final class CachePuller {
 
   /** Returns when the waiting reads get a pull beside the open ones, or {@code Long.MAX_VALUE}. */
   private long getOverlapNanos() {
-    int maxCount = topology.getMaxOpenPullCount();
     if (latestPull == null
         || hedgeNanos == 0
         || !isCaughtUp
         || waiters.isEmpty()
         || waiters.getLast().minPullNumber() <= lastPullNumber
-        || openPullCountsByNodeId.get(latestPull.nodeId()) >= maxCount) {
+        || openPullCountsByNodeId.get(latestPull.nodeId()) >= MAX_OPEN_PULL_COUNT) {
       return Long.MAX_VALUE;
     }
+    long minIntervalNanos =
+        Math.max(MIN_OVERLAP_INTERVAL_NANOS, topology.countSiblings() * SOURCE_INTERVAL_NANOS);
     return latestPull.sendNanos()
-        + Math.max(MIN_OVERLAP_INTERVAL_NANOS, (long) pullNanos.getMean() / maxCount);
+        + Math.max(minIntervalNanos, (long) pullNanos.getMean() / MAX_OPEN_PULL_COUNT);
+  }
+
+  /** Changes to the first parent once that has a connection, and has answered all its pulls. */
+  private void sendOverlappingPull(SentPull previous, long nowNanos) {
+    long parentNodeId = parentNodeIds.isEmpty() ? previous.nodeId() : parentNodeIds.getLong(0);
+    PeerState parent = findAvailablePeer(parentNodeId, nowNanos);
+    if (parent != null && parent.hasOpenConnection(nowNanos)) {
+      hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
+      sendPull(parentNodeId, parent, nowNanos);
+      return;
+    }
+    if (parent != null) {
+      context.rpc().pingPeer(parent);
+    }
+    sendPull(previous.nodeId(), previous.peer(), nowNanos);
   }
 
   /** A source that is merely slow gets few hedges, because they send the entries twice. */
@@ -219,7 +242,9 @@ final class CachePuller {
   }
 
   private boolean trySendPull(long nowNanos) {
-    return trySendPull(parentNodeIds, nowNanos)
+    // A new cache waits for its own relay, since its backlog would delay the children of another.
+    boolean awaitsRelay = topology.getDepth() > 1 && !isCaughtUp && truncatedNodeIds.isEmpty();
+    return trySendPull(awaitsRelay ? parentNodeIds.subList(0, 1) : parentNodeIds, nowNanos)
         || (needsFallback(nowNanos) && trySendPull(fallbackNodeIds, nowNanos));
   }
 
@@ -233,12 +258,7 @@ final class CachePuller {
   private boolean trySendPull(LongList sourceNodeIds, long nowNanos) {
     for (int index = 0; index < sourceNodeIds.size(); index++) {
       long nodeId = sourceNodeIds.getLong(index);
-      PeerState peer =
-          openPullCountsByNodeId.containsKey(nodeId)
-                  || availableNanosByNodeId.get(nodeId) > nowNanos
-                  || truncatedNodeIds.contains(nodeId)
-              ? null
-              : context.caller().getSelector().findResponsivePeer(nodeId, nowNanos);
+      PeerState peer = findAvailablePeer(nodeId, nowNanos);
       if (peer != null && mayPull(nowNanos)) {
         context.counters().add(Counter.CACHE_PULLS_HEDGED, hedgeNanos == 0 ? 0 : 1);
         hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
@@ -247,6 +267,15 @@ final class CachePuller {
       }
     }
     return false;
+  }
+
+  /** Returns null if the source has an open pull, has refused one, or does not respond. */
+  private @Nullable PeerState findAvailablePeer(long nodeId, long nowNanos) {
+    return openPullCountsByNodeId.containsKey(nodeId)
+            || availableNanosByNodeId.get(nodeId) > nowNanos
+            || truncatedNodeIds.contains(nodeId)
+        ? null
+        : context.caller().getSelector().findResponsivePeer(nodeId, nowNanos);
   }
 
   private void sendPull(long nodeId, PeerState peer, long nowNanos) {
@@ -273,7 +302,8 @@ final class CachePuller {
     long nowNanos = context.nanoTime();
     openPullCountsByNodeId.mergeInt(nodeId, -1, Integer::sum);
     openPullCountsByNodeId.remove(nodeId, 0);
-    if (pull.number() == lastPullNumber) {
+    if (pull.number() == lastPullNumber
+        || (isLatestSource(nodeId) && !openPullCountsByNodeId.containsKey(nodeId))) {
       hedgeNanos = 0;
     }
     scheduleAdvance();
@@ -295,7 +325,7 @@ final class CachePuller {
       }
     } else if (pulled.previousIndex() <= cache.getAppliedIndex()) {
       applyReply(pull, pulled, nowNanos);
-    } else {
+    } else if (isLatestSource(nodeId)) {
       // The reply to an earlier pull is lost. The next pull that overlaps none gets its entries.
       hedgeNanos = 0;
     }
@@ -305,11 +335,10 @@ final class CachePuller {
     hedgePolicy.recordAnswer(nowNanos - pull.sendNanos());
     pullNanos.addSample((double) (nowNanos - pull.sendNanos()), 1);
     lastProgressNanos = nowNanos;
-    boolean hasLaterPull =
-        requireNonNull(latestPull).nodeId() == pull.nodeId()
-            && openPullCountsByNodeId.containsKey(pull.nodeId());
-    hedgeNanos = hasLaterPull ? nowNanos + hedgePolicy.getDelayNanos() : 0;
-
+    // A late reply of an earlier source must start no pull, whose entries would arrive twice.
+    if (isLatestSource(pull.nodeId()) && openPullCountsByNodeId.containsKey(pull.nodeId())) {
+      hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
+    }
     setLeader(reply.leaderNodeId());
     if (!reply.entries().isEmpty()) {
       truncatedNodeIds.clear();
@@ -327,6 +356,10 @@ final class CachePuller {
         waiters.remove().onDone().accept(true);
       }
     }
+  }
+
+  private boolean isLatestSource(long nodeId) {
+    return requireNonNull(latestPull).nodeId() == nodeId;
   }
 
   private void setLeader(long nodeId) {

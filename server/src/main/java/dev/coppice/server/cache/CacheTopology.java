@@ -1,5 +1,7 @@
 package dev.coppice.server.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -7,32 +9,34 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.replica.snapshot.SnapshotTree;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.stream.IntStream;
 
 /**
  * The position of one cache in the trees of its cell. Each cache derives it from the map, so the
  * cell's leader keeps no list of its caches.
  *
- * @param cacheNodeIds the cache set, without members of the group and nodes that are down
+ * @param cacheNodeIds the cache set
  * @param index the position of this cache in {@code cacheNodeIds}
- * @param fanOut the children of one follower or relay
+ * @param fanOut see {@link CacheSet#FAN_OUT}
  */
 record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fanOut) {
   private static final int FOLLOWER_COUNT = ClusterSettings.CELL_VOTER_COUNT - 1;
 
-  /** A cache tries this many other caches before it turns to the voters. */
+  /** A cache tries to copy from this many other caches before it turns to the voters. */
   private static final int CACHE_SOURCE_COUNT = 3;
+
+  /** The hops of a longer chain delay its last copy more than the shared links of a binary tree. */
+  private static final int MAX_CHAIN_LENGTH = 4;
 
   /** {@code nodeId} must be in the cell's cache set, and not in {@code placement}. */
   static CacheTopology create(ClusterMap map, Placement placement, long nodeId, int fanOut) {
-    long[] cacheNodeIds =
-        Arrays.stream(map.getCacheNodeIds(placement.groupId()))
-            .filter(id -> id == nodeId || (!placement.hasNode(id) && !isDown(map, id)))
-            .toArray();
+    long[] cacheNodeIds = map.getCacheNodeIds(placement.groupId());
     return new CacheTopology(
         placement.getActiveVoterNodeIds(),
         cacheNodeIds,
@@ -45,53 +49,41 @@ record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fa
     return node != null && (node.state() == NodeState.DOWN || node.state() == NodeState.REPLACED);
   }
 
-  /** Returns 1 for a cache that pulls from a voter, 2 for its children, and so on. */
+  /** Returns 1 for a cache that pulls from a voter, and 2 for one that pulls from a relay. */
   int getDepth() {
-    int depth = 1;
-    while (index >= getLevelStart(depth + 1)) {
-      depth++;
-    }
-    return depth;
+    return CacheSet.hasRelays(cacheNodeIds.length, fanOut)
+            && !CacheSet.isRelay(index, cacheNodeIds.length, fanOut)
+        ? 2
+        : 1;
   }
 
-  /**
-   * Returns how many pulls may be open at one source. Each further one shortens the wait for the
-   * next pull, which adds up over the levels, but only relays have time for many.
-   */
-  int getMaxOpenPullCount() {
-    if (getDepth() > 1) {
-      return 3;
+  /** Returns about how many caches pull from this one's first parent. */
+  int countSiblings() {
+    if (getDepth() == 2) {
+      return fanOut;
     }
-    return index < CacheSet.countRelays(cacheNodeIds.length, fanOut) ? 2 : 1;
+    return Math.ceilDiv(
+        CacheSet.hasRelays(cacheNodeIds.length, fanOut) ? countRelays() : cacheNodeIds.length,
+        FOLLOWER_COUNT);
   }
 
-  private int getLevelStart(int depth) {
-    return depth == 1 ? 0 : fanOut * (FOLLOWER_COUNT + getLevelStart(depth - 1));
+  private int countRelays() {
+    return Math.ceilDiv(cacheNodeIds.length, fanOut + 1);
+  }
+
+  private long getRelayNodeId(int relayNumber) {
+    return cacheNodeIds[relayNumber * (fanOut + 1)];
   }
 
   /** Returns the nodes that this cache normally pulls from, best first. */
   LongList listParents(long leaderNodeId) {
-    var sources = new LongArrayList();
-    int depth = getDepth();
-    if (depth == 1) {
+    if (getDepth() == 1) {
       return listFollowers(leaderNodeId);
     }
-    int levelStart = getLevelStart(depth - 1);
-    // The other parents are relays anyway, unless those are too few.
-    int relayCount =
-        Math.min(
-                getLevelStart(depth),
-                Math.max(
-                    CacheSet.countRelays(cacheNodeIds.length, fanOut),
-                    levelStart + CACHE_SOURCE_COUNT))
-            - levelStart;
-    int offset = (index - getLevelStart(2)) / fanOut - levelStart;
-    // The step differs between siblings, so that those of a silent relay take different ones.
-    int step = 1 + index % Math.max(1, relayCount / CACHE_SOURCE_COUNT);
-    for (int count = 0; count < Math.min(CACHE_SOURCE_COUNT, relayCount); count++) {
-      sources.add(cacheNodeIds[levelStart + (offset + count * step) % relayCount]);
-    }
-    return sources;
+    // The children of a silent relay take different ones. Earlier relays are more likely ready.
+    int relayNumber = index / (fanOut + 1);
+    int otherNumber = relayNumber == 0 ? 1 + index % (countRelays() - 1) : index % relayNumber;
+    return LongList.of(getRelayNodeId(relayNumber), getRelayNodeId(otherNumber));
   }
 
   /**
@@ -99,13 +91,11 @@ record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fa
    * bounds their work.
    */
   LongList listFallbacks(long leaderNodeId) {
-    int depth = getDepth();
-    if (depth == 1) {
+    if (getDepth() == 1) {
       return LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id == leaderNodeId));
     }
     var relays =
-        LongArrayList.wrap(
-            Arrays.copyOfRange(cacheNodeIds, getLevelStart(depth - 1), getLevelStart(depth)));
+        LongArrayList.toList(IntStream.range(0, countRelays()).mapToLong(this::getRelayNodeId));
     Collections.rotate(relays, index);
     return relays;
   }
@@ -113,27 +103,51 @@ record CacheTopology(long[] voterNodeIds, long[] cacheNodeIds, int index, int fa
   private LongList listFollowers(long leaderNodeId) {
     var followers =
         LongArrayList.toList(Arrays.stream(voterNodeIds).filter(id -> id != leaderNodeId));
-    Collections.rotate(followers, index);
+    Collections.rotate(
+        followers, CacheSet.hasRelays(cacheNodeIds.length, fanOut) ? index / (fanOut + 1) : index);
     return followers;
   }
 
   /**
-   * Returns this cache's nearest ancestors in the {@link SnapshotTree} that the order of the set
-   * defines, for a snapshot of {@code chunkCount} chunks. The root has none.
+   * Returns the caches to copy from, best first. The caches that are not ready form a tree, in
+   * which a copy enters each machine once. Its root copies from a follower, or from a ready cache
+   * if enough of those depend on the followers.
    */
-  LongList listCopySources(ClusterMap map, long chunkCount) {
-    var tree = new SnapshotTree(chunkCount);
-    var parentsByNodeId = new Long2LongOpenHashMap();
-    for (long nodeId : Arrays.copyOf(cacheNodeIds, index + 1)) {
-      parentsByNodeId.put(
-          nodeId, tree.addReceiver(nodeId, SnapshotTree.getMachineId(map, nodeId), 0, 0));
+  LongList listCopySources(ClusterMap map, long[] readyNodeIds) {
+    long localNodeId = cacheNodeIds[index];
+    var readyIds = new LongOpenHashSet(readyNodeIds);
+    var readySources = new LongArrayList();
+    var nodeIdsByMachine = new LinkedHashMap<String, LongList>();
+    for (int other = 0; other < cacheNodeIds.length; other++) {
+      long nodeId = cacheNodeIds[other];
+      if (nodeId == localNodeId || !(readyIds.contains(nodeId) || isDown(map, nodeId))) {
+        nodeIdsByMachine
+            .computeIfAbsent(SnapshotTree.getMachineId(map, nodeId), _ -> new LongArrayList())
+            .add(nodeId);
+      } else if (other < index
+          && !isDown(map, nodeId)
+          && !CacheSet.isRelay(other, cacheNodeIds.length, fanOut)) {
+        readySources.add(0, nodeId);
+      }
     }
-    var ancestors = new LongArrayList();
-    for (long nodeId = parentsByNodeId.get(cacheNodeIds[index]);
-        nodeId != 0 && ancestors.size() < CACHE_SOURCE_COUNT;
-        nodeId = parentsByNodeId.get(nodeId)) {
-      ancestors.add(nodeId);
+    LongList neighbors =
+        requireNonNull(nodeIdsByMachine.get(SnapshotTree.getMachineId(map, localNodeId)));
+    var firstNodeIds =
+        LongArrayList.toList(nodeIdsByMachine.values().stream().mapToLong(ids -> ids.getLong(0)));
+    var sources = new LongArrayList();
+    addAncestors(neighbors, localNodeId, sources);
+    addAncestors(firstNodeIds, neighbors.getLong(0), sources);
+    if (readyNodeIds.length >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS) {
+      sources.addAll(readySources);
     }
-    return ancestors;
+    return sources.subList(0, Math.min(sources.size(), CACHE_SOURCE_COUNT));
+  }
+
+  private static void addAncestors(LongList tree, long nodeId, LongList ancestors) {
+    int childCount = tree.size() <= MAX_CHAIN_LENGTH ? 1 : 2;
+    for (int position = tree.indexOf(nodeId); position > 0; ) {
+      position = (position - 1) / childCount;
+      ancestors.add(tree.getLong(position));
+    }
   }
 }

@@ -55,7 +55,11 @@ final class PullServer {
       return;
     }
     // A voter whose map lacks the cache set keeps its entries from the first pull on.
-    replicas.getCacheRegistry().openBuffer(copy);
+    EntryBuffer buffer = replicas.getCacheRegistry().openBuffer(copy);
+    if (isFarBehind(pull, buffer)) {
+      request.reply(createReply(copy, pull));
+      return;
+    }
     var pending = new PendingPull(copy, pull, request);
     if (copy instanceof CellCache) {
       context.counters().increment(Counter.CACHE_RELAYED_PULLS);
@@ -73,6 +77,16 @@ final class PullServer {
     }
   }
 
+  /** A full reply confirms nothing, and applied entries are committed, so it need not wait. */
+  private boolean isFarBehind(CachePull pull, EntryBuffer buffer) {
+    long index = pull.appliedIndex();
+    return !pull.isOverlapping()
+        && index >= buffer.getBaseIndex()
+        && buffer.findTerm(index) == pull.appliedTerm()
+        && index + buffer.getEntries(index, context.tuning().maxPullBytes()).size()
+            < buffer.getLastIndex();
+  }
+
   private void confirmBatch() {
     nextBatchNanos = context.nanoTime() + BATCH_INTERVAL_NANOS;
     batch.forEach(pending -> confirmer.addRead(pending.pull.label(), pending));
@@ -80,7 +94,7 @@ final class PullServer {
     confirmer.startRoundsNow();
   }
 
-  /** Call it once {@code copy} is confirmed. */
+  /** Call it once {@code copy} is confirmed, or if the pull {@link #isFarBehind}. */
   private CachePullReply createReply(GroupCopy copy, CachePull pull) {
     EntryBuffer buffer = replicas.getCacheRegistry().openBuffer(copy);
     long leaderNodeId =

@@ -48,11 +48,8 @@ final class LoadSampler {
    */
   private static final double MAX_BATCHING_FACTOR = 4;
 
-  /**
-   * The demand of a saturated node counts up to this many times: its new replicas must also accept
-   * the clients' connections and serve their backlog, and a second step would disturb the first.
-   */
-  private static final double BACKLOG_FACTOR = 1.5;
+  /** Exceeds the longest time for which a client of a saturated node reports no demand. */
+  private static final double SATURATED_WINDOW_SECONDS = 2;
 
   /** Above this rate, scans do not outweigh the earlier ones in the steady cost. */
   private static final double STEADY_SCAN_RATE = 1000;
@@ -74,12 +71,21 @@ final class LoadSampler {
   /** What sending it to one more member costs the leader. */
   private static final double REPLICATION_NANOS = 2_000;
 
-  /** Bounds the learners that a planner of 0.6.0 adds to a hot cell as read replicas. */
+  /** Bounds the learners that a planner of 0.6.0 adds to a hot cell. */
   private static final int MAX_MEMBER_COUNT = 16;
 
-  /** The rates of one replica in the last interval. */
-  private record Rates(double scanRate, double meanScanNanos, double writeRate, double writeCores) {
-    static final Rates ZERO = new Rates(0, 0, 0, 0);
+  /**
+   * The rates of one replica in the last interval.
+   *
+   * @param meanScanRate the mean since the node became saturated
+   */
+  private record Rates(
+      double scanRate,
+      double meanScanRate,
+      double meanScanNanos,
+      double writeRate,
+      double writeCores) {
+    static final Rates ZERO = new Rates(0, 0, 0, 0, 0);
   }
 
   private final NodeContext context;
@@ -89,7 +95,7 @@ final class LoadSampler {
   private final double capacityCores;
   private final CoVisitSampler coVisitSampler;
   private final RateTable rates = new RateTable();
-  private final Long2ObjectMap<Rates> ratesByGroupId = new Long2ObjectOpenHashMap<>();
+  private Long2ObjectMap<Rates> ratesByGroupId = new Long2ObjectOpenHashMap<>();
   private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0);
   private final MovingAverage steadyWeight = new MovingAverage(0, STEADY_WINDOW_NANOS);
   private final MovingAverage weightedMessageNanos = new MovingAverage(0, STEADY_WINDOW_NANOS);
@@ -97,6 +103,7 @@ final class LoadSampler {
   private double messageNanos;
   private double queryLoopMessageNanos;
   private double scanCores;
+  private double saturatedSeconds;
   private long lastSampleNanos;
   private long lastCheckNanos;
   private long scanCountAtCheck;
@@ -170,17 +177,29 @@ final class LoadSampler {
     long intervalNanos = Math.max(1, getIntervalNanos());
     rates.startInterval(intervalNanos / 1e9);
     lastSampleNanos = context.nanoTime();
-    ratesByGroupId.clear();
-    replicas
-        .getCopies()
-        .forEach(replica -> ratesByGroupId.put(replica.getGroupId(), measureReplica(replica)));
+    double intervalSeconds = intervalNanos / 1e9;
+    double intervalWeight = intervalSeconds / (saturatedSeconds + intervalSeconds);
+    var measured = new Long2ObjectOpenHashMap<Rates>();
+    for (GroupCopy copy : replicas.getCopies()) {
+      measured.put(copy.getGroupId(), measureReplica(copy, intervalWeight));
+    }
+    ratesByGroupId = measured;
     scanRate = ratesByGroupId.values().stream().mapToDouble(Rates::scanRate).sum();
-    measureMessageCost();
+    Counters counters = context.counters();
+    double refusalRate =
+        rates.update(
+            Counter.QUERIES_SHED,
+            counters.get(Counter.QUERIES_SHED) + counters.get(Counter.SCANS_SHED));
+    measureMessageCost(refusalRate);
     double weight = Math.min(scanRate, STEADY_SCAN_RATE);
     steadyWeight.addSample(weight, (double) intervalNanos);
     weightedMessageNanos.addSample(
         weight * (messageNanos + queryLoopMessageNanos), (double) intervalNanos);
     scanCores = ratesByGroupId.values().stream().mapToDouble(this::computeScanCores).sum();
+    saturatedSeconds =
+        scanCores > capacityCores
+            ? Math.min(saturatedSeconds + intervalSeconds, SATURATED_WINDOW_SECONDS)
+            : 0;
     if (isSurge) {
       streamCells()
           .sorted(Comparator.comparingDouble(cell -> -getRates(cell.getLabel()).scanRate()))
@@ -189,7 +208,6 @@ final class LoadSampler {
     } else {
       coVisitSampler.examineNext(streamCells().toList());
     }
-    Counters counters = context.counters();
     int coreCount = context.workers().getCoreCount();
     double[] latencies = coordinator.takeLatencyPercentiles();
     load =
@@ -199,9 +217,7 @@ final class LoadSampler {
                 / 1e9
                 / coreCount,
             measureRate(Counter.QUERIES_ANSWERED),
-            rates.update(
-                Counter.QUERIES_SHED,
-                counters.get(Counter.QUERIES_SHED) + counters.get(Counter.SCANS_SHED)),
+            refusalRate,
             measureRate(Counter.POINTS_WRITTEN),
             latencies[0],
             latencies[1],
@@ -227,7 +243,7 @@ final class LoadSampler {
     return rates.update(counter, context.counters().get(counter));
   }
 
-  private Rates measureReplica(GroupCopy copy) {
+  private Rates measureReplica(GroupCopy copy, double intervalWeight) {
     double offeredRate = 0;
     double meanScanNanos = 0;
     double writeRate = 0;
@@ -251,21 +267,28 @@ final class LoadSampler {
     // Large batches are cheaper per point, so the estimate can exceed what the node has.
     double writeCores =
         Math.min(1, writeRate * (WRITE_NANOS + recipientCount * REPLICATION_NANOS) / 1e9);
-    return new Rates(offeredRate, meanScanNanos, writeRate, writeCores);
+    // A paused client reports the queries of its whole pause at once, so one interval of a
+    // saturated
+    // node can show several times the demand. The mean since the saturation began cannot.
+    double meanRate = getRates(copy.getGroupId()).meanScanRate();
+    meanRate += intervalWeight * (offeredRate - meanRate);
+    return new Rates(
+        Math.min(offeredRate, meanRate), meanRate, meanScanNanos, writeRate, writeCores);
   }
 
-  private void measureMessageCost() {
+  private void measureMessageCost(double refusalRate) {
     double loopNanos = rates.update(context.scheduler(), context.workers().getLoopBusyNanos());
     double scanNanos = measureRate(Counter.SCAN_NANOS);
     double writeNanos = 1e9 * ratesByGroupId.values().stream().mapToDouble(Rates::writeCores).sum();
     double otherNanos =
         loopNanos - writeNanos - (context.workers().getCoreCount() == 1 ? scanNanos : 0);
     double scansPerSecond = Math.max(1, measureRate(Counter.SCANS));
-    // Replies are marked only while queries form a backlog, so their demand is at least that time.
-    boolean isCongested = 2 * measureRate(Counter.QUERIES_CONGESTED) > scansPerSecond;
-    double maxNanos =
-        Math.max(MAX_MESSAGE_NANOS, isCongested ? otherNanos / Math.max(1, scanRate) : 0);
-    double measuredNanos = Math.clamp(otherNanos / scansPerSecond, 0, maxNanos);
+    // Replies are marked only while queries form a backlog, which then takes the node's time. A
+    // refusal costs as many messages as an answer.
+    double requestRate = scansPerSecond + refusalRate;
+    boolean isCongested = 2 * measureRate(Counter.QUERIES_CONGESTED) > requestRate;
+    double measuredNanos =
+        Math.clamp(otherNanos / requestRate, 0, isCongested ? Double.MAX_VALUE : MAX_MESSAGE_NANOS);
     double measuredQueryLoopNanos =
         Math.min(measureRate(Counter.QUERY_LOOP_MESSAGE_NANOS) / scansPerSecond, MAX_MESSAGE_NANOS);
     // The cost of a copy must not count as demand, which would cause more copies.
@@ -310,7 +333,7 @@ final class LoadSampler {
         stores.stream().mapToLong(PointStore::getByteCount).sum()
             + (replica == null ? 0 : replica.getFetchedBytes()),
         measured.scanRate(),
-        computeScanCores(measured) * Math.clamp(scanCores / capacityCores, 1, BACKLOG_FACTOR),
+        computeScanCores(measured),
         measured.writeRate(),
         measured.writeCores(),
         copy.isServing(),

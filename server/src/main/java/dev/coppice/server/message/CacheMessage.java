@@ -44,8 +44,8 @@ public sealed interface CacheMessage extends NodeMessage {
       implements CacheMessage {}
 
   /**
-   * Asks for the committed entries after those that a cache has applied. The receiver answers only
-   * after a confirmation that it has started after the pull arrived.
+   * Asks for the committed entries after those that a cache has applied. Unless its reply is full,
+   * the receiver answers only after a confirmation that it has started after the pull arrived.
    *
    * @param appliedTerm that of the entry at {@code appliedIndex}
    * @param depth the sender's level in the pull tree. A cache serves only deeper ones, so that

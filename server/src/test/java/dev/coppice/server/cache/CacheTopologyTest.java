@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,7 +19,7 @@ final class CacheTopologyTest {
   private static final int FIRST_CACHE_NODE_ID = 100;
 
   @ParameterizedTest
-  @CsvSource({"1, 10", "20, 10", "21, 10", "73, 10", "220, 10", "500, 10", "7, 1", "30, 2"})
+  @CsvSource({"1, 12", "24, 12", "25, 12", "73, 12", "312, 12", "3, 1", "4, 1", "12, 2"})
   void boundsTheChildrenOfEachSourceAndPullsOnlyFromTheLevelAbove(int cacheCount, int fanOut) {
     long[] nodeIds = LongStream.range(0, cacheCount).map(id -> id + FIRST_CACHE_NODE_ID).toArray();
     Map<Long, Integer> childCounts = new HashMap<>();
@@ -45,7 +47,20 @@ final class CacheTopologyTest {
 
     assertThat(childCounts.values()).allMatch(count -> count <= fanOut);
     assertThat(childCounts.keySet().stream().filter(nodeId -> nodeId >= FIRST_CACHE_NODE_ID))
-        .containsExactlyInAnyOrderElementsOf(
-            LongArrayList.wrap(nodeIds, CacheSet.countRelays(cacheCount, fanOut)));
+        .allMatch(id -> CacheSet.isRelay((int) (id - FIRST_CACHE_NODE_ID), cacheCount, fanOut));
+  }
+
+  @Test
+  void appendedCachesChangeNoParentOfTheEarlierOnes() {
+    long[] nodeIds = LongStream.range(0, 200).map(id -> id + FIRST_CACHE_NODE_ID).toArray();
+    long[] earlierNodeIds = Arrays.copyOf(nodeIds, 40);
+
+    for (int index = 0; index < earlierNodeIds.length; index++) {
+      var earlier = new CacheTopology(VOTER_NODE_IDS, earlierNodeIds, index, CacheSet.FAN_OUT);
+      var later = new CacheTopology(VOTER_NODE_IDS, nodeIds, index, CacheSet.FAN_OUT);
+
+      assertThat(later.listParents(LEADER_NODE_ID).getLong(0))
+          .isEqualTo(earlier.listParents(LEADER_NODE_ID).getLong(0));
+    }
   }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** How the client chooses replicas, and how much it repeats. */
 class QueryRoutingTest {
-  /** In the nodes' maps the query has another home cell, of which they are read replicas. */
+  /** In the nodes' maps the query has another home cell, of which they are learners. */
   @Test
   void readTriesEachVoterThatReportsAnUnreadyReplica() {
     var oneCell = new ScriptedCluster(1);
@@ -97,7 +97,8 @@ class QueryRoutingTest {
     int searchCount = cluster.countSearchRequests();
 
     cluster.scheduler.advanceMillis(3000);
-    assertThat(cluster.countSearchRequests()).isEqualTo(searchCount);
+    // One request per second reports the waiting queries.
+    assertThat(cluster.countSearchRequests() - searchCount).isBetween(2, 3);
 
     cluster.scheduler.advanceMillis(3500);
     cluster.map.publishFacts(List.of(new CacheSet(1, 2, nodeIds, nodeIds)));
@@ -115,7 +116,7 @@ class QueryRoutingTest {
     long[] nodeIds = LongStream.rangeClosed(4, 150).toArray();
     cluster.map.publishFacts(List.of(new CacheSet(1, 1, nodeIds, nodeIds)));
     cluster.searchRepeatedly(0, 2000);
-    assertThat(cluster.countConnections() - connectionCount).isBetween(4L, 6L);
+    assertThat(cluster.countConnections() - connectionCount).isBetween(2L, 4L);
 
     findBusiestNode(cluster).isPaused = true;
     for (int index = 0; index < 500; index++) {

@@ -2,6 +2,7 @@ package dev.coppice.server.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,6 +80,7 @@ public final class InMemoryDisk implements Disk {
   private long pageFaultCount;
   private long capacityBytes = Long.MAX_VALUE;
   private Runnable operationListener = () -> {};
+  private boolean isMappedOffHeap;
   private CommitPositions commitPositions = createEmptyPositions();
   private boolean isFoundingPermitted;
 
@@ -194,10 +196,21 @@ public final class InMemoryDisk implements Disk {
     return new MemoryWriter(getFile(name), Math.toIntExact(offset));
   }
 
+  /**
+   * Maps copies outside the heap, which the scan kernels read several times as fast. Later changes
+   * of a file do not reach its mappings then.
+   */
+  public synchronized void mapOffHeap() {
+    isMappedOffHeap = true;
+  }
+
   @Override
   public synchronized Mapping map(String name) {
     File file = getFile(name);
-    MemorySegment contents = MemorySegment.ofArray(file.bytes).asSlice(0, file.size).asReadOnly();
+    MemorySegment bytes = MemorySegment.ofArray(file.bytes).asSlice(0, file.size);
+    MemorySegment contents =
+        (isMappedOffHeap ? Arena.ofAuto().allocate(file.size, 64).copyFrom(bytes) : bytes)
+            .asReadOnly();
     return new Mapping() {
       @Override
       public MemorySegment getContents() {

@@ -11,9 +11,9 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Comparator;
 
 /**
- * Chooses the source of each new replica or cache of one group. They form a tree in the order in
- * which they are added, and forward each chunk as it arrives. One copy leaves the voter at the
- * root, which is usually saturated, and one enters each machine, however many nodes it has.
+ * Chooses the source of each new replica of one group. They form a tree in the order in which they
+ * are added, and forward each chunk as it arrives. One copy leaves the voter at the root, which is
+ * usually saturated, and one enters each machine, however many nodes it has.
  *
  * <p>A chain is fastest while its hops take less time than a second copy over one link. The tree
  * branches only beyond that length (journal/scale-out.md).

@@ -4,12 +4,15 @@ import static dev.coppice.server.write.relay.RelayChooser.RETENTION_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller.Outcome;
 import dev.coppice.protocol.runtime.Backoff;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -27,7 +30,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends probes and writes to a cell's leader, through a relay if the cell's last reply named some.
+ * Sends probes and writes to a cell's leader, through a relay if the cell's last reply named some,
+ * or if this node has no connection to the leader of a cell in a large cluster.
  *
  * <p>A late reply is repeated elsewhere only if the relay also ignores a ping. Repeating the calls
  * that a slow leader delays would add to its load.
@@ -41,6 +45,9 @@ public final class CellCaller {
 
   private static final long MIN_OVERLOAD_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_OVERLOAD_BACKOFF_NANOS = MILLISECONDS.toNanos(800);
+
+  /** A sender without a connection to the leader opens one for one call in this many. */
+  private static final int CALLS_PER_DIAL = 32;
 
   private record Relays(long[] nodeIds, long expiryNanos) {}
 
@@ -74,12 +81,13 @@ public final class CellCaller {
   private @Nullable String chooseRelay(long label) {
     Relays relays = relaysByLabel.get(label);
     long nowNanos = context.nanoTime();
-    if (relays == null || relays.expiryNanos() <= nowNanos) {
-      return null;
-    }
+    long[] nodeIds =
+        relays != null && nowNanos < relays.expiryNanos()
+            ? relays.nodeIds()
+            : findRelaysInsteadOfHandshakes(label);
     String chosenAddress = null;
     long maxRank = Long.MIN_VALUE;
-    for (long nodeId : relays.nodeIds()) {
+    for (long nodeId : nodeIds) {
       long rank = HashCommon.murmurHash3(HashCommon.mix(context.nodeId()) + nodeId);
       String address = context.map().getAddress(nodeId);
       if (rank >= maxRank
@@ -95,6 +103,21 @@ public final class CellCaller {
       }
     }
     return chosenAddress;
+  }
+
+  /**
+   * Returns the nodes that the leader would name, if a direct call needs new connections. The cell
+   * may have just become hot, and the handshakes of all shard leaders would stall its voters.
+   */
+  private long[] findRelaysInsteadOfHandshakes(long label) {
+    ClusterMap map = context.map();
+    CollectionRecord collection = map.getCollections().findRecord(Ids.getCollectionId(label));
+    return collection != null
+            && RelayChooser.hasManySenders(map, collection.spec().shardCount())
+            && !context.caller().isLeaderConnected(label)
+            && context.scheduler().getRandom().nextInt(CALLS_PER_DIAL) > 0
+        ? RelayChooser.chooseRelays(map, label)
+        : new long[0];
   }
 
   private void removeExpiredEntries() {

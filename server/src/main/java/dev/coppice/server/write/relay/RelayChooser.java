@@ -68,22 +68,24 @@ public final class RelayChooser {
   /** Follows changes of the load and the map. Call it about twice a second. */
   public void updateRelays() {
     ClusterMap map = context.map();
-    boolean needsRelays =
-        context.nanoTime() < hotUntilNanos
-            && Math.min(shardCount, map.getNodes().size()) > MIN_SENDER_COUNT
-            && map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
-    relayNodeIds = needsRelays ? chooseRelays(map) : NO_RELAYS;
+    boolean needsRelays = context.nanoTime() < hotUntilNanos && hasManySenders(map, shardCount);
+    relayNodeIds = needsRelays ? chooseRelays(map, label) : NO_RELAYS;
+  }
+
+  static boolean hasManySenders(ClusterMap map, int shardCount) {
+    return Math.min(shardCount, map.getNodes().size()) > MIN_SENDER_COUNT
+        && map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
   }
 
   /**
    * Prefers nodes that do not answer the cell's queries. The order is a hash, so that the next
    * leader chooses the same nodes, whose connections are open.
    */
-  private long[] chooseRelays(ClusterMap map) {
+  static long[] chooseRelays(ClusterMap map, long label) {
     Placement placement = map.getPlacement(label);
     var cacheNodeIds = new LongOpenHashSet(map.getCacheNodeIds(label));
     return map.getNodes().stream()
-        .filter(node -> node.state() == NodeState.UP && node.nodeId() != context.nodeId())
+        .filter(node -> node.state() == NodeState.UP)
         .map(NodeRecord::nodeId)
         .sorted(
             Comparator.comparing(
