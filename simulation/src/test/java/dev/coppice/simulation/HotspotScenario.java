@@ -18,7 +18,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import dev.coppice.server.directory.DirectoryLeader;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +45,11 @@ final class HotspotScenario {
   private static final double HOT_WRITE_RATE = 5000;
   private static final double UNIFORM_WRITE_RATE = 580;
 
+  /** The first seconds of uniform load are slow, because the costs begin with them. */
+  private static final int UNIFORM_SECONDS = 5;
+
+  private static final double MAX_P99_RATIO = 2.5;
+
   /** Such a query needs only its home cell. */
   private static final double QUERY_DEVIATION = 0.1;
 
@@ -52,6 +61,11 @@ final class HotspotScenario {
     synchronized void recordRequest(boolean isSuccess, long durationNanos) {
       latencyNanos.recordValue(durationNanos);
       failureCount += isSuccess ? 0 : 1;
+    }
+
+    void addResults(Results other) {
+      latencyNanos.add(other.latencyNanos);
+      failureCount += other.failureCount;
     }
 
     long getRequestCount() {
@@ -85,6 +99,10 @@ final class HotspotScenario {
       int cacheCount,
       int readyCacheCount,
       long downNodeCount) {
+    double getQueryP99Millis() {
+      return queries.getPercentileMillis(99);
+    }
+
     @Override
     public String toString() {
       return "queries=%s | writes=%s | leader: cpu=%.2f sent=%.1f MB/s cellWrites=%.0f/s"
@@ -98,6 +116,12 @@ final class HotspotScenario {
               cacheCount,
               readyCacheCount,
               downNodeCount);
+    }
+  }
+
+  private record Total(Results queries, Results writes) {
+    Total() {
+      this(new Results(), new Results());
     }
   }
 
@@ -118,13 +142,13 @@ final class HotspotScenario {
    * @param uniformShare the share of the queries outside the hotspot that are sent; less saves time
    */
   HotspotScenario(
-      NetworkCosts costs, int nodeCount, double queryRate, double uniformShare, long seed) {
+      NetworkCosts costs, int nodeCount, double queryRate, double uniformShare, boolean isBalancerEnabled, long seed) {
     this.uniformShare = uniformShare;
     int clusterCount = Math.max(4, nodeCount / 8);
     int clientCount = 2 * nodeCount;
     var model =
         new MeteredCluster.Model(SHARD_COUNT, CLUSTER_SIZE, Math.ceilDiv(clusterCount, 30), costs);
-    cluster = new MeteredCluster(model, nodeCount, 1, clientCount, clusterCount, true, seed);
+    cluster = new MeteredCluster(model, nodeCount, 1, clientCount, clusterCount, isBalancerEnabled, seed);
     centers = new float[clusterCount][];
     Arrays.setAll(centers, index -> cluster.drawNearVector(index, 0));
     waitUntilPlaced();
@@ -153,19 +177,34 @@ final class HotspotScenario {
             nodeCount,
             QUERY_RATE_PER_NODE * nodeCount,
             Double.parseDouble(arguments[4]),
+            /* isBalancerEnabled= */ true,
             Long.parseLong(arguments[5]));
     System.out.printf(
         "cells=%d shardLeaderNodes=%d%n", scenario.countCells(), scenario.countShardLeaderNodes());
-    scenario.printPhase("uniform", 3);
+    var total = new Total();
+    List<Period> uniform = scenario.printPhase("uniform", UNIFORM_SECONDS, _ -> {}, total);
     int rampSeconds = Integer.parseInt(arguments[2]);
-    for (int second = 1; second <= rampSeconds; second++) {
-      scenario.setHotspot(0, (double) second / rampSeconds);
-      System.out.printf("ramp    %3d %s%n", second, scenario.runPeriod(1));
-    }
+    List<Period> ramp =
+        scenario.printPhase(
+            "ramp", rampSeconds, second -> scenario.setHotspot(0, (double) second / rampSeconds), total);
     scenario.setHotspot(1, 1);
-    scenario.printPhase("jump", phaseSeconds);
+    List<Period> jump = scenario.printPhase("jump", phaseSeconds, _ -> {}, total);
     scenario.killNodes(Math.ceilDiv(nodeCount, 100));
-    scenario.printPhase("kill", phaseSeconds);
+    scenario.printPhase("kill", phaseSeconds, _ -> {}, total);
+
+    double limitMillis =
+        MAX_P99_RATIO * uniform.stream().mapToDouble(Period::getQueryP99Millis).min().orElseThrow();
+    System.out.printf("total queries=%s | writes=%s%n", total.queries(), total.writes());
+    System.out.printf(
+        "seconds with a query p99 above %.1f ms: ramp=%s jump=%s%n",
+        limitMillis, findSlowSeconds(ramp, limitMillis), findSlowSeconds(jump, limitMillis));
+  }
+
+  private static List<Integer> findSlowSeconds(List<Period> periods, double limitMillis) {
+    return IntStream.rangeClosed(1, periods.size())
+        .filter(second -> periods.get(second - 1).getQueryP99Millis() > limitMillis)
+        .boxed()
+        .toList();
   }
 
   /** Waits until the splits have ended, and the ID shards have spread from the seeds. */
@@ -194,9 +233,34 @@ final class HotspotScenario {
         .count();
   }
 
-  private void printPhase(String name, int seconds) {
+  private List<Period> printPhase(String name, int seconds, IntConsumer startSecond, Total total) {
+    var periods = new ArrayList<Period>();
     for (int second = 1; second <= seconds; second++) {
-      System.out.printf("%-7s %3d %s%n", name, second, runPeriod(1));
+      startSecond.accept(second);
+      Period period = runPeriod(1);
+      System.out.printf("%-7s %3d %s%n", name, second, period);
+      total.queries().addResults(period.queries());
+      total.writes().addResults(period.writes());
+      periods.add(period);
+    }
+    return periods;
+  }
+
+  /** Gives the hot cell {@code count} caches, in a cluster without a balancer. */
+  void setCacheCount(int count) {
+    long label = findHotLabel();
+    long[] nodeIds =
+        cluster.getNodes().stream()
+            .mapToLong(node -> node.getContext().nodeId())
+            .filter(nodeId -> !getMap().getPlacement(label).hasNode(nodeId))
+            .limit(count)
+            .toArray();
+    for (Node node : cluster.getNodes()) {
+      for (Replica replica : node.getReplicas()) {
+        if (replica.getLeaderRole() instanceof DirectoryLeader directory) {
+          getHost(node).process.execute(() -> directory.setCaches(label, nodeIds));
+        }
+      }
     }
   }
 
