@@ -38,7 +38,9 @@ final class HiddenDemand {
       cell.plannedCoresPerScan = coresPerScan > 0 ? coresPerScan : Double.MAX_VALUE;
       // The clients of saturated nodes reveal a jump gradually, which looks like a ramp.
       double trendCores =
-          cell.scanCores > cell.servingCores ? 0 : cell.trend.predictRampIncrease(coresPerScan) * coresPerScan;
+          cell.scanCores > cell.servingCores
+              ? 0
+              : cell.trend.predictRampIncrease(coresPerScan) * coresPerScan;
       double scanRate = cell.scanRate;
       if (cell.newCacheScanRate > 0) {
         // New caches report the clients' backlog at once, while the voters' reports still count it.

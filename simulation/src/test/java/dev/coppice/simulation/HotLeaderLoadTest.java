@@ -21,7 +21,6 @@ class HotLeaderLoadTest {
   void bytesAndCpuTimeOfTheLeaderDoNotDependOnTheCacheCount() {
     Period few = measureWithCaches(4);
     Period many = measureWithCaches(20);
-    System.out.println(few + "\n" + many);
 
     assertThat(many.leaderMegabytesPerSecond())
         .isCloseTo(few.leaderMegabytesPerSecond(), withinPercentage(20));

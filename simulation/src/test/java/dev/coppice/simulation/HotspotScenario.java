@@ -11,6 +11,7 @@ import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.directory.DirectoryLeader;
 import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,14 +21,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import dev.coppice.server.directory.DirectoryLeader;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -142,13 +142,19 @@ final class HotspotScenario {
    * @param uniformShare the share of the queries outside the hotspot that are sent; less saves time
    */
   HotspotScenario(
-      NetworkCosts costs, int nodeCount, double queryRate, double uniformShare, boolean isBalancerEnabled, long seed) {
+      NetworkCosts costs,
+      int nodeCount,
+      double queryRate,
+      double uniformShare,
+      boolean isBalancerEnabled,
+      long seed) {
     this.uniformShare = uniformShare;
     int clusterCount = Math.max(4, nodeCount / 8);
     int clientCount = 2 * nodeCount;
     var model =
         new MeteredCluster.Model(SHARD_COUNT, CLUSTER_SIZE, Math.ceilDiv(clusterCount, 30), costs);
-    cluster = new MeteredCluster(model, nodeCount, 1, clientCount, clusterCount, isBalancerEnabled, seed);
+    cluster =
+        new MeteredCluster(model, nodeCount, 1, clientCount, clusterCount, isBalancerEnabled, seed);
     centers = new float[clusterCount][];
     Arrays.setAll(centers, index -> cluster.drawNearVector(index, 0));
     waitUntilPlaced();
@@ -186,7 +192,10 @@ final class HotspotScenario {
     int rampSeconds = Integer.parseInt(arguments[2]);
     List<Period> ramp =
         scenario.printPhase(
-            "ramp", rampSeconds, second -> scenario.setHotspot(0, (double) second / rampSeconds), total);
+            "ramp",
+            rampSeconds,
+            second -> scenario.setHotspot(0, (double) second / rampSeconds),
+            total);
     scenario.setHotspot(1, 1);
     List<Period> jump = scenario.printPhase("jump", phaseSeconds, _ -> {}, total);
     scenario.killNodes(Math.ceilDiv(nodeCount, 100));

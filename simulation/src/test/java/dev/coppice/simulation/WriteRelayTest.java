@@ -15,7 +15,12 @@ class WriteRelayTest {
   void boundsTheMessagesOfAHotLeaderAndSurvivesFailedRelays() {
     var scenario =
         new HotspotScenario(
-            NetworkCosts.TUNNEL, NODE_COUNT, QUERY_RATE, /* uniformShare= */ 1, /* isBalancerEnabled= */ true, /* seed= */ 1);
+            NetworkCosts.TUNNEL,
+            NODE_COUNT,
+            QUERY_RATE,
+            /* uniformShare= */ 1,
+            /* isBalancerEnabled= */ true,
+            /* seed= */ 1);
     assertThat(scenario.countShardLeaderNodes()).isGreaterThan(32);
     scenario.setHotspot(0, 1);
     scenario.runPeriod(1);

@@ -54,6 +54,7 @@ public final class PeerState {
   /** The requests that were sent since {@link #reportedLoad} arrived. */
   int unreportedRequestCount;
 
+  private long cacheLatencyNanos;
   private long scanDelayNanos;
   private long scanReplyNanos;
   long lastReceiveNanos;
@@ -170,7 +171,12 @@ public final class PeerState {
 
   /** A peer that has reported a long queue is expected to be slow, and has no time for pings. */
   long getExpectedDelayNanos() {
-    return (long) (4e3 * reportedLoad);
+    return Math.max((long) (4e3 * reportedLoad), cacheLatencyNanos);
+  }
+
+  /** Notes the latency of an answer from a cache, whose load omits the wait for its pulls. */
+  void recordCacheLatency(long latencyNanos) {
+    cacheLatencyNanos = Math.min(latencyNanos, UNRESPONSIVE_NANOS / 2);
   }
 
   public boolean isUnresponsive(long nowNanos) {

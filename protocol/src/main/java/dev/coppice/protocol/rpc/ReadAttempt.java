@@ -63,6 +63,9 @@ final class ReadAttempt {
   void finishAttempt(Message reply, long nowNanos) {
     releaseCredit();
     updateWindow(window, reply, nowNanos);
+    if (reply instanceof SearchReply) {
+      peer.recordCacheLatency(isToCache ? nowNanos - sentNanos : 0);
+    }
     caller.selector.cacheConnector.recordReply(
         queue.groupId,
         reply instanceof SearchReply search ? search.homePlacementVersion() : 0,

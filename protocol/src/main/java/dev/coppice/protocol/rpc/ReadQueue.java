@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * replicas. A read that has waited for half of its timeout shows a lasting overload of its nodes,
  * during which their reads fail as soon as they are late (journal/overload-control.md).
  *
- * <p>New caches end an overload soon. So all reads stay in order, and may wait longer,
- * meanwhile.
+ * <p>New caches end an overload soon. So all reads stay in order, and may wait longer, meanwhile.
  */
 final class ReadQueue {
   /** The age from which a read is late, and the interval of {@link #checkWaiters}. */

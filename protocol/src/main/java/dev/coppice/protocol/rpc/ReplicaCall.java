@@ -79,7 +79,9 @@ final class ReplicaCall {
     return (deadlineNanos - startNanos) / 2;
   }
 
-  /** A read that waits for new caches, or behind their backlog, may use nine tenths of its timeout. */
+  /**
+   * A read that waits for new caches, or behind their backlog, may use nine tenths of its timeout.
+   */
   long getExpiryNanos() {
     return queue.isAwaitingCaches() || queue.backlog.isAwaitingCaches(caller.scheduler.nanoTime())
         ? deadlineNanos - getMaxWaitNanos() / 5
@@ -181,8 +183,7 @@ final class ReplicaCall {
     var attempt = new ReadAttempt(caller, queue, peer, isProxy, nowNanos);
     attempt.willRetry = willRetry;
     openAttempts.add(attempt);
-    // A cache's pull takes about as long again as a voter's whole answer.
-    setTimer(caller.hedgePolicy.getDelayNanos() * (attempt.isToCache ? 2 : 1), this::checkAttempts);
+    setTimer(caller.hedgePolicy.getDelayNanos(), this::checkAttempts);
     caller.rpc.call(
         peer.address,
         request,
