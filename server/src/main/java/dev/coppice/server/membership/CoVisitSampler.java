@@ -17,6 +17,9 @@ final class CoVisitSampler {
   /** Routing these takes about 1 ms. */
   private static final int QUERY_COUNT = 32;
 
+  /** Fewer queries are routed if they visit more cells than this in all, which bounds that time. */
+  private static final int MAX_VISIT_COUNT = 512;
+
   private static final int MAX_REPORTED_CELL_COUNT = 24;
 
   private final ClusterMap map;
@@ -40,21 +43,26 @@ final class CoVisitSampler {
       return;
     }
     var countsByLabel = new Long2IntLinkedOpenHashMap();
-    for (QueryBall query : queries) {
+    int[] visitCount = {0};
+    int queryCount = 0;
+    while (queryCount < queries.size() && visitCount[0] < MAX_VISIT_COUNT) {
+      QueryBall query = queries.get(queryCount++);
       map.getTree(cell.getCollection().id())
           .findOwners(
               query.center(),
               query.radius() * query.radius(),
               TreeNode.ROOT_ID,
-              (label, _) -> countsByLabel.addTo(label, 1));
+              (label, _) -> {
+                countsByLabel.addTo(label, 1);
+                visitCount[0]++;
+              });
     }
     countsByLabel.remove(cell.getLabel());
+    float routedCount = queryCount;
     unreportedByLabel.put(
         cell.getLabel(),
         countsByLabel.long2IntEntrySet().stream()
-            .map(
-                entry ->
-                    new CoVisit(entry.getLongKey(), (float) entry.getIntValue() / queries.size()))
+            .map(entry -> new CoVisit(entry.getLongKey(), entry.getIntValue() / routedCount))
             .sorted(Comparator.comparingDouble(visit -> -visit.share()))
             .limit(MAX_REPORTED_CELL_COUNT)
             .toList());
