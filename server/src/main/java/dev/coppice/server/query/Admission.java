@@ -29,6 +29,12 @@ public final class Admission {
    */
   private static final double RESUMED_SHARE = 0.25;
 
+  /**
+   * The queue holds this many more queries of a class above the cheapest. Each reads about half of
+   * the cells, and its cost falls until about 16 share each pass (journal/lookup-table-kernel.md).
+   */
+  private static final int EXPENSIVE_BATCH_SIZE = 32;
+
   /** What a reply tells the client's credit window; see {@code SearchReply}. */
   record Feedback(int pauseMicros, float congestion, boolean isOverloaded, int costClass) {}
 
@@ -106,7 +112,7 @@ public final class Admission {
       long nowNanos) {
     long delayNanos = Math.max(scanDelayNanos, delays.getDelayNanos(0, nowNanos));
     boolean isOverloaded = getDemandMeter(request).isOverloaded();
-    float congestion = (float) delayNanos / getTargetNanos(queryNanos, isOverloaded);
+    float congestion = (float) delayNanos / getTargetNanos(request, queryNanos, isOverloaded);
     // As many clients pause as resume at the target delay, and none below half of it.
     double pauseProbability = RESUMED_SHARE * (2 * congestion - 1);
     boolean isPaused =
@@ -124,8 +130,8 @@ public final class Admission {
    * Expensive queries need long queues for their batches, without which a short backlog lowers the
    * capacity below the demand. Only in an overload does a wait at the client save latency.
    */
-  private static long getTargetNanos(long queryNanos, boolean isOverloaded) {
-    int batchSize = isOverloaded ? 2 : 10;
+  private static long getTargetNanos(SearchRequest request, long queryNanos, boolean isOverloaded) {
+    int batchSize = isOverloaded ? 2 : request.costClass() > 0 ? EXPENSIVE_BATCH_SIZE : 10;
     return TARGET_DELAY_NANOS + Math.min(batchSize * queryNanos, TARGET_DELAY_NANOS);
   }
 

@@ -59,6 +59,22 @@ class AdmissionTest implements Admission.Delays {
   }
 
   @Test
+  void allowsTheLongestQueueOnlyToTheCreditsOfExpensiveQueries() {
+    long delayNanos = 2 * TARGET_DELAY_NANOS;
+    long queryNanos = MILLISECOND / 2;
+    assertThat(
+            admission
+                .createFeedback(createRequest(1, 1), queryNanos, delayNanos, false, 1)
+                .congestion())
+        .isEqualTo(1);
+    assertThat(
+            admission
+                .createFeedback(createRequest(1, 0), queryNanos, delayNanos, false, 1)
+                .congestion())
+        .isGreaterThan(1.4f);
+  }
+
+  @Test
   void admitsCheapQueriesWhileExpensiveOnesQueue() {
     queueDelayNanos[2] = 200 * MILLISECOND;
     assertThat(createFeedback(0).congestion()).isZero();
