@@ -71,6 +71,7 @@ public final class KernelWarmUp {
   private final short[] scores = new short[BLOCK_COUNT * BLOCK_SIZE];
   private final short[] scratch = new short[BLOCK_COUNT * BLOCK_SIZE];
   private final short[] randomScores = new short[BLOCK_COUNT * BLOCK_SIZE];
+  private long pausedNanos;
 
   /**
    * Prepares to warm up for one dimension.
@@ -174,23 +175,31 @@ public final class KernelWarmUp {
     calls.addAll(new LookupWarmUp().listCalls());
     // Loading a class for one kernel can discard the compiled code of an earlier one.
     calls.forEach(Runnable::run);
-    long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
-    for (boolean hasAllocated = true; hasAllocated && deadlineNanos - System.nanoTime() > 0; ) {
+    long deadlineNanos = readClockNanos() + TIMEOUT_NANOS;
+    for (boolean hasAllocated = true; hasAllocated && deadlineNanos - readClockNanos() > 0; ) {
       hasAllocated = false;
       for (Runnable call : calls) {
         hasAllocated |=
             callUntilCompiled(
-                call, Math.min(KERNEL_TIMEOUT_NANOS, deadlineNanos - System.nanoTime()));
+                call, Math.min(KERNEL_TIMEOUT_NANOS, deadlineNanos - readClockNanos()));
       }
     }
   }
 
+  /**
+   * Returns this thread's CPU time and pauses. Waiting for a core does not count toward a timeout,
+   * since a busy machine can least afford an uncompiled kernel.
+   */
+  private long readClockNanos() {
+    return threads.getCurrentThreadCpuTime() + pausedNanos;
+  }
+
   /** Returns whether the kernel was not compiled at first, but is now. */
   private boolean callUntilCompiled(Runnable call, long timeoutNanos) {
-    long startNanos = System.nanoTime();
+    long startNanos = readClockNanos();
     boolean hasAllocated = false;
     int cleanRoundCount = 0;
-    while (cleanRoundCount < CLEAN_ROUND_COUNT && System.nanoTime() - startNanos < timeoutNanos) {
+    while (cleanRoundCount < CLEAN_ROUND_COUNT && readClockNanos() - startNanos < timeoutNanos) {
       long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
       for (int index = 0; index < ROUND_CALL_COUNT; index++) {
         call.run();
@@ -201,6 +210,7 @@ public final class KernelWarmUp {
         hasAllocated = true;
         cleanRoundCount = 0;
         LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+        pausedNanos += POLL_INTERVAL_NANOS;
       }
     }
     return hasAllocated && cleanRoundCount == CLEAN_ROUND_COUNT;
