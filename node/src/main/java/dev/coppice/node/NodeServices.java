@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.planner.PlannerOptions;
+import dev.coppice.planner.message.Operation;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionTable;
@@ -75,6 +76,7 @@ import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
 import dev.coppice.server.message.MembershipMessage.JoinReply;
 import dev.coppice.server.message.MembershipMessage.JoinRequest;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.RelayRequest;
 import dev.coppice.server.message.ReplicationMessage.AvailabilityInquiry;
 import dev.coppice.server.message.ReplicationMessage.CreateGroup;
@@ -358,6 +360,10 @@ final class NodeServices implements GroupFactory {
       case ImportChunk chunk -> imports.handleChunk(chunk, request);
       case FillPull pull -> imports.handlePull(pull, request);
       case FillRequest fill -> imports.handleFill(fill, request);
+      // The planner repeats an order that has had no effect.
+      case OperationOrder order
+          when !(order.operation() instanceof Operation.Reconfigure)
+              && purger.defersHandoffs() -> {}
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case RelayRequest relay ->

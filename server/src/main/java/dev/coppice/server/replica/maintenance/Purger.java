@@ -34,6 +34,8 @@ public final class Purger {
 
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long QUIET_PERIOD_MILLIS = 20_000;
+  private static final long REQUESTER_TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
   private static final int MAX_REMEMBERED_ID_COUNT = 64;
 
   private final ReplicaSet replicas;
@@ -57,6 +59,7 @@ public final class Purger {
   private boolean deletesQuarantine;
   private boolean isRunning;
   private long retryNanos;
+  private long lastRequestNanos;
   private int purgeCount;
   private long purgeTimeMillis;
   private String pendingStep = "";
@@ -88,6 +91,7 @@ public final class Purger {
                             .isDeleted(Ids.getCollectionId(replica.getGroupId())))) {
       return new PurgeReply(false, "the removal of a deleted collection");
     }
+    lastRequestNanos = context.nanoTime();
     if (purgeIds.add(purgeId)) {
       if (purgeIds.size() > MAX_REMEMBERED_ID_COUNT) {
         purgeIds.removeFirstLong();
@@ -98,6 +102,17 @@ public final class Purger {
       startPolling();
     }
     return new PurgeReply(!isRunning, isRunning ? pendingStep : "");
+  }
+
+  /**
+   * Returns whether the node's cells should start no handoff now. Each handoff makes its recipients
+   * purge again, and a requester needs all nodes to be done at once. While it waits, all nodes
+   * therefore leave out every second period of the wall clock.
+   */
+  public boolean defersHandoffs() {
+    return !purgeIds.isEmpty()
+        && context.nanoTime() - lastRequestNanos < REQUESTER_TIMEOUT_NANOS
+        && context.scheduler().currentTimeMillis() / QUIET_PERIOD_MILLIS % 2 == 0;
   }
 
   /**
