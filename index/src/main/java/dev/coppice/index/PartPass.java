@@ -28,15 +28,18 @@ final class PartPass {
   private final BlockVerifier blockVerifier = new BlockVerifier();
   private final Reranker reranker;
   private final ByteCodeScanner byteCodeScanner;
-  private final LookupScanner lookupScanner;
+  private final int dimension;
   private final QueryScan[] lookupScans = new QueryScan[Searcher.MAX_QUERY_COUNT];
   private final PartScanner firstScanner;
   private final PartScanner secondScanner;
 
+  /** Created on first use, since many searchers never need its 50 KiB. */
+  private @Nullable LookupScanner lookupScanner;
+
   PartPass(int dimension, Reranker reranker, ByteCodeScanner byteCodeScanner) {
     this.byteCodeScanner = byteCodeScanner;
     this.reranker = reranker;
-    lookupScanner = new LookupScanner(dimension, reranker);
+    this.dimension = dimension;
     firstScanner = new PartScanner(dimension, reranker, blockVerifier);
     secondScanner = new PartScanner(dimension, reranker, blockVerifier);
   }
@@ -82,7 +85,10 @@ final class PartPass {
         scans[remainingCount++] = scan;
       }
     }
-    if (lookupCodes != null) {
+    if (lookupCodes != null && lookupCount > 0) {
+      if (lookupScanner == null) {
+        lookupScanner = new LookupScanner(dimension, reranker);
+      }
       scannedCount +=
           lookupScanner.scanPart(lookupScans, lookupCount, view, viewIndex, part, lookupCodes);
     }

@@ -31,7 +31,7 @@ public final class SegmentCatalog {
    * Lookup codes take at most this share of the heap. Further segments use the codes in their
    * files.
    */
-  private static final double MAX_LOOKUP_HEAP_SHARE = 0.2;
+  private static final double MAX_LOOKUP_HEAP_SHARE = 0.125;
 
   private final SegmentStorage storage;
   private final BooleanSupplier allowsSectionTable;
