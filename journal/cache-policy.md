@@ -1,6 +1,7 @@
 # Sizing and routing caches
 
 [caches.md](caches.md) covers the caches themselves. This page covers how many a cell gets, and how callers find them. Unless stated, each figure is one run.
+[cache-start.md](cache-start.md) has since replaced the rules for callers, for the backlog and for the cost of a scan during copies, and has newer results.
 
 ## Problem
 
@@ -89,6 +90,3 @@ Both runs preceded the limit on [the backlog of a large jump](#the-backlog-of-a-
 
 - A hedge after an unavailable cell still goes to the home cell of the stale map. Rerouting it was tried and removed: in one seed of `PartitionedRequestTest`, two other searches then failed, because the only node
   that reached both sides refused them as unready and was not asked again.
-- Serving the oldest queries first could save most of the failed queries of a large jump, if its backlog also ended in time.
-- On the tunnel, the caches of a large jump become ready over many seconds, not together.
-- A client with one connection to the caches has no alternative while that cache pauses it, which may explain the ramp's slow seconds.

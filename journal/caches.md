@@ -1,5 +1,7 @@
 # Caches outside Raft
 
+[cache-start.md](cache-start.md) has since changed the shapes of both trees, and the spacing of pulls.
+
 ## The problem
 
 A hot cell used to get *read replicas*, which were learners of its Raft group. That had three costs, all on the saturated leader:

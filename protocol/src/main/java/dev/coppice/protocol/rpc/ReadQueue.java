@@ -318,7 +318,6 @@ final class ReadQueue {
     }
     if (isCongested && !failedCalls.isEmpty()) {
       cacheWaitStartNanos = NOT_WAITING; // The caches have not ended the overload.
-      nextExpiryNanos = nowNanos;
       caller.selector.markShedding(groupId, nowNanos + backlog.getShedWaitNanos(nowNanos));
     }
     // Only now, because sending a read or ending one can change the queue.

@@ -38,6 +38,7 @@ final class ReplicaCall {
   private int noReplyCount;
   private int unavailableCount;
   private int refusalCount;
+  private boolean hasAwaitedCaches;
   private boolean isDone;
   private @Nullable ErrorReply lastUnavailableError;
 
@@ -80,10 +81,13 @@ final class ReplicaCall {
   }
 
   /**
-   * A read that waits for new caches, or behind their backlog, may use nine tenths of its timeout.
+   * A read that has waited for new caches, or behind their backlog, may use nine tenths of its
+   * timeout.
    */
   long getExpiryNanos() {
-    return queue.isAwaitingCaches() || queue.backlog.isAwaitingCaches(caller.scheduler.nanoTime())
+    hasAwaitedCaches |=
+        queue.isAwaitingCaches() || queue.backlog.isAwaitingCaches(caller.scheduler.nanoTime());
+    return hasAwaitedCaches
         ? deadlineNanos - getMaxWaitNanos() / 5
         : startNanos + getMaxWaitNanos();
   }
