@@ -16,8 +16,9 @@ import jdk.incubator.vector.VectorSpecies;
  * pivot. Requires {@link DistanceEstimator#IS_VECTORIZED}. Not thread-safe.
  *
  * <p>All float32 values are relative to an origin among the centers, in units of the largest
- * deviation from it. A ball stores how far its decoded center is from the true one, so the bounds
- * hold whatever the codes are. journal/routing-by-cell.md derives the margins.
+ * deviation from it, or of the first radius. A ball stores how far its decoded center is from the
+ * true one, so the bounds hold whatever the codes are. journal/routing-by-cell.md derives the
+ * margins.
  */
 final class BallCodes {
   private static final VectorSpecies<Float> FLOATS = VectorRowKernel.SPECIES;
@@ -110,7 +111,8 @@ final class BallCodes {
     for (int offset = 0; offset < centers.length; offset += dimension) {
       maxDeviation = Math.max(maxDeviation, computeDeviation(centers, offset));
     }
-    unit = maxDeviation;
+    // The only center of a block has no deviation, and its queries would be too large for float32.
+    unit = Math.max(maxDeviation, Math.min(chain.getRadius(firstBall), Float.MAX_VALUE));
     int paddedCount = Math.ceilDiv(ballCount, TILE_SIZE) * TILE_SIZE;
     rowWordCount = Math.ceilDiv(dimension, Integer.BYTES);
     words = new int[paddedCount * rowWordCount];

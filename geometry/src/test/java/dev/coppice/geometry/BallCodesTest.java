@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -87,6 +88,20 @@ class BallCodesTest {
 
       assertThat(boundsByLeafId.get(findLeafId(balls, point))).isBetween(0.0, distance);
     }
+  }
+
+  @Test
+  void blockOfOneBallNeedsNoFallback() {
+    var root = new TreeEntry(TreeNode.ROOT_ID, null, false);
+    root.node = new TreeNode(0, 1, 1, new Division.Balls(new float[] {5}, new double[] {2}), 1);
+    root.children = new TreeEntry[] {new TreeEntry(1, root, false), new TreeEntry(2, root, true)};
+    var chain = new BallChain(1, root);
+    chain.extendChain();
+    var candidates = new BallCandidates(1);
+
+    assertThat(chain.getCodes(0).tryAddCandidates(chain, new float[] {8}, 1, -1, candidates))
+        .isTrue();
+    assertThat(candidates.getCount()).isOne();
   }
 
   private static long findLeafId(Division.Balls balls, float[] vector) {
