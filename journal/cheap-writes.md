@@ -79,3 +79,11 @@ The median of 100 rows fell from 20.0 to 13.4 ms, and the client's CPU time from
 - **Single writes** cost 0.62 to 0.74 of 0.6.0 at 16,000 queries/s, and 0.76 to 0.99 at 4,000. Their p99 has not halved: the short tick halves it on a quiet disk, but costs the CPU time that a busy node lacks.
 - **Batches** cost as much as before. Their profile is flat, with builds at a quarter. Each voter builds the same segment, so only shipping segments could come near a third.
 - **A hot write** costs 135 to 146 us at 8,000 queries/s, and 59 to 105 at 14,000. All scans together, of which 40% were hot, took 1.02 to 1.20 times as long. The hot ones were not timed apart.
+
+## Two full-disk tests depend on timing
+Commit ff6e8241 scheduled the write queue's poll after the start of writes instead of before it. That changed the timing of simulated runs, and two tests failed:
+
+- `FullDiskTest.logIsTruncatedAlthoughBufferedRowsExceedTheReserve`: two of three logs stalled, and a lookup failed after the third node's restart.
+- `FullFollowerTest.deletesLeaveSpaceToTruncateTheLog[5]`: an upsert ended with unknown outcomes instead of a refusal for lack of space.
+
+Commit 55706595 restored the order, and both pass. **The failures are not analyzed.** Both orders should be valid, so they probably show existing defects on full disks. They reproduce on ff6e8241.
