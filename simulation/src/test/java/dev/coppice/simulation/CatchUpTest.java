@@ -117,8 +117,9 @@ final class CatchUpTest {
     }
 
     assertThat(server.node.isRecovered()).as("recovered during the writes").isTrue();
- // One of the ID shard, one of the cell, and possibly one of the directory.
- assertThat(server.node.getContext().counters().get(Counter.SNAPSHOTS_INSTALLED)).isBetween(2L, 3L);
+    // One of the ID shard, one of the cell, and possibly one of the directory.
+    assertThat(server.node.getContext().counters().get(Counter.SNAPSHOTS_INSTALLED))
+        .isBetween(2L, 3L);
     assertThat(server.node.getContext().counters().get(Counter.SPOOLED_ENTRIES_APPLIED))
         .isPositive();
     cluster.runSeconds(20);
