@@ -35,6 +35,39 @@ All changes but the last, with those of routing, in three alternating runs. The 
 
 **The goals were missed:** to halve the work outside the scan, and 5 us per further cell.
 
+## Against FAISS
+
+The same method with 580 writes/s, after the lookup-table codes of the scan. FAISS IVF ran next, on one of the same cores, with the better of two list counts at recall 0.999.
+Before each run, 500 answers were checked against a linear scan, and none was wrong. The seeds were 77, which the work above had used, 911 and 912.
+
+| us of CPU per query | Nodes | Client | FAISS | Ratio |
+|---|---|---|---|---|
+| `grains`, 1M | 79, 98, 107 | 15, 18, 19 | 86, 78, 101 | 1.1, 0.8, 0.9 |
+| `arcs`, 1M | 53, 51, 69 | 11, 10, 14 | 98, 85, 61 | 1.9, 1.7, 0.9 |
+| `drives`, 1M in clusters of 1,000 | 48, 62, 59 | 11, 14, 13 | 74, 66, 75 | 1.5, 1.1, 1.3 |
+| `drives`, 1M | 54 | 9 | 184 | 3.4 |
+| `towns`, 1M | 81 | 13 | 437 | 5.4 |
+| `grains`, 3M | 259 | 37 | 85 | **0.33** |
+
+In the third run of `arcs`, routing fell back to the float32 tables, as it did whenever the last block of codes had one ball. After that was fixed, the seed took 53 and 51 us.
+That run and the one of `towns` also allocated 10 KB more per query than all others, for a reason that was not found.
+
+On `grains` the scans take 35 to 40%, the writes 12 to 16%, routing 10 to 12%, and the tests of further cells 5 to 10%. At 3 million points a query visits 3.1 cells instead of 1.6, and the scans
+are only 23%. Those tests take 14%, routing 14%, and the planning of fan-out repairs, which follows an import, 11%.
+
+With 16 nodes on the four cores, the query of 114 cells took **2.9 ms**, of which the sockets were 28%. Each node then had too few queries to share messages.
+
+## Confirmation on nodes with several cores
+
+Three alternating runs against an unsafe build that confirms nothing, with 500,000 `arcs` points, on four cores in all.
+
+| Nodes | us per query | Without confirmation | Share of the confirmation |
+|---|---|---|---|
+| 2 with 2 query loops each, nearly saturated | 37, 42, 43 | 36, 38, 39 | 3, 9, 9% |
+| 3 with 4 query loops each, each loop with under a fifth of a core | 58, 59, 62 | 50, 48, 48 | 12, 18, 23% |
+
+A loop's probes depend on time more than on its queries, so the second row overstates a saturated node. A saturated node of four cores was not measured.
+
 ## What failed
 
 | Option | Result |
