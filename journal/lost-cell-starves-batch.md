@@ -11,3 +11,10 @@ that allowance.
 **Test.** `HttpApiTest.startsEverySearchOfABatchDespiteALostCell`.
 
 **Cost.** After a long run of lost entries, the next healthy ones start in a burst and wait for credits.
+
+## On busy nodes
+
+`LostMajorityIT` failed twice on a saturated machine: beside 53 searches of lost cells, 87 of healthy ones ended as `OVERLOADED`. A search that waits for a lost cell returned its
+credit only if the node was idle. It now also does so once the replies for its cell have reported the outage,
+if a healthy cell needs the credit. Without that last condition, 3 of 200 searches of one lost cell outlasted their 3 s. `QueryRoutingTest.searchesOfALostCell*` fails without that.
+The first searches of an outage still hold their credits on a busy node, until one of them is answered.

@@ -43,12 +43,18 @@ final class ReadAttempt {
 
   /** Credits belong to a node's queue, so a read that waits for another cell returns them. */
   void releaseIdleCredits(long nowNanos) {
-    if (holdsCredit
-        && peer.lastReceiveNanos > sentNanos
-        && !peer.isBusy(nowNanos)
-        && !window.isCongested(nowNanos)) {
+    boolean isPeerIdle =
+        peer.lastReceiveNanos > sentNanos
+            && !peer.isBusy(nowNanos)
+            && !window.isCongested(nowNanos);
+    // On a busy node, only the replies to the group's earlier reads show what this one waits for.
+    boolean blocksHealthyGroup =
+        queue.hasOutage() && !window.waitingQueues.stream().allMatch(ReadQueue::hasOutage);
+    if (holdsCredit && (isPeerIdle || blocksHealthyGroup)) {
       releaseCredit();
-      window.adjustSize(0);
+      if (isPeerIdle) {
+        window.adjustSize(0);
+      }
       queue.useCredits(peer, nowNanos);
     }
     if (holdsProxyCredit && nowNanos - sentNanos > Limits.MAX_SCAN_DELAY_NANOS) {

@@ -163,6 +163,10 @@ final class ReadQueue {
     return nowNanos < answerEndNanos;
   }
 
+  boolean hasOutage() {
+    return outageStartNanos != Long.MAX_VALUE;
+  }
+
   boolean hasWaiters() {
     return !waiters.isEmpty();
   }

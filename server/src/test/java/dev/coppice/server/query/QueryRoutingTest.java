@@ -34,6 +34,22 @@ class QueryRoutingTest {
   }
 
   @Test
+  void searchesOfALostCellLeaveTheCreditsOfBusyNodesToOtherCells() {
+    var cluster = new ScriptedCluster(2, /* sharesNodes= */ true);
+    cluster.nodes.forEach(node -> node.loadMicros = 50_000);
+    cluster.lostCell = 0;
+    var first = cluster.search(0);
+    cluster.scheduler.advanceMillis(3200);
+    assertThat(first).isCompletedExceptionally();
+    cluster.searchRepeatedly(0, 100);
+
+    var results = cluster.searchRepeatedly(1, 100);
+    cluster.scheduler.advanceMillis(300);
+
+    assertThat(results).allMatch(result -> result.isDone() && !result.isCompletedExceptionally());
+  }
+
+  @Test
   void prefersOneReplicaUntilItIsClearlyMoreLoaded() {
     var cluster = new ScriptedCluster(2);
     cluster.searchRepeatedly(0, 1000);

@@ -62,6 +62,9 @@ final class ScriptedCluster implements Transport {
   final List<ScriptedNode> nodes = new ArrayList<>();
   boolean isQueryWide;
 
+  /** The nodes wait for this cell as long as a search allows, and then report it as unavailable. */
+  int lostCell = -1;
+
   /** The distance of the one neighbor that each scan finds. */
   double scanSquaredDistance = 1e9;
 
@@ -78,6 +81,11 @@ final class ScriptedCluster implements Transport {
   private @Nullable Listener listener;
 
   ScriptedCluster(int cellCount) {
+    this(cellCount, /* sharesNodes= */ false);
+  }
+
+  /** With {@code sharesNodes}, all cells are on the first three nodes. */
+  ScriptedCluster(int cellCount, boolean sharesNodes) {
     var records = new ArrayList<NodeRecord>();
     for (int index = 0; index < 3 * cellCount; index++) {
       nodes.add(new ScriptedNode());
@@ -92,7 +100,10 @@ final class ScriptedCluster implements Transport {
     map.publishFacts(List.of(new Region(new TreeNode(TreeNode.ROOT_ID, 1, 1, division, 1))));
     var cellFacts = new ArrayList<Fact>();
     for (long label = 1; label <= cellCount; label++) {
-      long[] voters = LongStream.rangeClosed(3 * label - 2, 3 * label).toArray();
+      long[] voters =
+          sharesNodes
+              ? new long[] {1, 2, 3}
+              : LongStream.rangeClosed(3 * label - 2, 3 * label).toArray();
       cellFacts.add(new Region(TreeNode.createLeaf(label, label)));
       cellFacts.add(new Placement(label, 1, voters, new long[0]));
     }
@@ -175,6 +186,19 @@ final class ScriptedCluster implements Transport {
     public void send(Envelope envelope) {
       if (openNanos == 0) {
         openNanos = scheduler.nanoTime() + MILLISECONDS.toNanos(CONNECT_MILLIS);
+      }
+      if (envelope.message() instanceof SearchRequest search && search.vector()[0] == lostCell) {
+        var error =
+            new Envelope(
+                envelope.requestId(),
+                true,
+                0,
+                loadMicros,
+                new ErrorReply(ErrorCode.UNAVAILABLE, ""));
+        scheduler.schedule(
+            MILLISECONDS.toNanos(search.cellTimeoutMillis()),
+            () -> requireNonNull(listener).onEnvelope(this, error));
+        return;
       }
       var reply =
           new Envelope(envelope.requestId(), true, 0, loadMicros, answer(envelope.message()));
