@@ -16,6 +16,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Dropping the balls of deleted clusters](dropping-balls.md)
 - [Rebuilding subtrees that span several cells](subtree-rebuild.md)
 - [Handoff](handoff.md)
+- [Routing and coverage by cell](routing-by-cell.md)
 
 ### Collections
 
@@ -33,10 +34,11 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [One part per cluster](one-part-per-cluster.md)
 - [Byte codes for wide parts](wide-parts.md)
 - [Small clusters, outliers and write buffers](small-clusters.md)
-- [Lookup tables for learned embeddings (not built)](lookup-table-kernel.md)
+- [Lookup tables](lookup-table-kernel.md)
 - [Loading chunks before hashing them](load-then-hash.md)
 - [Shared passes on data where little prunes](shared-passes.md)
 - [A section table in segment files](segment-sections.md)
+- [One pass over a row, and one wait for many parts](row-checksums.md)
 
 ### Queries
 
@@ -53,6 +55,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Query loops](query-loops.md)
 - [Reporting that `k` has cut off a search](has-more.md)
 - [Exact filtered search](filtered-search.md)
+- [The coordinator's share of a cheap query](single-cell-queries.md)
 
 ### Overload
 
@@ -62,6 +65,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Write backpressure](write-backpressure.md)
 - [What clients' requests can make a node hold](request-memory.md)
 - [Connections, hedges and retries in a large cluster](connections.md)
+- [The memory of the payloads that searches return](search-payload-memory.md)
 
 ### Writes
 
@@ -75,6 +79,9 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Writes into a hot cell](hot-writes.md)
 - [Write relays, and a simulator that shows why they are needed](write-relays.md)
 - [Pauses that ended in a wrong answer](pauses.md) **Removed:** pause detection.
+- [Cheaper live writes](cheap-writes.md)
+- [Retries after a session has expired](expired-sessions.md)
+- [Import by files](import-by-files.md)
 
 ### Replication, restarts and repair
 
@@ -89,6 +96,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Identities of clusters and nodes](node-identity.md)
 - [No file on a disk founds a cluster](founding-without-a-file.md)
 - [The limits of the fault model](limits-of-the-fault-model.md)
+- [A gate for rolling restarts](stop-gate.md)
 
 ### Rebalancing
 
@@ -112,6 +120,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Modules and shared types](shared-types.md)
 - [What the code assumes of its libraries and the kernel](library-assumptions.md)
 - [0.6.0 is the oldest release that works with this one](oldest-supported-release.md)
+- [The slow seconds of a hotspot](slow-seconds.md)
 
 ### Interfaces and commands
 
@@ -122,6 +131,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Bulk import](bulk-import.md)
 - [Import and export](import-and-export.md)
 - [Commands lose data only on request](tools-lose-no-data.md)
+- [Counting the failures that callers see](failure-counts.md)
 
 ### Tests and measurements
 

@@ -46,6 +46,7 @@ REQUESTS: list[tuple[str, str, str, Any, int]] = [
     ("delete", "/v1/collections/{name}", "openapi", None, 200),
     ("get", "/v1/cluster", "", None, 200),
     ("get", "/v1/cluster/summary", "", None, 200),
+    ("post", "/v1/node/stop-permit", "", None, 200),
     ("get", "/metrics", "", None, 200),
     ("get", "/openapi.json", "", None, 200),
     ("get", "/healthz", "", None, 200),
