@@ -46,3 +46,33 @@ Storing the rows of an abandoned import would match upserts. But the next run wo
 - A filled cell that merges with an unfilled one, and then drops the other's ball, makes the tree look covered. So no handoff begins during the fill.
 - A delayed fill could replace the points of a cell that has split off after the import. Hence the two entries, and the confirmed pulls.
 - A leaf id does not fix a region, because a dropped ball enlarges leaves. Hence the ancestors' versions in each pull.
+
+## Measurements
+
+`coppice import` of a `drives` matrix of dimension 64, alternately with 0.6.0, and with a new seed for each pair. All nodes and the importer shared three cores of a busy machine, and each node sized itself for one.
+The CPU time is that of all processes, from the start of the import on a new cluster until the nodes were idle, so it includes the plan and the compilers. The written bytes include the importer's 264 per point. The 20 answers that were checked after each run were right.
+
+| Cluster | Build | Points per CPU-second | Seconds | Bytes written per byte stored |
+|---|---|---|---|---|
+| 6 nodes, 16 ID shards, 3 million points | 0.6.0 | 8,146; 7,973; 8,675 | 115; 117; 107 | 4.45; 4.35; 4.38 |
+| | c9c297de | 18,469; 18,929; 18,740 | 58; 56; 60 | 1.38; 1.22; 1.37 |
+| 24 nodes with heaps of 512 MiB, 32 ID shards, 2 million points | 0.6.0 | 2,452; 2,481; 2,477 | 268; 265; 267 | 9.24; 8.41; 9.00 |
+| | 946d5aba | 6,051; 6,202; 6,284 | 113; 110; 109 | 1.49; 1.64; 1.76 |
+
+**Both targets are missed on 24 nodes at this size.** A node took 12 CPU-seconds for its 83,000 points, against 21 for 500,000 on six nodes, so most of its cost is fixed. On six nodes the compilers
+took a quarter of a node's time, segment builds a fifth, the event loop with the copies a quarter, and routing 7% (4 million `towns` points).
+
+The excess bytes are repeated parts. With eight nodes per core, event loops wait for seconds, ID shards elect new leaders, and each new leader receives and copies its part again: 192, 227 and 251 copies instead of 128.
+Without repetitions the ratio would be about 1.15. A new leader usually has the old one's attachment already, and could propose that. This is not built.
+
+| Further change | Result |
+|---|---|
+| The planner's neighbor graph divides small ranges depth first, and large regions refine their children in parallel | The plan of 10 million points took 34.4, 35.5 and 38.8 CPU-seconds instead of 39.9, 38.3 and 40.3, and about 16 s on three cores either way. The plan is identical. |
+| G1 regions of 2 MiB, so that a chunk of 512 KiB is no humongous object | 14,732 and 15,717 points per CPU-second against 13,391 and 16,757, at 1.8 million points. Dropped. |
+| The Vector API in the importer | The plan took 34 CPU-seconds instead of 41, in one run each. Dropped, because the JVM then prints a warning. |
+| Reading during the upload; parts without rows that wait for no upload; no limit on the sessions of attachments; pages on the lane for disk reads | Made for many importers and slow links, and not measured by themselves |
+
+## Tests
+
+`ImportCrashTest` passed 700 seeds with seven kinds of fault, and 117 with nine. Of 13 inserted bugs, the first tests found eight; four more got tests of their own. The last removes a cell's check
+for a running repair, which the repair's own entry in each cell also enforces. With 1.4 million points and payloads on five processes, two generators finished one load while one of them and two nodes were killed.
