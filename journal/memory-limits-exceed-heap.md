@@ -31,5 +31,5 @@ It was reverted because a model tester found three regressions. They occur in pl
 | 512 MiB heap, one default Python upsert of 1,000,000 x 128 | Succeeds in 60 s | `TOO_LARGE` for 410,176 ids after 43 s |
 | 256 MiB heap, upgrade from 0.5.0 after 1,900 short-lived clients | Writes succeed | Writes are refused, also those of established clients |
 
-The [snapshot loop](snapshot-loop-under-writes.md) and the [refused writes](inherited-sessions-block-writes.md) also occur with today's limits, at other sizes, and must be fixed
-before the shares can shrink. The [Python upsert](python-streams-starve.md) is fixed.
+The [refused writes](inherited-sessions-block-writes.md) also occur with today's limits, at other sizes, and must be fixed
+before the shares can shrink. The [snapshot loop](snapshot-loop-under-writes.md) and the [Python upsert](python-streams-starve.md) are fixed.

@@ -46,7 +46,7 @@ of which the first lacks the changes of the last section and the wait for a core
 | Loses 20% of its packets | Query p99 | 303 | 9; 22; 16 |
 | | Write p99 | 1,147 | 19; 56; 47 |
 | | Seconds until `status` names it | Never | 3.7; 4.0; 3.7 |
-| Paused for 7 s | Worst query p99 of a second | 19 | 13; 15; **171** |
+| Paused for 7 s | Worst query p99 of a second | 23 | 13; 18; **171** |
 | | Longest write | 682 | 503; 592; 616 |
 | It resumes | Worst query p99 of a second | 61 | 26; 29; 32 |
 | Killed | The same | 38 | 17; 33; 32 |
@@ -64,7 +64,7 @@ A first run at 1,000 queries/s saturated the cores. There the slow node was name
 The planner's repair was not changed. On the same three cores, with 400,000 points of dimension 256, 200 queries/s and 50 writes/s, three nodes of one cluster were killed in turn.
 Each repair began after 17.5 to 18.3 s, and failed no request.
 
-| Copied | Copies | Sources, destinations | Seconds per GB | Worst query p99 of a second, ms |
+| Copied | Copies | Sources, destinations | Seconds per GB | Worst query p99 of a second during the copies, ms |
 |---|---|---|---|---|
 | 0.38 GB | 27 | 8, 8 | 11.3 | 84 |
 | 0.42 GB | 30 | 6, 5 | 8.5 | 40 |
