@@ -117,7 +117,7 @@ def get_status(arguments: Arguments) -> dict[str, Any]:
 
 def prepare_cluster(arguments: Arguments) -> None:
     """On one machine: create the cluster, wait for all nodes, and plan the cells."""
-    subprocess.run(create_client_command(arguments, "init", f"--timeout={JOIN_TIMEOUT_SECONDS}"), check=True)
+    subprocess.run(create_client_command(arguments, "init", "--timeout=60"), check=True)
     expected_count = len(arguments.hosts) * arguments.nodes_per_host
     deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS
     while (up_count := sum(node["state"] == "UP" for node in get_status(arguments)["nodes"])) < expected_count:

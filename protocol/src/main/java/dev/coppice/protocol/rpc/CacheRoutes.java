@@ -63,13 +63,13 @@ final class CacheRoutes {
   /** During an upgrade from 0.6.0, the learners of a hot cell stand in for caches. */
   Route getRoute(Placement placement) {
     CacheSet cacheSet = map.getCacheSet(placement.groupId());
-    long[] nodeIds =
+    long[] allNodeIds =
         cacheSet != null
-            ? cacheSet.excludeRelays(cacheSet.nodeIds())
+            ? cacheSet.nodeIds()
             : map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
                 ? placement.learnerNodeIds()
                 : Route.EMPTY.readyNodeIds();
-    if (nodeIds.length == 0) {
+    if (allNodeIds.length == 0) {
       return Route.EMPTY;
     }
     if (mergeCount != map.getMergeCount()) {
@@ -78,12 +78,13 @@ final class CacheRoutes {
     }
     Route route = routesByLabel.get(placement.groupId());
     if (route == null) {
+      long[] nodeIds = cacheSet == null ? allNodeIds : cacheSet.excludeRelays(allNodeIds);
       long[] readyNodeIds =
           sortNodeIds(cacheSet == null ? nodeIds : cacheSet.excludeRelays(cacheSet.readyNodeIds()));
       route =
           new Route(
               nodeIds.length,
-              cacheSet != null && cacheSet.nodeIds().length > nodeIds.length,
+              allNodeIds.length > nodeIds.length,
               getPeers(sortNodeIds(nodeIds), MAX_PREFERRED_COUNT),
               getPeers(readyNodeIds, readyNodeIds.length),
               readyNodeIds);

@@ -1,5 +1,7 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -28,7 +30,8 @@ final class ReadQueue {
   /** Bounds the memory. A longer queue is an overload as well. */
   private static final int MAX_LENGTH = 200_000;
 
-  private static final long NOT_WAITING = Long.MAX_VALUE;
+  /** New caches get this long to serve the backlog of all clients. A longer overload is lasting. */
+  private static final long BACKLOG_NANOS = SECONDS.toNanos(10);
 
   record Key(long groupId, int costClass) {}
 
@@ -52,8 +55,8 @@ final class ReadQueue {
   private long sheddingEndNanos;
   private @Nullable PeerState affinePeer;
   private long answerEndNanos;
-  private long cacheWaitStartNanos = NOT_WAITING;
-  private long lastCheckNanos;
+  private long cacheWaitStartNanos;
+  private long cacheWaitEndNanos = Long.MIN_VALUE;
   private boolean isUsed;
   private int demandCount;
   private int answerCount;
@@ -139,24 +142,20 @@ final class ReadQueue {
     return count;
   }
 
-  /**
-   * A wait for caches begins while most of them copy the cell. It ends with the backlog of all
-   * clients, which shows in a period without a waiting read.
-   */
-  void recordCacheState(boolean areCachesStarting, long nowNanos) {
-    if (areCachesStarting) {
-      cacheWaitStartNanos = Math.min(cacheWaitStartNanos, nowNanos);
-    } else if (waiters.isEmpty() && nowNanos - lastCheckNanos > Limits.MAX_PAUSE_NANOS) {
-      cacheWaitStartNanos = NOT_WAITING;
+  /** Notes that most of the cell's caches still copy it. */
+  void recordStartingCaches(long nowNanos) {
+    if (!isAwaitingCaches(nowNanos)) {
+      cacheWaitStartNanos = nowNanos;
     }
+    cacheWaitEndNanos = nowNanos + BACKLOG_NANOS;
   }
 
-  boolean isAwaitingCaches() {
-    return cacheWaitStartNanos != NOT_WAITING;
+  boolean isAwaitingCaches(long nowNanos) {
+    return nowNanos < cacheWaitEndNanos;
   }
 
   long getCacheWaitNanos(long nowNanos) {
-    return isAwaitingCaches() ? nowNanos - cacheWaitStartNanos : 0;
+    return nowNanos - cacheWaitStartNanos;
   }
 
   boolean hasRecentAnswer(long nowNanos) {
@@ -236,7 +235,7 @@ final class ReadQueue {
 
   boolean mayOvertake(ReplicaCall call, long nowNanos) {
     return waiters.isEmpty()
-        || (nowNanos < overtakingEndNanos && !isAwaitingCaches() && !isLate(call, nowNanos));
+        || (nowNanos < overtakingEndNanos && !isAwaitingCaches(nowNanos) && !isLate(call, nowNanos));
   }
 
   private static boolean isLate(ReplicaCall call, long nowNanos) {
@@ -246,8 +245,7 @@ final class ReadQueue {
   /** Fails the expired reads, and offers the others to replicas that the group has gained. */
   private void checkWaiters() {
     long nowNanos = caller.scheduler.nanoTime();
-    lastCheckNanos = nowNanos;
-    if (isAwaitingCaches() && !waiters.isEmpty()) {
+    if (isAwaitingCaches(nowNanos) && !waiters.isEmpty()) {
       backlog.recordCacheWait(nowNanos);
     }
     if (nowNanos >= nextExpiryNanos
@@ -321,7 +319,6 @@ final class ReadQueue {
       }
     }
     if (isCongested && !failedCalls.isEmpty()) {
-      cacheWaitStartNanos = NOT_WAITING; // The caches have not ended the overload.
       caller.selector.markShedding(groupId, nowNanos + backlog.getShedWaitNanos(nowNanos));
     }
     // Only now, because sending a read or ending one can change the queue.

@@ -85,8 +85,8 @@ final class ReplicaCall {
    * timeout.
    */
   long getExpiryNanos() {
-    hasAwaitedCaches |=
-        queue.isAwaitingCaches() || queue.backlog.isAwaitingCaches(caller.scheduler.nanoTime());
+    long nowNanos = caller.scheduler.nanoTime();
+    hasAwaitedCaches |= queue.isAwaitingCaches(nowNanos) || queue.backlog.isAwaitingCaches(nowNanos);
     return hasAwaitedCaches
         ? deadlineNanos - getMaxWaitNanos() / 5
         : startNanos + getMaxWaitNanos();

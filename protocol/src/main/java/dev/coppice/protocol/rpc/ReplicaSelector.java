@@ -183,7 +183,9 @@ public final class ReplicaSelector {
    */
   boolean checkCaches(ReadQueue queue, long nowNanos) {
     Route route = cacheRoutes.getRoute(queue.groupId);
-    queue.recordCacheState(route.isStarting(), nowNanos);
+    if (route.isStarting()) {
+      queue.recordStartingCaches(nowNanos);
+    }
     boolean shouldWait =
         areVotersPaused(queue, route, nowNanos) && !hasConnectedCache(route, nowNanos);
     if (shouldWait) {

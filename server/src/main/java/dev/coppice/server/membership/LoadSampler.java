@@ -196,8 +196,10 @@ final class LoadSampler {
     weightedMessageNanos.addSample(
         weight * (messageNanos + queryLoopMessageNanos), (double) intervalNanos);
     scanCores = ratesByGroupId.values().stream().mapToDouble(this::computeScanCores).sum();
+    // An interval in which few clients report does not end the saturation.
+    double meanScanRate = measured.values().stream().mapToDouble(Rates::meanScanRate).sum();
     saturatedSeconds =
-        scanCores > capacityCores
+        scanCores * meanScanRate > capacityCores * scanRate
             ? Math.min(saturatedSeconds + intervalSeconds, SATURATED_WINDOW_SECONDS)
             : 0;
     if (isSurge) {
