@@ -67,11 +67,28 @@ A count of each node's CPU time by message type showed them.
 | Dialing at a rate in proportion to the set's share of the cluster | It assumes two clients per node. With the equivalent of 16, the first caches had turns of 370 ms. |
 | A chain for up to 12 copies | A cell of few chunks arrives within one turn, so each hop of a slow run took the time of a whole copy |
 | A ramp is any predicted rise of a fifth | Noise counted as ramps, and a node with 250 hot cells stayed saturated in the fluid model |
+| A read that expires behind that backlog counts as evidence of a lasting overload | Other queries were then shed at once, seconds after the hotspot had ended |
 | The longer wait only for the hot cell's queries, and only until its queue is empty | Other cells' queries on the same nodes then failed after 5 s |
 
 ## Results
 
-RESULTS
+1,000 nodes. **No run covers the whole scenario on one build**, because the machine had too few free cores. The p99 of uniform load was 13.6 to 17 ms on the tunnel, and 3.2 ms on Ethernet.
+
+| Network, build | Phase | Failed | Query p99 by second (ms) | Worst write p99 of a second (ms) |
+|---|---|---|---|---|
+| Tunnel, before | Jump, 7 s | 35,665 | Up to 6,006 at the end | 1,812 |
+| Tunnel, early | Ramp of 60 s, its first 25 | 0 | **49 in seconds 2 and 3**, otherwise 18 to 32 | 342 |
+| Tunnel, ebe3e0bf | The same, its first 11 | 0 | **87 in second 2**, otherwise 18 to 30 | 331 |
+| Tunnel, early | Jump, 7 s; then 10 nodes die, 1 s | 0 | 35 in second 7, and 37 after the deaths | **633** in the first second, then at most 294 |
+| Tunnel, 98c36b93 | Jump, 11 s; then 10 nodes die, 3 s | **25,032** | Over 7,000 at the end | **713** in the first second, then at most 357 |
+| Ethernet, ebe3e0bf | Ramp of 20 s | 0 | **27 in second 1**, then 5, rising to **17** | 153 |
+
+The last two rows showed a limit that predates these changes: a cache had to serve twice what the writes cost it. The sets stayed at 58 and 41 caches, and the 58 were saturated.
+The overestimated demand had hidden that. The limit now applies only above a mean load of a third. On 200 nodes the set then grew to 72 caches instead of staying at 12, and the backlog ended in the third second.
+That is more than needed, because the planner aims at half a core per node, of which it expects the writes to take most.
+
+The ramp's second second stays slow. Its voters are full after one second, and the first caches serve after 1.5 to 2 s.
+From about 100 caches on, the p99 on the tunnel is 35 to 37 ms, which is 2.2 to 2.7 times that of uniform load.
 
 ## The leader's load
 
@@ -84,4 +101,5 @@ The simulated cell does not grow, and builds, compilation, garbage collection an
 
 **Do over 100 caches of a hotspot's cells, seven nodes to a link and with cold code, serve within 5 s and then follow 5,000 inserts per second, while those cells split and each cache builds its own segments?**
 
-On one machine at most 21 caches exist, so no relay does, and its loopback has neither the tunnel's cost per message nor its limit. `tools/distributed_hotspot.py` runs that test. REHEARSAL
+On one machine at most 21 caches exist, so no relay does, and its loopback has neither the tunnel's cost per message nor its limit. `tools/distributed_hotspot.py` runs that test. All its steps have run on one machine, with four nodes on two loopback addresses.
+Those nodes lacked the optimizing compiler and were overloaded, so that run checked only the script.

@@ -21,7 +21,7 @@ import java.util.Set;
 final class CachePolicy {
   /**
    * A cache serves this many times what it spends on applying the writes. Beyond that count it is
-   * cheaper to let callers move the nodes' other queries away.
+   * cheaper to let callers move the nodes' other queries away, unless the cluster has spare cores.
    */
   private static final double MIN_SCAN_TO_WRITE_RATIO = 2;
 
@@ -141,9 +141,8 @@ final class CachePolicy {
 
   private void addCaches(CacheGroup group, double utilization) {
     Set<GroupModel> changedCells = new LinkedHashSet<>();
-    double maxNodeCount =
-        Math.min(
-            CacheSet.MAX_COUNT, group.demandCores / (MIN_SCAN_TO_WRITE_RATIO * group.writeCores));
+    double writeBudgetCores = group.demandCores / MIN_SCAN_TO_WRITE_RATIO + model.getSpareCores();
+    double maxNodeCount = Math.min(CacheSet.MAX_COUNT, writeBudgetCores / group.writeCores);
     for (NodeModel node : new CacheDestinations(model, budget, group, utilization).rankNodes()) {
       if (group.fitsUtilization(utilization) || group.getCopyCount() + 1 > maxNodeCount) {
         break;

@@ -225,6 +225,12 @@ final class ClusterModel {
     return certainRate * totalSteadyRate > MIN_SHARE_GROWTH * cell.steadyRate * totalScanRate;
   }
 
+  /** Returns the cores that further work could take before any threshold rises. */
+  double getSpareCores() {
+    return Math.max(0, MIN_REFERENCE_UTILIZATION - meanUtilization)
+        * eligibleNodes.stream().mapToDouble(NodeModel::getCores).sum();
+  }
+
   /** Returns the utilization to which caches bring the nodes of a hotspot. */
   double getTargetUtilization() {
     return Math.max(meanUtilization, MIN_REFERENCE_UTILIZATION) + loadMargin;

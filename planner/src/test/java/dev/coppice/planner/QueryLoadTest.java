@@ -111,6 +111,17 @@ final class QueryLoadTest {
   }
 
   @Test
+  void relievesAHeavilyWrittenCellInAnIdleCluster() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(3, 200, 100);
+    cluster.demandCores = 20;
+    cluster.runFor(10);
+    cluster.getCells().get(10).writeRate = 0.35 * SimulatedCluster.WRITES_PER_CORE;
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(10);
+    assertThat(cluster.runFor(5)).as("highest utilization").isLessThan(0.8);
+  }
+
+  @Test
   void dropsCachesOfOldHotspotWhileNewOneLasts() {
     SimulatedCluster cluster = createServing(4, 80);
     cluster.setHotspot(10, 1, 0.4);

@@ -235,7 +235,9 @@ final class ReadQueue {
 
   boolean mayOvertake(ReplicaCall call, long nowNanos) {
     return waiters.isEmpty()
-        || (nowNanos < overtakingEndNanos && !isAwaitingCaches(nowNanos) && !isLate(call, nowNanos));
+        || (nowNanos < overtakingEndNanos
+            && !isAwaitingCaches(nowNanos)
+            && !isLate(call, nowNanos));
   }
 
   private static boolean isLate(ReplicaCall call, long nowNanos) {
@@ -290,6 +292,7 @@ final class ReadQueue {
     // An overload says nothing about a read that may wait much longer than those that failed.
     long shedWaitNanos = isSheddingEarly ? getShedWaitNanos(nowNanos) : 0;
     boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);
+    boolean hasShedRead = false;
     var misroutedCalls = new ArrayList<ReplicaCall>();
     var bypassingCalls = new ArrayList<ReplicaCall>();
     var failedCalls = new ArrayList<ReplicaCall>();
@@ -305,7 +308,9 @@ final class ReadQueue {
           || nowNanos >= call.getExpiryNanos()
           || (isLate(call, nowNanos) && call.getMaxWaitNanos() < 2 * shedWaitNanos)) {
         failedCalls.add(call);
-        if (isCongested) {
+        // The backlog from before new caches says nothing about their capacity.
+        if (isCongested && !call.hasAwaitedCaches()) {
+          hasShedRead = true;
           if (nowNanos >= call.getExpiryNanos() || nowNanos < sheddingEndNanos) {
             sheddingEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
           }
@@ -318,7 +323,7 @@ final class ReadQueue {
         nextExpiryNanos = Math.min(nextExpiryNanos, call.getExpiryNanos());
       }
     }
-    if (isCongested && !failedCalls.isEmpty()) {
+    if (hasShedRead) {
       caller.selector.markShedding(groupId, nowNanos + backlog.getShedWaitNanos(nowNanos));
     }
     // Only now, because sending a read or ending one can change the queue.

@@ -86,10 +86,15 @@ final class ReplicaCall {
    */
   long getExpiryNanos() {
     long nowNanos = caller.scheduler.nanoTime();
-    hasAwaitedCaches |= queue.isAwaitingCaches(nowNanos) || queue.backlog.isAwaitingCaches(nowNanos);
+    hasAwaitedCaches |=
+        queue.isAwaitingCaches(nowNanos) || queue.backlog.isAwaitingCaches(nowNanos);
     return hasAwaitedCaches
         ? deadlineNanos - getMaxWaitNanos() / 5
         : startNanos + getMaxWaitNanos();
+  }
+
+  boolean hasAwaitedCaches() {
+    return hasAwaitedCaches;
   }
 
   boolean isPastDeadline(long nowNanos) {
