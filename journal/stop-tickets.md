@@ -42,4 +42,4 @@ The directory is one atomic variable. All searches have three voters, and use ha
 | 3, 2 | 2 | | 114 | The same |
 | 2, 3 | 2 | | 76 | None until it was stopped |
 
-`StopTicketTest` has the schedules of the two mutants, and the scenario `CHANGING_MACHINES` mixes such stops with restores and moves.
+`StopTicketTest` has the schedules of the two mutants, and the scenario `STOP_TICKETS` mixes such stops with restores and moves.

@@ -34,6 +34,31 @@ of the simulator hid bugs. "Only speed" means that the old bound is an expected 
 
 [known-bugs-of-0.5.0.md](known-bugs-of-0.5.0.md) has the other items.
 
+## Tests that changed from 8123ee72 to 9cf0daee, and in 0b0be7b0
+
+A model that made none of these changes read them. It ran the old check where a row gives a result. None of those fails on correctness.
+
+| Test | Change | Result |
+|---|---|---|
+| `ImportTest`, a repair during an import | The importer could succeed or fail in any stage | **Restored:** it must fail unless the import had ended. The importer is cut off until the repair, so that does not depend on the seed. |
+| The scenario `CHANGING_MACHINES` | Orderly stops replaced 3 of 11 faults, which changed every seed | **Restored.** The new mix is the scenario `STOP_TICKETS`, which has five nodes and must redeem a ticket. |
+| The mutation `scan-ignores-later-handoff-step` | Its text occurred twice, so it could not be applied | **Restored,** but not run |
+| `MeteredCluster`, the small model | A reply to a cache has 512 KiB, as in production, instead of 16 KiB | **Weaker, and not restored.** With 16 KiB, `HotspotScaleOutTest` passes, but in two cases of `HotspotContainmentTest` requests still fail 5 s after the hotspot. One of them already failed before this change; the cause was not traced. |
+| `QueryRoutingTest`, a paused client | 2 or 3 requests in 3 s instead of none | **Weaker, and justified:** they report the waiting queries |
+| `WriteAheadLogTest`, `LogRecoveryFuzzTest`, `SegmentRetentionTest` | They wait 100 ms for the synced sequence | **Weaker, and justified:** the restart rule covers a log that loses its end sooner, and a new case keeps the old check for a sole voter |
+| `CacheTopologyTest`, `QueryLoadTest`, the connections in `QueryRoutingTest` | At most 312 caches; a relay may lack children; ready caches may change their order; fewer connections | Subject gone: the tree has two levels, and a client keeps two caches |
+| `WriteAdmissionTest`, `WritePacerTest` | Scans use 2/3 of a core instead of 1/2; other periods | As strict: new cases check the periods at lower loads exactly |
+| `PayloadWriteTest` | Six clients instead of one | As strict: more searches arrive at once. It also passes with one. |
+| `HttpTokenTest`, `TransferIT` | 2,100 other clients instead of 300; one point stays before the import | As strict: both are needed to reach the old state. `FileImportIT` resumes an import into an empty collection. |
+| `test_point_always_uses_one_client_id` | Replaced | Subject gone: tokens order the writes of an id |
+| `test_max_cells_bounds_the_work` | It checks all points within the exact distance, instead of an empty result | As strict, and independent of the tree |
+| `CorruptionTest`, `PayloadFileTest` (0b0be7b0), `test_dashboard.py` | Another message, order of keys, or element | As strict: the comparisons are still exact |
+| `CatchUpTest`, new in this range | It counts installed snapshots instead of offers | As strict |
+| `HotspotScenario` | Nodes start within 1 s, and the uniform phase takes 5 s instead of 3 | A gentler start and equal costs, so its first seconds cannot be compared with earlier runs |
+| `FailoverTest`, `SnapshotCatchUpTest`, `MeteredCluster.runPeriod` | Lower limits; an expected failure became assertions; no node may count as slow | Stricter |
+
+The other changes add cases or arguments, or follow renamed code.
+
 ## Tests that changed from eb91bec8 to 340e4d55
 
 A model that made none of these changes read them, and ran the old check where one was loosened. None of the old checks fails on correctness.

@@ -393,7 +393,7 @@ final class ImportTest {
                                   && cell.getFilledImportId() != 0);
               default -> importer.result.isDone();
             });
-    if (stage == BulkImport.Stage.LOADING) {
+    if (stage != BulkImport.Stage.ENDED) {
       // The importer could otherwise finish between the halt and the repair.
       test.cluster.network.addRule(
           (source, _, _) -> source.equals(importer.address) ? SimulatedNetwork.Rule.DROP : 0,
@@ -419,11 +419,11 @@ final class ImportTest {
 
     assertThat(test.getImport().isRunning()).isFalse();
     assertThat(importer.result).isDone();
-    // The last cell may be filled before the groups halt. A success always requires all rows.
-    boolean hasFailed = importer.result.isCompletedExceptionally();
-    if (hasFailed && stage == BulkImport.Stage.LOADING) {
+    assertThat(importer.result.isCompletedExceptionally())
+        .isEqualTo(stage != BulkImport.Stage.ENDED);
+    if (stage == BulkImport.Stage.LOADING) {
       test.expectedById.clear();
-    } else if (hasFailed && (lostKinds & 2) != 0) {
+    } else if (stage == BulkImport.Stage.FILLING && (lostKinds & 2) != 0) {
       // The lost shard's rows remain as far as the cells had them.
       List<Long> foundIds =
           test.cluster.await(test::startSearchOfAllPoints).neighbors().stream()

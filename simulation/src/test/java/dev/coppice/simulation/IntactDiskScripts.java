@@ -88,6 +88,15 @@ final class IntactDiskScripts {
 
   /** Mixes restarts, restores and moves between machines with traffic and rebalancing. */
   static void changeMachines(Simulation simulation) {
+    changeMachines(simulation, /* orderlyStopWeight= */ 0);
+  }
+
+  /** Adds orderly stops, whose tickets need five nodes. */
+  static void changeMachinesWithTickets(Simulation simulation) {
+    changeMachines(simulation, /* orderlyStopWeight= */ 3);
+  }
+
+  private static void changeMachines(Simulation simulation, int orderlyStopWeight) {
     EventQueue events = simulation.events;
     FaultInjector faults = simulation.faults;
     RandomFaultScripts.startActivity(simulation);
@@ -95,13 +104,13 @@ final class IntactDiskScripts {
       events.runFor(events.drawNanos(FAULT_INTERVAL));
       SimulatedMachine target = simulation.cluster.chooseMachine();
       long durationNanos = events.drawNanos(FAULT_DURATION);
-      switch (events.getRandom().nextInt(11)) {
+      switch (events.getRandom().nextInt(8 + orderlyStopWeight)) {
         case 0, 1 -> faults.moveToCopy(target, durationNanos);
         case 2, 3 -> faults.returnToLeftMachine(target, durationNanos);
         case 4 -> faults.restoreWithoutReboot(target, durationNanos);
         case 5 -> faults.injectFault(Fault.ISOLATION, target, durationNanos);
-        case 6, 7, 8 -> faults.stopOrderly(target, durationNanos);
-        default -> faults.injectFault(Fault.KILL, target, durationNanos);
+        case 6, 7 -> faults.injectFault(Fault.KILL, target, durationNanos);
+        default -> faults.stopOrderly(target, durationNanos);
       }
     }
   }

@@ -58,6 +58,7 @@ enum Scenario {
   INTACT_RESTARTS(20, 3, IntactDiskScripts::restartBeforeDemotion, NO_PLANNER_CHURN),
   ROLLBACK_WITHOUT_REBOOT(20, 3, IntactDiskScripts::startOldDiskWithoutReboot, NO_PLANNER_CHURN),
   CHANGING_MACHINES(20, 3, IntactDiskScripts::changeMachines),
+  STOP_TICKETS(10, 5, IntactDiskScripts::changeMachinesWithTickets),
   SINGLE_FAILURES(40, 3, AvailabilityScripts::failNodesInTurn, AVAILABILITY),
   CUT_LINKS(30, 3, AvailabilityScripts::cutLinksOfOneNode, AVAILABILITY),
   FULL_DISK(20, 3, AvailabilityScripts::fillOneDisk, AVAILABILITY),

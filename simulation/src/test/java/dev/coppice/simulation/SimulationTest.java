@@ -50,6 +50,7 @@ final class SimulationTest {
     "INTACT_RESTARTS, 12, fault_kill fault_empty_disk",
     "ROLLBACK_WITHOUT_REBOOT, 8, restores_without_reboot returns_to_left_machine",
     "CHANGING_MACHINES, 6, restores_without_reboot returns_to_left_machine",
+    "STOP_TICKETS, 2, stop_tickets_redeemed",
     "SINGLE_FAILURES, 8, fault_kill fault_pause",
     "CUT_LINKS, 8, client_acknowledged_writes",
     "FULL_DISK, 4, fault_full_disk",
