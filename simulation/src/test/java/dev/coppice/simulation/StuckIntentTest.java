@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.runtime.Workers.Lane;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
@@ -42,8 +43,10 @@ final class StuckIntentTest {
                 .getMachine();
     List<Server> voters = ReplicaFinder.findCellMajority(servers, Ids.FIRST_LABEL, SHARD_ID);
 
+    // The cell commits nothing, but answers probes until the intents have filled the memory.
+    voters.forEach(voter -> voter.workers.stallLane(Lane.LOG, SECONDS.toNanos(1)));
     cluster.await(() -> completedFuture(List.of(client.delete(ids, null))));
-    cluster.waitUntil(() -> shard.getIntentBytes() > 0);
+    cluster.waitUntil(() -> shard.getIntentBytes() >= WRITE_MEMORY_BYTES);
     voters.forEach(voter -> voter.process.pause(SECONDS.toNanos(30)));
     cluster.runSeconds(15);
 
