@@ -50,7 +50,8 @@ and `drives` with 7103. The highest rate was a wrong guess: a query cost about 4
 The higher cost of uniform load is unexplained. A single node showed no such difference.
 
 The comparison was then repeated at 22,000 queries/s, which is 40% of an estimated highest rate of 55,000, with a jump of 45 s and seeds 7201 to 7203.
-The builds alternated, and the cell split twice in each run. [The manual](../docs/performance.md#hotspots) has the latencies and the CPU time per query.
+The builds alternated, and the cell split twice in each run. With caches no request failed, the worst p99 of a second from the third was 83, 125 and 62 ms, and the write p99 93, 199 and 91 ms. With read replicas those were 334, 324 and 238, and 983, 514 and 134 ms.
+[Later runs](slow-seconds.md) have a measured highest rate.
 
 | | Read replicas (e92ed883) | Caches (442c5d6e) |
 |---|---|---|
