@@ -108,6 +108,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Sizing and routing caches](cache-policy.md)
 - [Read replicas by water-filling](water-filling.md) **Removed:** read replicas.
 - [Caches outside Raft](caches.md)
+- [Starting hundreds of caches](cache-start.md)
 
 ### Storage and runtime
 
@@ -202,7 +203,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [An interrupted `export NAME.npy` destroyed both backups](interrupted-export-destroys-backup.md)
 - [Overlapping exports from two containers destroyed the backup](overlapping-exports-corrupt-backup.md)
 - [Removed vectors could outlive a purge](periodic-purge-gaps.md)
-- [`purge` does not end while cells keep splitting (open)](purge-waits-for-splits.md)
+- [`purge` does not end while cells keep splitting](purge-waits-for-splits.md)
 - [`export --resume` reported success for a stale or unrestorable backup](resume-reports-stale-backup.md)
 - [An export failed if its consumer needed over 60 s for a batch](slow-export-consumer.md)
 - [A split wrote a purged vector to the log again](split-rewrites-purged-vector.md)
