@@ -31,7 +31,7 @@ import java.util.stream.LongStream;
 
 /**
  * Sorts one run of an import's rows by cell, so that a batch concerns few cells however many there
- * are (journal/bulk-import.md). The vectors and payloads wait in a temporary file.
+ * are. The vectors and payloads wait in a temporary file.
  */
 final class CellSorter implements AutoCloseable {
   /** The ids, offsets, sort keys and a permutation, with the unused capacity of a list. */

@@ -46,7 +46,7 @@ public final class HttpServer implements AutoCloseable {
 
   /**
    * A single search takes about five times as long on an I/O thread as on the one thread of the
-   * routing client, so more I/O threads would wait for that (journal/http-gateway.md).
+   * routing client, so more I/O threads would wait for that.
    */
   private static final int MAX_IO_THREAD_COUNT = 6;
 

@@ -27,7 +27,7 @@ final class BallNeighbors {
 
   /**
    * The lists that one scan of the chain creates. Memory bandwidth limits a scan for one list, and
-   * the leader of an ID shard needs the lists of all balls (journal/routing-index.md).
+   * the leader of an ID shard needs the lists of all balls.
    */
   private static final int BATCH_SIZE = 16;
 

@@ -17,8 +17,7 @@ import jdk.incubator.vector.ShortVector;
 
 /**
  * Evaluates two sets of weights on the same blocks. They share the loads, the shifts and the
- * checksums, which saves a third of the time of two calls of {@link ScoreKernels#scoreBlocks}
- * (journal/shared-passes.md).
+ * checksums, which saves a third of the time of two calls of {@link ScoreKernels#scoreBlocks}.
  */
 public final class PairedCodeKernel {
   private PairedCodeKernel() {}

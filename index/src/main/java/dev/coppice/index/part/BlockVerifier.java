@@ -8,7 +8,7 @@ import java.util.Arrays;
 /**
  * Verifies the blocks of short stages, once for all the queries that share a part. That also loads
  * them into the cache: the scoring loop is too long to keep many cache misses in flight, and a
- * sequential read takes half the time of a scattered one (journal/scan-kernel.md).
+ * sequential read takes half the time of a scattered one.
  */
 public final class BlockVerifier {
   /** A stage is read whole if the queries are expected to score each block this many times. */

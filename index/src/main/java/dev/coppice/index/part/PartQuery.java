@@ -62,7 +62,8 @@ public final class PartQuery {
     double factor = scale * scale;
     double offset = 0;
     if (squaredNorm > 2 * maxNorm * maxNorm) {
-      // journal/scan-proof.md, "Distant queries".
+      // A distant query is contracted to maxNorm, which bounds its features. The new factor and
+      // offset keep the distance bound valid; journal/scan-proof.md ("Distant queries") proves it.
       double fullSquaredNorm = factor * Distance.computeSquaredDistance(query, map.centroid());
       double contraction = maxNorm / Math.sqrt(fullSquaredNorm);
       FeatureMap.normalize(query, map.centroid(), contraction * scale, normalized);

@@ -10,8 +10,7 @@ import java.util.List;
 /**
  * The space in which the tree of a collection with a partition key routes. A routing vector is the
  * position of the key, followed by the vector. Keys are so much farther apart than vectors that the
- * tree divides by key first. Stored trees depend on every constant and function here. See
- * journal/partition-key.md.
+ * tree divides by key first. Stored trees depend on every constant and function here.
  */
 final class RoutingSpace {
   static final int KEY_DIMENSION = 3;

@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * One composed method handle per direction for a record type, which the JIT compiler inlines as a
- * whole; see journal/record-codec.md.
+ * whole.
  *
  * @param writer {@code (Object value, Output output, int depth) -> void}
  * @param reader {@code (Input input, int depth, int componentCount) -> Object}

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
  *
  * <p>Reading 2,000 sockets in one turn can take longer than an election timeout, and leaves one
  * scan task per 2,000 queries. With the rotation only the clients wait; replication, copies and
- * scans run between every few reads (journal/overload.md).
+ * scans run between every few reads.
  */
 public final class InputPacer {
   public static final int READ_COUNT_PER_TURN = 24;

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * How much load this node asks for. Callers learn that from the ping which they send to any node
  * that answers late or has reconnected, and the planner from the node's reports. It is only advice:
- * the node serves whatever arrives. See journal/slow-nodes.md.
+ * the node serves whatever arrives.
  */
 public final class NodeCondition implements Rpc.Condition {
   /** The condition of a node that has not opened its replicas yet. */

@@ -9,7 +9,8 @@ import dev.coppice.server.runtime.Counters;
 import java.util.List;
 
 /**
- * The query loops of a node, as its owner thread sees them (journal/query-loops.md).
+ * The query loops of a node, as its owner thread sees them. They let a node serve queries on more
+ * cores than one thread can keep busy.
  *
  * <p>They own all inbound connections. Each runs a query from its request to its reply if the home
  * cell is local, published and cheap to scan. Every other request reaches the owner thread as if

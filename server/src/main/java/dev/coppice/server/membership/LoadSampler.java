@@ -44,7 +44,7 @@ final class LoadSampler {
 
   /**
    * A surge is served in large batches, and costs up to this much more once it is spread over
-   * enough replicas (journal/balancer.md).
+   * enough replicas.
    */
   private static final double MAX_BATCHING_FACTOR = 4;
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's record in the map true, and tells others where the node is. It does not need
- * the directory, whose voters may all have new addresses; see journal/node-identity.md.
+ * the directory, whose voters may all have new addresses.
  *
  * <p>A node supersedes its record by raising the upper half of the version. The directory only
  * increments the version, when it changes the state.

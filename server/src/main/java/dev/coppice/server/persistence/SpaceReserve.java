@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Allocated files that give the WAL room for elections, restarts and deletes when the disk is full.
  * They are then deleted, unless the file system keeps freed blocks for root: in that case each
- * becomes a WAL file in turn. See journal/reserve-is-unusable.md.
+ * becomes a WAL file in turn.
  */
 final class SpaceReserve implements WriteAheadLog.Reserve {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReserve.class);

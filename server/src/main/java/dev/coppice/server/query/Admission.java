@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Turns a node's queueing delay into its reported load, the feedback that governs clients' credits,
- * and refusals (journal/overload-control.md).
+ * and refusals.
  */
 public final class Admission {
   /** The queueing delay of a query on saturated nodes. A longer one makes larger batches. */
@@ -31,7 +31,7 @@ public final class Admission {
 
   /**
    * The queue holds this many more queries of a class above the cheapest. Each reads about half of
-   * the cells, and its cost falls until about 16 share each pass (journal/lookup-table-kernel.md).
+   * the cells, and its cost falls until about 16 share each pass.
    */
   private static final int EXPENSIVE_BATCH_SIZE = 32;
 

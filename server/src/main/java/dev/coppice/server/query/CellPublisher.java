@@ -16,7 +16,8 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes the replicas that were scanned recently to the query loops (journal/query-loops.md).
+ * Publishes the replicas that were scanned recently to the query loops, so that those can scan them
+ * without the owner thread.
  *
  * <p>A replica is published again in each turn in which it applies an entry, and no callback leaves
  * the owner thread before the end of a turn. So a view has all that a read barrier has waited for.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns cell reads to few and lightly loaded nodes: a greedy set cover that minimizes CPU time,
- * with queueing delay as a price (journal/admission.md).
+ * with queueing delay as a price.
  */
 final class NodeCover {
   /** A microsecond of CPU time is worth this much waiting. */

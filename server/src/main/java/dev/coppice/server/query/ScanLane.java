@@ -23,7 +23,7 @@ final class ScanLane {
   /**
    * Tasks are short, because scans that arrive during one cannot join its passes, and its replies
    * wait for its end. But they take this many times as long as the turn between two of them, which
-   * costs system calls, and at least this fraction of the limit (journal/shared-passes.md).
+   * costs system calls, and at least this fraction of the limit.
    */
   private static final int TASK_RATIO = 3;
 

@@ -8,7 +8,8 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Bounds the bytes of log entries that the leaders of a node have sent and no socket has taken.
- * Each receiver's copy takes direct memory until then. See journal/read-replicas-halt-leader.md.
+ * Each receiver's copy takes direct memory until then, so a limit per receiver would not bound the
+ * total.
  */
 final class AppendBudget {
   /** Keeps a few stalled receivers from using up the budget. */

@@ -6,7 +6,7 @@ import dev.coppice.server.runtime.NodeContext;
 /**
  * Starts elections in all groups that a failed node led, as soon as any group or request finds the
  * failure. Each group would otherwise start its own timeout only when a request needs its leader,
- * and a write would wait for two of them in turn (journal/failover.md).
+ * and a write would wait for two of them in turn.
  *
  * <p>A wrong suspicion costs at most an election.
  */

@@ -7,7 +7,7 @@ import java.util.Map;
 
 /**
  * The heap that a node's state machines hold for recent writes, and its limits, which are fractions
- * of {@code NodeTuning.writeMemoryBytes}. See journal/write-backpressure.md.
+ * of {@code NodeTuning.writeMemoryBytes}.
  */
 public final class MemoryUsage {
   private static final int REPLICA_LIMIT_DIVISOR = 16;

@@ -17,7 +17,7 @@ import java.util.function.IntSupplier;
 
 /**
  * Decides when the writes of a node start. They slow down while they delay queries or outrun the
- * indexing, and stop while the heap is at its limit. See journal/write-backpressure.md.
+ * indexing, and stop while the heap is at its limit.
  */
 public final class WriteAdmission {
   /** About a quarter of a core, over all replicas of the rows. */

@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
  * The launcher makes {@link System#gc} start a concurrent cycle.
  *
  * <p>A busy node keeps a heap of moderate size. G1 would expand it again within seconds, and each
- * such round costs several marking cycles (journal/jit-and-gc.md).
+ * such round costs several marking cycles.
  */
 public final class HeapTrimmer {
   private static final Duration INTERVAL = Duration.ofSeconds(15);

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 public final class ProcessPriority {
   /**
    * Against a busy thread of normal priority this gets about 10% of a core. A larger share lets two
-   * segment builds saturate a node at 70% load (journal/jit-and-gc.md).
+   * segment builds saturate a node at 70% load.
    */
   private static final int LOW_PRIORITY_NICE_VALUE = 10;
 
@@ -25,8 +25,8 @@ public final class ProcessPriority {
 
   /**
    * At equal priority, a marking cycle would halve the event loop's speed for 0.2 s, and C2 for
-   * seconds after any rare event that discards compiled code (journal/jit-and-gc.md). C1 keeps its
-   * priority: it needs milliseconds, and until then the event loop interprets the discarded code.
+   * seconds after any rare event that discards compiled code. C1 keeps its priority: it needs
+   * milliseconds, and until then the event loop interprets the discarded code.
    */
   private static final int JVM_NICE_VALUE = 7;
 

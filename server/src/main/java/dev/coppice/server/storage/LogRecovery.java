@@ -106,8 +106,7 @@ final class LogRecovery {
   /**
    * Makes the replay read only what is durable. After a process crash, the page cache holds dirty
    * pages. After a failed sync, Linux marks them clean without writing them, so that no later sync
-   * persists them (journal/library-assumptions.md). Eviction is only advice, so {@link
-   * #rewriteTail} covers the pages that stay.
+   * persists them. Eviction is only advice, so {@link #rewriteTail} covers the pages that stay.
    */
   private static void syncAndEvict(Disk disk, String name) {
     disk.sync(name);

@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Divides the reserve of a full disk: upserts stop first, then insertions, then deletes, and the
  * rest is for elections. Leaders apply the restriction before they append, because an entry that a
- * majority cannot store blocks all later ones. See journal/full-disks-refuse-deletes.md.
+ * majority cannot store blocks all later ones.
  */
 public final class ReserveMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReserveMonitor.class);

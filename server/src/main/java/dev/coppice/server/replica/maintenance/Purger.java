@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Removes the vectors that were deleted or overwritten before a purge began from the files of a
  * node: first from the segments of one replica after another, then from the WAL. A purge begins
- * once a day and on request. See journal/erasure.md.
+ * once a day and on request, because merges and checkpoints alone may never rewrite a file.
  */
 public final class Purger {
   /** Less than a day, so that a daily downtime does not cover every purge. */

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps on disk what a replica applies while another copies its snapshot. The leader's heap holds
  * only some of those entries, and without them the copy would be outdated each time that it ends.
- * See journal/snapshot-loop-under-writes.md.
  */
 public final class LogSpools {
   /** The heap that all spools take: their open parts, and the parts that are being written. */

@@ -12,7 +12,8 @@ import java.util.Deque;
 
 /**
  * What all snapshot fetches of a node share: the slots of running fetches, the chunks that they
- * request ahead, and the bytes that they keep for relaying. See journal/snapshot-relay-heap.md.
+ * request ahead, and the bytes that they keep for relaying. Without these limits, a returning node
+ * that copies all its replicas at once exhausts its heap.
  */
 public final class SnapshotBudget {
   /** The share of {@code limitBytes} per running fetch, in chunks. */

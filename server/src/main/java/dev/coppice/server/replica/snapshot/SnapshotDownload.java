@@ -49,7 +49,7 @@ final class SnapshotDownload {
 
   /**
    * A paced download takes this much per queueing delay of the busier end: 10 MB/s at 1 ms. At full
-   * speed, the repair after a failure would saturate every node (journal/failover.md).
+   * speed, the repair after a failure would saturate every node.
    */
   private static final double PACED_BYTES_PER_DELAY = 10_000;
 

@@ -56,7 +56,7 @@ public final class SnapshotServer {
 
   /**
    * The copy of a splitting cell's new half takes this long. At full speed it would stall the nodes
-   * that serve the hot donor (journal/hot-writes.md).
+   * that serve the hot donor.
    */
   private static final long STAGING_COPY_NANOS = SECONDS.toNanos(2);
 

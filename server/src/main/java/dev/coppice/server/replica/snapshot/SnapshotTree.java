@@ -16,7 +16,7 @@ import java.util.Comparator;
  * usually saturated, and one enters each machine, however many nodes it has.
  *
  * <p>A chain is fastest while its hops take less time than a second copy over one link. The tree
- * branches only beyond that length (journal/scale-out.md).
+ * branches only beyond that length.
  */
 public final class SnapshotTree {
   /** A hop delays the stream for about as long as a link needs for this many chunks. */
