@@ -5,7 +5,8 @@ Every run failed with "does not serve requests now". An empty node without a clu
 
 **Cause.** Such a node redirects requests, as a member does that is still starting and must not be evicted.
 
-**Fix.** `NodeFinder` tells them apart by a ping, which carries the cluster id, and by the node id.
+**Fix.** `NodeFinder` tells them apart by a ping, which carries the cluster id, and by the node id. It repeats that ping, because the node's reply to a concurrent request ends it
+without an answer. The test showed that only after other changes had shifted its timing.
 
 **Test.** `RecoverySourceTest.nodeOfAnotherClusterOrOfNoneCountsAsAbsent`.
 

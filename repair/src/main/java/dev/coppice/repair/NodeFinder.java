@@ -1,6 +1,7 @@
 package dev.coppice.repair;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 final class NodeFinder {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long START_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
   private NodeFinder() {}
 
@@ -66,7 +68,7 @@ final class NodeFinder {
 
   /** Yields whether the node belongs to another cluster, or has no data of any. */
   private static CompletableFuture<Boolean> isNonMember(RepairCaller caller, String address) {
-    return sendRequest(caller, address, new PingRequest())
+    return pingAddress(caller, address, caller.context.nanoTime() + TIMEOUT_NANOS)
         .thenCompose(
             reply -> {
               if (!(reply instanceof PingReply ping && ping.clusterId() == 0)) {
@@ -80,6 +82,18 @@ final class NodeFinder {
                               && map == null
                               && caller.context.map().getNode(node.nodeId()) == null);
             });
+  }
+
+  /** A foreign node's reply to any request ends the other calls to it, so one ping may not do. */
+  private static CompletableFuture<Message> pingAddress(
+      RepairCaller caller, String address, long deadlineNanos) {
+    return sendRequest(caller, address, new PingRequest())
+        .thenCompose(
+            reply ->
+                reply instanceof NoReply && caller.context.nanoTime() < deadlineNanos
+                    ? Futures.delay(caller.context.scheduler(), RETRY_DELAY_NANOS)
+                        .thenCompose(_ -> pingAddress(caller, address, deadlineNanos))
+                    : completedFuture(reply));
   }
 
   private static CompletableFuture<Message> sendRequest(
