@@ -67,6 +67,8 @@ A count of each node's CPU time by message type showed them.
 | Dialing at a rate in proportion to the set's share of the cluster | It assumes two clients per node. With the equivalent of 16, the first caches had turns of 370 ms. |
 | A chain for up to 12 copies | A cell of few chunks arrives within one turn, so each hop of a slow run took the time of a whole copy |
 | A ramp is any predicted rise of a fifth | Noise counted as ramps, and a node with 250 hot cells stayed saturated in the fluid model |
+| A new cache's reports count after 2 s; or after 1 s | A slow run got its second step too late, and failed single queries; or handshakes raised the cost to 4.8 ms, and 18 caches became 28. The rate now counts after 1 s, and the cost after 2 s. |
+| The longer wait applies per cost class | Queries whose class changed expired after 5 s, and their clients shed others |
 | A read that expires behind that backlog counts as evidence of a lasting overload | Other queries were then shed at once, seconds after the hotspot had ended |
 | The longer wait only for the hot cell's queries, and only until its queue is empty | Other cells' queries on the same nodes then failed after 5 s |
 
@@ -81,14 +83,16 @@ A count of each node's CPU time by message type showed them.
 | Tunnel, ebe3e0bf | The same, its first 11 | 0 | **87 in second 2**, otherwise 18 to 30 | 331 |
 | Tunnel, early | Jump, 7 s; then 10 nodes die, 1 s | 0 | 35 in second 7, and 37 after the deaths | **633** in the first second, then at most 294 |
 | Tunnel, 98c36b93 | Jump, 11 s; then 10 nodes die, 3 s | **25,032** | Over 7,000 at the end | **713** in the first second, then at most 357 |
+| Tunnel, 4efc3658 | Jump, 10 s; then 10 nodes die, 3 s | 0 | **37 to 39** from second 5 on, against 14 for uniform load | **654** in the first second, then at most 354 |
 | Ethernet, ebe3e0bf | Ramp of 20 s | 0 | **27 in second 1**, then 5, rising to **17** | 153 |
 
-The last two rows showed a limit that predates these changes: a cache had to serve twice what the writes cost it. The sets stayed at 58 and 41 caches, and the 58 were saturated.
+The runs of 98c36b93 and on Ethernet showed a limit that predates these changes: a cache had to serve twice what the writes cost it. The sets stayed at 58 and 41 caches, and the 58 were saturated.
 The overestimated demand had hidden that. The limit now applies only above a mean load of a third. On 200 nodes the set then grew to 72 caches instead of staying at 12, and the backlog ended in the third second.
-That is more than needed, because the planner aims at half a core per node, of which it expects the writes to take most.
+On 1,000 nodes it grew to 309, and the backlog ended in the fourth. That is more than needed, because the planner aims at half a core per node, of which it expects the writes to take most.
 
 The ramp's second second stays slow. Its voters are full after one second, and the first caches serve after 1.5 to 2 s.
-From about 100 caches on, the p99 on the tunnel is 35 to 37 ms, which is 2.2 to 2.7 times that of uniform load.
+From about 100 caches on, the p99 on the tunnel is 35 to 39 ms, which is 2.2 to 2.8 times that of uniform load.
+Not tried: fewer caches for a heavily written cell, so that the followers have fewer relays, and aligning the pulls of both levels. The jump and the deaths have not run on Ethernet.
 
 ## The leader's load
 

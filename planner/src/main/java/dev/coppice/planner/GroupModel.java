@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the planner knows about one Raft group, and the policies' memory of it. */
 final class GroupModel {
-  /** A new cache has served the clients' backlog after this time, and all reports reflect it. */
-  private static final long CACHE_SETTLE_NANOS = SECONDS.toNanos(2);
+  /** After this time, no report counts the queries that had waited for a new cache. */
+  private static final long CACHE_SETTLE_NANOS = SECONDS.toNanos(1);
+
+  /** After this time, a new cache has also accepted most of its clients' connections. */
+  private static final long CACHE_CONNECT_NANOS = SECONDS.toNanos(2);
 
   final long id;
 
@@ -129,6 +132,9 @@ final class GroupModel {
 
   /** The part of {@link #scanRate} that caches report which have only just become ready. */
   double newCacheScanRate;
+
+  /** Whether handshakes still add to the reported cost of a cache's scans. */
+  boolean hasConnectingCache;
 
   /** For how long the caches have been too many. */
   final ConditionTimer surplusTimer = new ConditionTimer();
@@ -293,6 +299,7 @@ final class GroupModel {
 
   private void aggregateCacheReports(long round, long nowNanos) {
     newCacheScanRate = 0;
+    hasConnectingCache = false;
     for (ReplicaModel cache : caches) {
       cache.markMember(round, nowNanos);
       cache.node.cachedCells.add(this);
@@ -300,6 +307,7 @@ final class GroupModel {
         cache.lastUnreadyNanos = nowNanos;
       } else {
         addLoad(cache.node, cache.report);
+        hasConnectingCache |= nowNanos - cache.lastUnreadyNanos < CACHE_CONNECT_NANOS;
         if (nowNanos - cache.lastUnreadyNanos < CACHE_SETTLE_NANOS) {
           newCacheScanRate += cache.report.scanRate();
         }

@@ -31,7 +31,7 @@ final class HiddenDemand {
             / Math.max(1, model.cells.stream().filter(cell -> isSurging(model, cell)).count());
     for (GroupModel cell : model.cells) {
       double coresPerScan = cell.scanRate > 0 ? cell.scanCores / cell.scanRate : 0;
-      if (cell.newCacheScanRate > 0) {
+      if (cell.hasConnectingCache) {
         // The handshakes of new caches make scans seem expensive, which must not cause more copies.
         coresPerScan = Math.min(coresPerScan, cell.plannedCoresPerScan);
       }

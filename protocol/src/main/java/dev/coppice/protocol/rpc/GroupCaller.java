@@ -63,6 +63,9 @@ public final class GroupCaller {
   private final Map<ReadQueue.Key, ReadQueue> queuesByKey = new HashMap<>();
   private long nextCleanupNanos;
 
+  /** Until when new caches of any cell may be serving a backlog. */
+  long cacheWaitEndNanos = Long.MIN_VALUE;
+
   public GroupCaller(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
     this.scheduler = rpc.getScheduler();

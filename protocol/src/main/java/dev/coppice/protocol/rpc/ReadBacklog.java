@@ -15,7 +15,6 @@ final class ReadBacklog {
   private long sheddingEndNanos;
   private long shedWaitNanos;
   private long outageEndNanos;
-  private long cacheWaitEndNanos;
 
   // The reads that have started in the current interval, and the increase of the unserved ones.
   private long intervalStartNanos;
@@ -51,15 +50,6 @@ final class ReadBacklog {
     sheddingEndNanos = nowNanos + shedWaitNanos;
   }
 
-  /** A backlog that waits for new caches shows no lasting overload, of its cell or of others. */
-  void recordCacheWait(long nowNanos) {
-    cacheWaitEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
-  }
-
-  boolean isAwaitingCaches(long nowNanos) {
-    return nowNanos < cacheWaitEndNanos;
-  }
-
   void recordOutage(long nowNanos) {
     outageEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
   }
@@ -80,6 +70,6 @@ final class ReadBacklog {
 
   boolean isIncreasing(long nowNanos) {
     long maxGapNanos = Math.min(lastStartNanos - firstStartNanos, Limits.MAX_SCAN_DELAY_NANOS);
-    return isIncreasing && !isAwaitingCaches(nowNanos) && nowNanos - lastStartNanos <= maxGapNanos;
+    return isIncreasing && nowNanos - lastStartNanos <= maxGapNanos;
   }
 }

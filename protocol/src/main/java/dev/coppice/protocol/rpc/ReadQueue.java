@@ -144,14 +144,20 @@ final class ReadQueue {
 
   /** Notes that most of the cell's caches still copy it. */
   void recordStartingCaches(long nowNanos) {
-    if (!isAwaitingCaches(nowNanos)) {
+    if (nowNanos >= cacheWaitEndNanos) {
       cacheWaitStartNanos = nowNanos;
     }
     cacheWaitEndNanos = nowNanos + BACKLOG_NANOS;
+    caller.cacheWaitEndNanos = cacheWaitEndNanos;
   }
 
+  /** The backlog of new caches delays all cells and cost classes on their nodes. */
   boolean isAwaitingCaches(long nowNanos) {
-    return nowNanos < cacheWaitEndNanos;
+    return nowNanos < caller.cacheWaitEndNanos;
+  }
+
+  private boolean isBacklogIncreasing(long nowNanos) {
+    return !isAwaitingCaches(nowNanos) && backlog.isIncreasing(nowNanos);
   }
 
   long getCacheWaitNanos(long nowNanos) {
@@ -223,7 +229,7 @@ final class ReadQueue {
 
   /** Near the node's threshold its report changes often, so congestion suffices to continue. */
   private boolean isOverloaded(CreditWindow window, long nowNanos) {
-    return backlog.isIncreasing(nowNanos)
+    return isBacklogIncreasing(nowNanos)
         && (window.isOverloaded(nowNanos)
             || (nowNanos < overtakingEndNanos && window.isCongested(nowNanos)));
   }
@@ -247,9 +253,6 @@ final class ReadQueue {
   /** Fails the expired reads, and offers the others to replicas that the group has gained. */
   private void checkWaiters() {
     long nowNanos = caller.scheduler.nanoTime();
-    if (isAwaitingCaches(nowNanos) && !waiters.isEmpty()) {
-      backlog.recordCacheWait(nowNanos);
-    }
     if (nowNanos >= nextExpiryNanos
         || nowNanos >= outageStartNanos
         || getShedWaitNanos(nowNanos) > 0
@@ -288,7 +291,7 @@ final class ReadQueue {
     boolean isSheddingEarly =
         !backlog.hasRecentOutage(nowNanos)
             && ((isOverloaded && caller.selector.areAllVotersShedding(groupId, nowNanos))
-                || (nowNanos < sheddingEndNanos && backlog.isIncreasing(nowNanos)));
+                || (nowNanos < sheddingEndNanos && isBacklogIncreasing(nowNanos)));
     // An overload says nothing about a read that may wait much longer than those that failed.
     long shedWaitNanos = isSheddingEarly ? getShedWaitNanos(nowNanos) : 0;
     boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);

@@ -85,9 +85,7 @@ final class ReplicaCall {
    * timeout.
    */
   long getExpiryNanos() {
-    long nowNanos = caller.scheduler.nanoTime();
-    hasAwaitedCaches |=
-        queue.isAwaitingCaches(nowNanos) || queue.backlog.isAwaitingCaches(nowNanos);
+    hasAwaitedCaches |= queue.isAwaitingCaches(caller.scheduler.nanoTime());
     return hasAwaitedCaches
         ? deadlineNanos - getMaxWaitNanos() / 5
         : startNanos + getMaxWaitNanos();
