@@ -34,7 +34,7 @@ of the simulator hid bugs. "Only speed" means that the old bound is an expected 
 
 [known-bugs-of-0.5.0.md](known-bugs-of-0.5.0.md) has the other items.
 
-## Tests that changed from 8123ee72 to 9cf0daee, and in 0b0be7b0
+## Tests that changed from 8123ee72 to f76fa540, and in 0b0be7b0
 
 A model that made none of these changes read them. It ran the old check where a row gives a result. None of those fails on correctness.
 
@@ -53,11 +53,15 @@ A model that made none of these changes read them. It ran the old check where a 
 | `test_point_always_uses_one_client_id` | Replaced | Subject gone: tokens order the writes of an id |
 | `test_max_cells_bounds_the_work` | It checks all points within the exact distance, instead of an empty result | As strict, and independent of the tree |
 | `CorruptionTest`, `PayloadFileTest` (0b0be7b0), `test_dashboard.py` | Another message, order of keys, or element | As strict: the comparisons are still exact |
+| `StuckIntentTest` | The cell's logs stall until the intents have filled the memory | As strict: the upper bound and the write are checked as before, and the memory is now always full |
 | `CatchUpTest`, new in this range | It counts installed snapshots instead of offers | As strict |
 | `HotspotScenario` | Nodes start within 1 s, and the uniform phase takes 5 s instead of 3 | A gentler start and equal costs, so its first seconds cannot be compared with earlier runs |
 | `FailoverTest`, `SnapshotCatchUpTest`, `MeteredCluster.runPeriod` | Lower limits; an expected failure became assertions; no node may count as slow | Stricter |
 
 The other changes add cases or arguments, or follow renamed code.
+
+**Two random seeds fail on 018866e8,** and neither on correctness. In 5000398, one of three disks is emptied, jumps of their clocks end the membership leases of the other two nodes, and both
+restart. That [wait](../docs/guarantees.md#restarts) is documented, but `KnownWait` has no constant for it. In 5000091, a write amid merges and moves succeeds after 2.98 s instead of 2.9; the cause was not traced.
 
 ## Tests that changed from eb91bec8 to 340e4d55
 
