@@ -43,7 +43,7 @@ A model that made none of these changes read them. It ran the old check where a 
 | `ImportTest`, a repair during an import | The importer could succeed or fail in any stage | **Restored:** it must fail unless the import had ended. The importer is cut off until the repair, so that does not depend on the seed. |
 | The scenario `CHANGING_MACHINES` | Orderly stops replaced 3 of 11 faults, which changed every seed | **Restored.** The new mix is the scenario `STOP_TICKETS`, which has five nodes and must redeem a ticket. |
 | The mutation `scan-ignores-later-handoff-step` | Its text occurred twice, so it could not be applied | **Restored,** but not run |
-| `MeteredCluster`, the small model | A reply to a cache has 512 KiB, as in production, instead of 16 KiB | **Weaker, and not restored.** With 16 KiB, `HotspotScaleOutTest` passes, but in two cases of `HotspotContainmentTest` requests still fail 5 s after the hotspot. One of them already failed before this change; the cause was not traced. |
+| `MeteredCluster`, the small model | A reply to a cache has 512 KiB, as in production, instead of 16 KiB | Weaker, and restored. With 16 KiB, two cases of `HotspotContainmentTest` had failed requests 5 s after the hotspot. They pass since the later fixes of the caches' start. |
 | `QueryRoutingTest`, a paused client | 2 or 3 requests in 3 s instead of none | **Weaker, and justified:** they report the waiting queries |
 | `WriteAheadLogTest`, `LogRecoveryFuzzTest`, `SegmentRetentionTest` | They wait 100 ms for the synced sequence | **Weaker, and justified:** the restart rule covers a log that loses its end sooner, and a new case keeps the old check for a sole voter |
 | `CacheTopologyTest`, `QueryLoadTest`, the connections in `QueryRoutingTest` | At most 312 caches; a relay may lack children; ready caches may change their order; fewer connections | Subject gone: the tree has two levels, and a client keeps two caches |

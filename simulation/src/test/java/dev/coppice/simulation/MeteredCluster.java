@@ -226,7 +226,8 @@ final class MeteredCluster {
                 defaults.scrubIntervalNanos(),
                 defaults.writeMemoryBytes())
             // The writes come at their production rate, which small replies could not carry.
-            .withMaxPullBytes(defaults.maxPullBytes()),
+            .withMaxPullBytes(
+                model.costs().isBandwidthLimited() ? defaults.maxPullBytes() : CHUNK_BYTES),
         PlannerOptions.createDefault(),
         coreCount == 1 ? 0 : coreCount);
   }
