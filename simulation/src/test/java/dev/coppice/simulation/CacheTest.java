@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
+import dev.coppice.planner.message.Operation.Split;
+import dev.coppice.planner.message.Operation.SplitCause;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.message.CoppiceException;
@@ -15,6 +19,8 @@ import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.directory.DirectoryLeader;
+import dev.coppice.server.message.CacheMessage.CacheNotice;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -142,6 +148,32 @@ final class CacheTest {
     cluster.runSeconds(2);
     assertThat(caches).allMatch(cache -> cache.node.getCaches().isEmpty());
     caches.forEach(this::checkRead);
+  }
+
+  @Test
+  void cacheThatLagsBehindBeginCopiesTheNewCellOnlyOnceItIsStaged() {
+    long newLabel = 1 << 20;
+    insertDistantPoints(200);
+    startCaches();
+    cluster.network.addRule(
+        (_, _, type) -> type.startsWith("CachePull") || type.equals("HandoffChunk") ? Rule.DROP : 0,
+        SECONDS.toNanos(6));
+    long[] voterNodeIds = caches.subList(0, 3).stream().mapToLong(Server::getNodeId).toArray();
+    var split = new Split(LABEL, SplitCause.SIZE, newLabel, voterNodeIds, new long[0]);
+    cluster.await(() -> cluster.call(leader.address, new OperationOrder(split)));
+    cluster.runSeconds(1);
+    Server cache = caches.getLast();
+    var cacheSet = new CacheSet(newLabel, 1, new long[] {cache.getNodeId()});
+    var placement = new Placement(newLabel, 1, voterNodeIds, new long[0]);
+
+    var _ =
+        cluster.call(cache.address, new CacheNotice(cacheSet, placement, /* isStaged= */ false));
+    cluster.runSeconds(1);
+    assertThat(getCount(cache, Counter.CACHE_COPIES)).isEqualTo(1);
+
+    var _ = cluster.call(cache.address, new CacheNotice(cacheSet, placement, /* isStaged= */ true));
+    cluster.runSeconds(1);
+    assertThat(getCount(cache, Counter.CACHE_COPIES)).isEqualTo(2);
   }
 
   @Test

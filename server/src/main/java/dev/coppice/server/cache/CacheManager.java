@@ -13,7 +13,6 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.SnapshotMetadata;
-import dev.coppice.server.cell.Cell;
 import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.CacheMessage;
 import dev.coppice.server.message.CacheMessage.CacheCopyRequest;
@@ -197,18 +196,15 @@ public final class CacheManager {
   }
 
   /**
-   * Returns whether a local copy of another cell is handing points to the new cell {@code label}. A
-   * cache that followed that would index them itself, at the same time as all others.
+   * Returns whether {@code label} is the new cell of a running split. A cache that followed the
+   * staging would index the points itself, at the same time as all others. The local copy of the
+   * donor cannot tell, because the map can list the new cell before that copy applies {@code
+   * Begin}.
    */
   private boolean isStaging(long label) {
-    return replicas.getCopies().stream()
-        .map(copy -> copy.getMachine() instanceof Cell cell ? cell.getOutgoing() : null)
-        .anyMatch(
-            handoff ->
-                handoff != null
-                    && handoff.canAbort()
-                    && handoff.recipient().groupId() == label
-                    && handoff.recipient().version() == 1);
+    return map.getCacheNodeIds(label).length > 0
+        && map.getCollections().findRecord(Ids.getCollectionId(label)) != null
+        && map.getTreeOf(label).getOwnedLeaves(label).isEmpty();
   }
 
   /** Returns null if this node must have no cache of the cell. */
