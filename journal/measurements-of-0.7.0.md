@@ -5,6 +5,41 @@ Its host is shared, and its speed varies. Entries list every run.
 
 ## Highest rate
 
+0.6.0 (8351f2d8) and a92d9f48 alternated, with seeds 8710, 8711 and 8712. Four clusters ran at once, one per family, each with default settings, four one-core
+nodes, 1 million points and 580 writes/s. Each build used its own generator, with three cores, two event loops and four clients. `tools/query_benchmark.py` waited
+at most 60 s for idle nodes after the import, warmed up for 20 s, and confirmed the rate over 10 s. One FAISS process per family ran beside each build, on its own core.
+All 24 searches ended. Each checked 669 to 2,502 answers; none was wrong, and no write was lost.
+
+| Data | a92d9f48, queries/s of the cluster | 0.6.0 | Ratio | FAISS IVF at recall 0.999 per core, beside a92d9f48 | Beside 0.6.0 | Ratio per core to FAISS |
+|---|---|---|---|---|---|---|
+| `towns` | 27,796; 17,797; 27,816 | 15,468; 13,406; 19,380 | 1.80; 1.33; 1.44 | 1,216; 1,750; 1,858 | 917; 1,855; 1,674 | 5.71; 2.54; 3.74 |
+| `drives` | 34,289; **0**; 45,675 | 27,890; 38,813; 54,337 | 1.23; **0; 0.84** | 3,206; 3,288; 2,908 | 3,000; 3,100; 4,213 | 2.67; **0**; 3.93 |
+| `arcs` | 88,359; 39,186; 63,075 | 30,938; 43,314; 30,938 | 2.86; **0.90**; 2.04 | 11,725; 12,828; 10,616 | 10,539; 13,754; 11,309 | 1.88; **0.76**; 1.49 |
+| `grains` | 52,526; 28,828; 28,500 | 5,886; 4,931; 7,389 | 8.92; 5.85; 3.86 | 8,117; 10,657; 8,370 | 7,310; 12,249; 8,960 | 1.62; **0.68; 0.85** |
+
+The last phase of each search:
+
+| Data | Build | p99, ms | Server CPU per query, us | Client CPU per query, us | Rows scored per query |
+|---|---|---|---|---|---|
+| `towns` | a92d9f48 | 18.9; 9.8; 13.1 | 141; 204; 141 | 36; 51; 36 | 38,168; 26,694; 22,594 |
+| | 0.6.0 | 23.2; 13.4; 18.9 | 250; 274; 202 | 58; 67; 53 | 38,336; 26,914; 22,271 |
+| `drives` | a92d9f48 | 9.9; **47.6**; 7.6 | 110; 123; 81 | 33; 35; 26 | 14,818; 15,292; 13,560 |
+| | 0.6.0 | 17.0; 17.8; 15.9 | 141; 102; 73 | 40; 31; 20 | 15,588; 15,813; 14,446 |
+| `arcs` | a92d9f48 | 9.7; 9.2; 19.2 | 43; 91; 60 | 18; 35; 25 | 1,596; 1,677; 1,699 |
+| | 0.6.0 | 7.6; 15.4; 17.3 | 121; 90; 126 | 44; 33; 42 | 2,582; 2,577; 3,041 |
+| `grains` | a92d9f48 | 19.7; 9.8; 18.2 | 74; 119; 131 | 30; 45; 50 | 3,429; 3,309; 2,906 |
+| | 0.6.0 | 8.0; 11.7; 16.5 | 494; 608; 473 | 99; 122; 108 | 19,945; 19,566; 18,216 |
+
+- **The 0 on `drives`** passed a trial of 3 s at 52,000 queries/s, and then missed the latency limit, without errors, in phases at 52,000, 48,000, 41,000 and 31,000.
+  In the same run, `towns` and `grains` passed only their fourth phase, at 60% of their best trial. That suggests a slower host, but the cause was not isolated.
+  The virtual CPUs waited for the host for 4.8, 17.9 and 1.5 s in the runs of a92d9f48, and for 127.8, 1.4 and 21.4 s in those of 0.6.0, which favors the first ratio.
+- **These runs show no gain on `drives`.** The ranges of the two builds are disjoint only on `grains`.
+- The generator was not saturated. It used at most 1.6 of its 3 cores, and its busiest thread at most 64% of one. The nodes were 73 to 99% busy.
+- The rate of both builds rose during most searches, often to twice a rate that had failed at first. So the warm-up was probably too short, and several searches
+  reached their limit of 24 trials before they converged.
+
+### Before the faster routing and scans
+
 Four clusters ran at once, each with four one-core nodes, three generator cores, 1 million points and 580 writes/s. Four FAISS processes ran beside them.
 0.6.0 (8351f2d8) and c218ad7f alternated, with seeds 7610, 7611 and 7612 and phases of 10 s. Each finished run checked 650 to 1,800 answers; none was
 wrong, and no write was lost. *Unfinished* means that the search had not ended after 215 s.
