@@ -122,6 +122,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [What the code assumes of its libraries and the kernel](library-assumptions.md)
 - [0.6.0 is the oldest release that works with this one](oldest-supported-release.md)
 - [The slow seconds of a hotspot](slow-seconds.md)
+- [Why the splits of a hot cell have slow seconds](hot-cell-splits.md)
 
 ### Interfaces and commands
 

@@ -112,5 +112,5 @@ An earlier series on e3a4d398, with seeds 8101 to 8104, had these results:
 
 - Each first event on a node, such as a split, discards 30 to 90 other compiled methods. The event loop is then slower for a few seconds, while C2 and the compaction take their shares.
 - Every cache builds its own segments, and rewrites them at a split. That was 13% of the CPU time in the jump. Shipping built segments is the next thing to try.
-- The seconds with a p99 of 0.5 to 4 s on 24 nodes recur about once per split, but were not traced. Neither was the overload of 18 s on `towns`.
+- The seconds with a p99 of 0.5 to 4 s on 24 nodes recur about once per split. They and an overload on `towns` were [traced on 18 nodes](hot-cell-splits.md), and remain.
 - With many cells a query visits 23 of them, and the busiest node saturates at a mean load of 73%. It probably coordinates the hot queries.
