@@ -26,7 +26,7 @@ process the same state and input, where one run requires service and the other a
 | Mechanism | With a wrong clock | Assessment |
 |---|---|---|
 | The membership lease of 20 s | Nodes that were stopped during `recover` start again without a reboot, on machines whose clocks stood still, and reach only each other. They serve the evicted history. A coordinator with a fast clock has the same effect: with one at 8 times the rate, a model tester got 46 stale results in 57 searches on real processes, and none in 40 with correct clocks. | A case of the second row, although the nodes were stopped: for them it equals a quick restart beside an absent voter, which must serve. Timing the wait on all present nodes would only need more clocks to be wrong. |
-| The read-only period of a rebuilt ID shard, and the expiry of over 2,048 sessions | The retry of a caller that still waits can apply a second time, over another client's write | It needs a wrong clock and, within the caller's timeout, either a whole `recover` or 2,080 other clients of that shard ([expired-sessions.md](expired-sessions.md)). The retry is acknowledged last, and no late write wins. |
+| The read-only period of a rebuilt ID shard, and the expiry of over 2,048 sessions | The retry of a caller that still waits could apply a second time, over another client's write | Fixed by [dated attempts](expired-sessions.md). Only callers that send no date, such as the clients of 0.6.0, still rely on these periods. |
 | Leases, departure windows and tokens beside a node of 0.6.0 | As in 0.6.0 | It ends with the upgrade. |
 
 ## What the check found

@@ -41,6 +41,7 @@ class ScriptedServer(ThreadingHTTPServer):
         self.bodies: list[bytes] = []
         self.received_tokens: list[str] = []
         self.delay_s = 0.0
+        self.token_date = ""
 
     def connect_client(self, concurrency: int = 1) -> coppice.Client:
         url = f"127.0.0.1:{self.server_port}"
@@ -71,7 +72,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def send_reply(self, status: int, body: bytes) -> None:
         self.send_response(status)
         if ISOLATED_MESSAGE.encode() not in body:
-            self.send_header("Coppice-Write-Token", format_token(len(self.server.bodies)))
+            self.send_header("Coppice-Write-Token", format_token(len(self.server.bodies)) + self.server.token_date)
         self.end_headers()
         self.wfile.write(body)
 
@@ -187,6 +188,15 @@ def test_retry_has_the_token_of_a_refusal_for_a_lost_cell(server: ScriptedServer
     server.replies = [create_write_error([1, 2], []), OK]
     server.connect_client().delete([1, 2])
     assert server.received_tokens == [format_token(0), format_token(1)]
+
+
+def test_retry_with_a_new_token_names_the_token_of_the_unanswered_attempt(server: ScriptedServer) -> None:
+    server.token_date = "-" + "1" * 32
+    server.replies = [create_write_error([1], []), NO_ANSWER, create_write_error([1], []), OK]
+    server.connect_client().delete(1)
+    first, renewed = (format_token(count) + server.token_date for count in (1, 3))
+    assert server.received_tokens[1] == first
+    assert server.received_tokens[-1] == f"{renewed}, {first}"
 
 
 def test_write_has_the_token_of_the_last_write_and_not_of_a_later_search(server: ScriptedServer) -> None:

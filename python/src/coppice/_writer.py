@@ -169,6 +169,8 @@ class Writer:
         uncertain_ids = _NO_IDS
         renewal: TokenRenewal | None = None
         write_token = ""
+        # The token of the first attempt that may have stored rows of `body`.
+        first_token = ""
         error: CoppiceError | None = None
 
         def needs_backoff() -> bool:
@@ -184,7 +186,8 @@ class Writer:
             if stop.is_set():
                 break
             start_time = time.monotonic()
-            reply = self._send_attempt(write, body, renewal, write_token)
+            sent_token = write_token if renewal is None else renewal.write_token
+            reply = self._send_attempt(write, body, renewal, _format_token_header(sent_token, first_token))
             if write.missing_ids is not None:
                 fields = json.loads(reply.body) if isinstance(reply, Response) else reply.fields
                 write.missing_ids.extend(fields.get("missing_ids", ()))
@@ -205,6 +208,8 @@ class Writer:
                 pending_ids = np.intersect1d(pending_ids, np.union1d(refused_ids, unknown_ids))
                 if len(pending_ids) == 0:
                     return None
+            if not first_token and _is_dated(sent_token) and (len(uncertain_ids) or len(pending_ids) < body_row_count):
+                first_token = sent_token
             concerns_only_ids = (
                 failure.is_transient
                 and not failure.is_isolated
@@ -225,6 +230,7 @@ class Writer:
                 # so a new sequence cannot apply them twice.
                 body = stream.encode_next_batch(write, rows[np.isin(ids, pending_ids)])
                 body_row_count = len(pending_ids)
+                first_token = ""
         if uncertain_ids is ids:  # After a deadline, comparing the ids would delay the error.
             return _Incomplete(error, _NO_IDS, pending_ids, allows_further_batches)
         is_uncertain = np.isin(pending_ids, uncertain_ids)
@@ -237,7 +243,17 @@ class Writer:
         request = ("POST", write.path, body, write.media_type, NODE_TIMEOUT_S)
         if renewal is None:
             return self._transport.send(*request, write_token)
-        return self._transport.send_to_node(renewal.url, *request, renewal.write_token)
+        return self._transport.send_to_node(renewal.url, *request, write_token)
+
+
+def _is_dated(token: str) -> bool:
+    """A cluster with a node of release 0.6.0 issues no such token, and accepts only one token per request."""
+    return "-" in token
+
+
+def _format_token_header(token: str, first_token: str) -> str:
+    """With `first_token`, an ID shard can tell whether it may have forgotten the first attempt."""
+    return token if first_token in ("", token) else f"{token}, {first_token}"
 
 
 @contextmanager

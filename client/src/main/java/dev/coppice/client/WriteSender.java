@@ -5,6 +5,7 @@ import dev.coppice.client.rpc.Replies;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.OrderedShardWrite;
 import dev.coppice.client.write.OverlappingWrites;
+import dev.coppice.client.write.ShardAttempts;
 import dev.coppice.client.write.ShardWrite;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.client.write.WriteRoute;
@@ -192,6 +193,7 @@ final class WriteSender {
                   precondition,
                   points.payloads(),
                   conditional == null ? null : conditional.deleteCondition());
+      var attempts = new ShardAttempts(shardIndex);
       new OrderedShardWrite(
               createContext(this::recordResult),
               overlaps,
@@ -201,7 +203,7 @@ final class WriteSender {
               (pendingIds, mapPrecondition, onDone) ->
                   new ShardWrite(
                           createContext(onDone),
-                          shardIndex,
+                          attempts,
                           pendingIds,
                           mapPrecondition.andThen(createRequest))
                       .start())

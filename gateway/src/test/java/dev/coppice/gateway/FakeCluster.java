@@ -25,6 +25,7 @@ import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.message.WriteToken;
@@ -72,6 +73,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   volatile long[] refreshedIds = {};
   volatile Function<Search, CompletableFuture<SearchResult>> searchHandler = this::scanPoints;
   volatile Function<Write, CompletableFuture<Void>> writeHandler = this::applyWrite;
+  volatile FirstAttempt date = FirstAttempt.UNDATED;
 
   @Override
   public boolean isRecovered() {
@@ -116,6 +118,11 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   @Override
   public HttpToken issueToken() {
     return new HttpToken(NODE_ID, RUN_ID, 1);
+  }
+
+  @Override
+  public FirstAttempt issueDate() {
+    return date;
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.coppice.gateway.cluster.Write;
 import dev.coppice.gateway.cluster.WriteTokens;
 import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.net.TransportSecurity;
@@ -97,6 +98,20 @@ final class HttpWriteOrderTest {
         .join();
 
     assertThat(cluster.lastCaller.getTurnKey()).isEqualTo(turnKey).isNotZero();
+  }
+
+  @Test
+  void retryHasTheDateOfItsFirstToken() throws IOException {
+    var tokens = new WriteTokens(cluster);
+    var first = new FirstAttempt(1000, 3, /* mayHaveEffect= */ false);
+    cluster.date = first;
+    String firstToken = tokens.getToken();
+    cluster.date = new FirstAttempt(2000, 4, /* mayHaveEffect= */ false);
+
+    assertThat(deleteWithToken(firstToken).status()).isEqualTo(200);
+    assertThat(cluster.lastCaller.getFirstAttempt()).isEqualTo(first);
+    assertThat(deleteWithToken(tokens.getToken() + ", " + firstToken).status()).isEqualTo(200);
+    assertThat(cluster.lastCaller.getFirstAttempt()).isEqualTo(first.withPossibleEffect());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.gateway.cluster.TokenIssuer;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.write.order.HttpTokenIssuer;
@@ -23,6 +24,11 @@ record GatewayTokenIssuer(HttpTokenIssuer issuer, Executor ownerThread) implemen
   @Override
   public HttpToken issueToken() {
     return issuer.issueToken();
+  }
+
+  @Override
+  public FirstAttempt issueDate() {
+    return issuer.issueDate();
   }
 
   @Override

@@ -13,7 +13,10 @@ import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The clock of an ID shard's leader jumps past the retention of sessions while a caller waits. */
 final class ExpiredSessionTest {
@@ -29,8 +32,10 @@ final class ExpiredSessionTest {
   private final ClientCore second = cluster.connect(ADDRESSES);
   private boolean isCutOff = true;
 
-  @Test
-  void retryOfAnAppliedWriteDoesNotApplyAgain() {
+  /** After 2,100 other clients, the shard no longer knows the sequences of the first. */
+  @ParameterizedTest
+  @ValueSource(ints = {OTHER_CLIENT_COUNT, 2100})
+  void retryOfAnAppliedWriteDoesNotApplyAgain(int otherClientCount) {
     cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
     cluster.network.addRule(
         (_, destination, _) -> isCutOff && destination.equals("client0") ? Rule.DROP : 0,
@@ -43,7 +48,7 @@ final class ExpiredSessionTest {
     assertThat(getVector()).containsExactly(1);
     cluster.await(() -> second.upsert(IDS, new float[] {2}, null));
 
-    expireSessions();
+    expireSessions(otherClientCount);
     assertThat(unanswered).isNotDone();
     isCutOff = false;
     cluster.waitUntil(unanswered::isDone);
@@ -55,17 +60,27 @@ final class ExpiredSessionTest {
   @Test
   void nextWriteOfAnExpiredClientSucceeds() {
     cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
-    expireSessions();
+    expireSessions(OTHER_CLIENT_COUNT);
 
     cluster.await(() -> first.upsert(IDS, new float[] {1}, null));
 
     assertThat(getVector()).containsExactly(1);
   }
 
-  private void expireSessions() {
-    for (int index = 0; index < OTHER_CLIENT_COUNT; index++) {
-      var identity = new WriteIdentity("other-" + index, 1);
-      cluster.await(() -> second.upsert(new long[] {8}, new float[] {0}, identity));
+  private void expireSessions(int otherClientCount) {
+    for (int start = 0; start < otherClientCount; start += OTHER_CLIENT_COUNT) {
+      IntStream indexes = IntStream.range(start, start + OTHER_CLIENT_COUNT);
+      cluster.await(
+          () ->
+              CompletableFuture.allOf(
+                  indexes
+                      .mapToObj(
+                          index ->
+                              second.upsert(
+                                  new long[] {100 + index},
+                                  new float[] {0},
+                                  new WriteIdentity("other-" + index, 1)))
+                      .toArray(CompletableFuture[]::new)));
     }
     ReplicaFinder.findLeader(servers, Ids.getShardGroupId(0))
         .process

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
@@ -38,6 +39,32 @@ final class RebuiltShardClientTest {
                 cluster.await(() -> gateway.write(ids, new float[] {2}, earlierToken, identity, 0)))
         .hasMessageContaining("may have been written again");
     cluster.await(() -> gateway.write(ids, new float[] {2}, gateway.getToken(), identity, 0));
+
+    assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
+  }
+
+  /** The read-only period has ended, as it would early under a fast clock. */
+  @Test
+  void retryOfAWriteFromBeforeTheRebuildDoesNotApplyAgain() {
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    var gateway = new SimulatedGateway(cluster, servers.getFirst());
+    long[] ids = {7};
+    var identity = new WriteIdentity("caller", 1);
+    HttpToken firstToken = cluster.await(() -> gateway.issueFreshToken(ids));
+    FirstAttempt first = gateway.getDate();
+    cluster.await(() -> gateway.write(ids, new float[] {1}, firstToken, identity, 0, first));
+    cluster.await(() -> gateway.writeWithRedirects(ids, new float[] {2}));
+    rebuildShard();
+    cluster.runSeconds(130);
+    HttpToken token = cluster.await(() -> gateway.issueFreshToken(ids));
+
+    assertThatThrownBy(
+            () ->
+                cluster.await(
+                    () ->
+                        gateway.write(
+                            ids, new float[] {1}, token, identity, 0, first.withPossibleEffect())))
+        .hasMessageContaining("1 have an unknown outcome");
 
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
   }

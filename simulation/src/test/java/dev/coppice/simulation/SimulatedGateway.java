@@ -6,6 +6,7 @@ import dev.coppice.client.WriteIdentity;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.write.order.HttpTokenIssuer;
@@ -26,8 +27,17 @@ final class SimulatedGateway {
   private final ManualCluster cluster;
   private final Server server;
 
-  private record Caller(HttpTokenIssuer issuer, Map<Integer, WriteToken> tokens, long turnKey)
+  private record Caller(
+      HttpTokenIssuer issuer,
+      Map<Integer, WriteToken> tokens,
+      long turnKey,
+      FirstAttempt firstAttempt)
       implements WriteCaller {
+    @Override
+    public FirstAttempt getFirstAttempt() {
+      return firstAttempt;
+    }
+
     @Override
     public WriteToken getFinalToken(int shardIndex) {
       return tokens.get(shardIndex);
@@ -72,6 +82,20 @@ final class SimulatedGateway {
       HttpToken token,
       @Nullable WriteIdentity identity,
       long turnKey) {
+    return write(ids, vectors, token, identity, turnKey, getDate());
+  }
+
+  FirstAttempt getDate() {
+    return getIssuer().issueDate();
+  }
+
+  CompletableFuture<Void> write(
+      long[] ids,
+      float[] vectors,
+      HttpToken token,
+      @Nullable WriteIdentity identity,
+      long turnKey,
+      FirstAttempt firstAttempt) {
     return callNode(
             () ->
                 getIssuer()
@@ -85,7 +109,7 @@ final class SimulatedGateway {
                 throw new WriteException(
                     ErrorCode.UNAVAILABLE, "unknown token", ids, new long[0], /* isStale= */ true);
               }
-              var caller = new Caller(getIssuer(), tokens.get(), turnKey);
+              var caller = new Caller(getIssuer(), tokens.get(), turnKey, firstAttempt);
               return vectors.length == 0
                   ? client.delete(ids, identity, caller)
                   : client.upsert(ids, vectors, identity, caller);

@@ -1,5 +1,6 @@
 package dev.coppice.client.write;
 
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.WriteToken;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,11 @@ public record BoundedCaller(WriteCaller caller, CompletableFuture<?> result)
   @Override
   public @Nullable WriteToken getFinalToken(int shardIndex) {
     return caller.getFinalToken(shardIndex);
+  }
+
+  @Override
+  public @Nullable FirstAttempt getFirstAttempt() {
+    return caller.getFirstAttempt();
   }
 
   @Override

@@ -64,6 +64,7 @@ public final class ShardWrite implements WriteWindows.Request {
           ErrorCode.OVERLOADED, "the client starts writes faster than the ID shard answers them");
 
   private final Context context;
+  private final ShardAttempts attempts;
   private final int shardIndex;
   private final long startNanos;
   private final Function<WritePrecondition, WriteRequest> createRequest;
@@ -80,11 +81,12 @@ public final class ShardWrite implements WriteWindows.Request {
 
   public ShardWrite(
       Context context,
-      int shardIndex,
+      ShardAttempts attempts,
       long[] ids,
       Function<WritePrecondition, WriteRequest> createRequest) {
     this.context = context;
-    this.shardIndex = shardIndex;
+    this.attempts = attempts;
+    shardIndex = attempts.shardIndex;
     this.createRequest = createRequest;
     pendingIds = ids;
     startNanos = context.scheduler().nanoTime();
@@ -113,15 +115,18 @@ public final class ShardWrite implements WriteWindows.Request {
   private void sendRequest(WriteToken previousToken) {
     // Only this thread receives tokens, so all that it has precede a wait that it observes now.
     WriteToken finalToken = context.caller().getFinalToken(shardIndex);
+    WriteToken token =
+        finalToken == null ? context.tokens().getSnapshot().get(shardIndex) : finalToken;
     var precondition =
         WritePrecondition.create(
-                finalToken == null ? context.tokens().getSnapshot().get(shardIndex) : finalToken,
+                token,
                 previousToken,
                 /* isFinal= */ finalToken != null,
                 context.hasCallerIdentity(),
                 context.caller().forbidsOverwrite(),
                 context.caller().getTurnKey())
-            .withRouteVersion(context.route().getVersion());
+            .withRouteVersion(context.route().getVersion())
+            .withFirstAttempt(attempts.getFirstAttempt(context, token));
     context
         .groupCaller()
         .callLeader(
@@ -135,6 +140,9 @@ public final class ShardWrite implements WriteWindows.Request {
 
   private void handleOutcome(WritePrecondition precondition, GroupCaller.Outcome outcome) {
     hasUnansweredAttempt |= outcome.hasUnansweredAttempt();
+    if (hasUnansweredAttempt) {
+      attempts.recordPossibleEffect();
+    }
     if (outcome.reply() instanceof CollectionChanged change && precondition.routeVersion() != 0) {
       context
           .route()
@@ -151,6 +159,9 @@ public final class ShardWrite implements WriteWindows.Request {
     }
     long[] refusedIds = retainPendingIds(reply.refusedIds());
     long[] unknownIds = retainPendingIds(reply.unknownIds());
+    if (refusedIds.length < pendingIds.length) {
+      attempts.recordPossibleEffect();
+    }
     if (refusedIds.length + unknownIds.length < pendingIds.length) {
       context.route().recordAcknowledgment();
     }

@@ -1,5 +1,6 @@
 package dev.coppice.client.write;
 
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.WriteToken;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ public interface WriteCaller {
    * was issued while the caller still waited, or {@link WriteToken#NONE}.
    */
   default @Nullable WriteToken getFinalToken(int shardIndex) {
+    return null;
+  }
+
+  /** Returns null unless the caller repeats the write itself, and so has to date it. */
+  default @Nullable FirstAttempt getFirstAttempt() {
     return null;
   }
 

@@ -1,6 +1,7 @@
 package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.WriteToken;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -15,11 +16,17 @@ record HttpWriteCaller(
     TokenIssuer issuer,
     Map<Integer, WriteToken> tokensByShard,
     long turnKey,
+    FirstAttempt firstAttempt,
     BooleanSupplier isDisconnected)
     implements WriteCaller {
   @Override
   public WriteToken getFinalToken(int shardIndex) {
     return tokensByShard.getOrDefault(shardIndex, WriteToken.NONE);
+  }
+
+  @Override
+  public FirstAttempt getFirstAttempt() {
+    return firstAttempt;
   }
 
   @Override

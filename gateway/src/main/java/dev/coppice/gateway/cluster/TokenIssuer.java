@@ -1,6 +1,7 @@
 package dev.coppice.gateway.cluster;
 
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import java.util.Map;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public interface TokenIssuer {
   /** Returns a token that stands for all shard tokens that the node has received so far. */
   HttpToken issueToken();
+
+  /** Returns the date of a write whose first attempt has a token that is issued now. */
+  FirstAttempt issueDate();
 
   /** Records the token of a reply to one of the gateway's writes. */
   void recordShardToken(int shardIndex, WriteToken token);

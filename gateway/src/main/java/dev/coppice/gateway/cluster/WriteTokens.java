@@ -4,10 +4,12 @@ import dev.coppice.client.WriteException;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.Limits;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -17,15 +19,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tokens with which an HTTP caller proves that it still waited at some point. The text is an
- * {@link HttpToken} in hexadecimal. In a redirect a random turn key follows, by which an ID shard
- * recognizes the retries of a caller that has no client id.
+ * {@link HttpToken} in hexadecimal, and its date. In a redirect a random turn key follows, by which
+ * an ID shard recognizes the retries of a caller that has no client id. After a comma, a retry may
+ * name the token of its first attempt, which then gives the {@link FirstAttempt}.
  */
 public final class WriteTokens {
   public static final String HEADER = "Coppice-Write-Token";
 
   private static final Pattern TOKEN =
-      Pattern.compile("([0-9a-f]{16})([0-9a-f]{16})([0-7][0-9a-f]{15})([0-9a-f]{16}|)");
-  private static final int TURN_KEY_GROUP = 4;
+      Pattern.compile(
+          "([0-9a-f]{16})([0-9a-f]{16})([0-7][0-9a-f]{15})"
+              + "(?:-([0-7][0-9a-f]{15})([0-7][0-9a-f]{15}))?([0-9a-f]{16}|)");
+  private static final int START_GROUP = 4;
+  private static final int RECOVERY_VERSION_GROUP = 5;
+  private static final int TURN_KEY_GROUP = 6;
   private static final HexFormat HEX = HexFormat.of();
 
   private final NodeAccess node;
@@ -37,7 +44,9 @@ public final class WriteTokens {
   /** Returns null if the node is not ready, or is isolated, so that no other node could ask it. */
   public @Nullable String getToken() {
     TokenIssuer issuer = node.getTokenIssuer();
-    return issuer == null || node.isIsolated() ? null : formatToken(issuer.issueToken());
+    return issuer == null || node.isIsolated()
+        ? null
+        : formatToken(issuer.issueToken()) + formatDate(issuer.issueDate());
   }
 
   /** Returns a token for a redirect, which covers all acknowledged writes of the write's ids. */
@@ -67,7 +76,14 @@ public final class WriteTokens {
    */
   public CompletableFuture<@Nullable Void> write(
       Cluster cluster, Write write, String text, BooleanSupplier isAbandoned) {
-    Matcher matcher = matchToken(text);
+    int commaIndex = text.indexOf(',');
+    Matcher matcher = matchToken(commaIndex < 0 ? text : text.substring(0, commaIndex).strip());
+    Matcher dated = commaIndex < 0 ? matcher : matchToken(text.substring(commaIndex + 1).strip());
+    var firstAttempt =
+        new FirstAttempt(
+            parseGroup(dated, START_GROUP),
+            parseGroup(dated, RECOVERY_VERSION_GROUP),
+            /* mayHaveEffect= */ commaIndex >= 0 && dated.group(START_GROUP) != null);
     var token =
         new HttpToken(parseGroup(matcher, 1), parseGroup(matcher, 2), parseGroup(matcher, 3));
     long turnKey = parseGroup(matcher, TURN_KEY_GROUP);
@@ -79,13 +95,21 @@ public final class WriteTokens {
                 tokens.isEmpty()
                     ? refuseUnknownToken(issuer, cluster.getSpec(), write)
                     : cluster.write(
-                        write, new HttpWriteCaller(issuer, tokens.get(), turnKey, isAbandoned)));
+                        write,
+                        new HttpWriteCaller(
+                            issuer, tokens.get(), turnKey, firstAttempt, isAbandoned)));
   }
 
   public static String formatToken(HttpToken token) {
     return HEX.toHexDigits(token.nodeId())
         + HEX.toHexDigits(token.runId())
         + HEX.toHexDigits(token.counter());
+  }
+
+  private static String formatDate(FirstAttempt date) {
+    return date.equals(FirstAttempt.UNDATED)
+        ? ""
+        : "-" + HEX.toHexDigits(date.startMillis()) + HEX.toHexDigits(date.recoveryVersion());
   }
 
   private static CompletableFuture<@Nullable Void> refuseUnknownToken(
@@ -122,8 +146,8 @@ public final class WriteTokens {
     return matcher;
   }
 
-  /** An empty group is 0. */
+  /** An empty or absent group is 0. */
   private static long parseGroup(Matcher matcher, int group) {
-    return HexFormat.fromHexDigitsToLong(matcher.group(group));
+    return HexFormat.fromHexDigitsToLong(Objects.requireNonNullElse(matcher.group(group), ""));
   }
 }

@@ -1,6 +1,7 @@
 package dev.coppice.protocol.message;
 
 import dev.coppice.protocol.schema.Added;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions under which an ID shard admits the rows of a write. Above all, every admitted
@@ -19,6 +20,7 @@ import dev.coppice.protocol.schema.Added;
  * @param httpConnection set by a 0.6.0 gateway that got no token
  * @param turnKey if not 0, it identifies the attempts of a caller that has no identity
  * @param routeVersion see {@link RoutedMessage#routeVersion}
+ * @param firstAttempt null from a sender of release 0.6.0
  */
 public record WritePrecondition(
     WriteToken token,
@@ -31,7 +33,8 @@ public record WritePrecondition(
     long[] skippedIds,
     HttpConnection httpConnection,
     @Added long turnKey,
-    @Added long routeVersion) {
+    @Added long routeVersion,
+    @Added @Nullable FirstAttempt firstAttempt) {
   /** The connection and the request of a write to a 0.6.0 gateway; otherwise zeros. */
   public record HttpConnection(long connectionId, long requestIndex) {}
 
@@ -66,7 +69,8 @@ public record WritePrecondition(
         NO_IDS,
         NO_CONNECTION,
         turnKey,
-        /* routeVersion= */ 0);
+        /* routeVersion= */ 0,
+        /* firstAttempt= */ null);
   }
 
   /** Creates that of a first attempt, whose caller still waits and has no identity. */
@@ -81,14 +85,22 @@ public record WritePrecondition(
   }
 
   public WritePrecondition withSkippedIds(long[] ids) {
-    return copy(ids, routeVersion);
+    return copy(ids, routeVersion, firstAttempt);
   }
 
   public WritePrecondition withRouteVersion(long version) {
-    return version == routeVersion ? this : copy(skippedIds, version);
+    return version == routeVersion ? this : copy(skippedIds, version, firstAttempt);
   }
 
-  private WritePrecondition copy(long[] ids, long newRouteVersion) {
+  public WritePrecondition withFirstAttempt(FirstAttempt attempt) {
+    return copy(skippedIds, routeVersion, attempt);
+  }
+
+  public FirstAttempt getFirstAttempt() {
+    return firstAttempt == null ? FirstAttempt.UNDATED : firstAttempt;
+  }
+
+  private WritePrecondition copy(long[] ids, long newRouteVersion, @Nullable FirstAttempt attempt) {
     return new WritePrecondition(
         token,
         latestToken,
@@ -100,7 +112,8 @@ public record WritePrecondition(
         ids,
         httpConnection,
         turnKey,
-        newRouteVersion);
+        newRouteVersion,
+        attempt);
   }
 
   /** Returns whether the sender cannot use a later token, because its caller may have left. */

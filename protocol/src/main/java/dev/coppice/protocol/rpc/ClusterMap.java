@@ -96,12 +96,12 @@ public final class ClusterMap {
   private @Nullable MapPageRequest nextPageRequest;
 
   private ClusterHistory history = ClusterHistory.INITIAL;
-  private Recovery recovery = Recovery.NONE;
+  private volatile Recovery recovery = Recovery.NONE;
   private long version;
 
   private long mergeCount;
   private int committedFeatureLevel;
-  private int enabledFeatureLevel;
+  private volatile int enabledFeatureLevel;
 
   public ClusterMap(long clusterId, ClusterSettings settings) {
     this.clusterId = clusterId;

@@ -76,6 +76,11 @@ public final class GroupCaller {
     fallbacks = new FallbackCoordinators(map, selector);
   }
 
+  /** Returns the version of the recovery record in the map, which may be outdated. */
+  public long getRecoveryVersion() {
+    return map.getRecovery().version();
+  }
+
   /**
    * Sends a request, which must be safe to repeat, to the group's leader until it answers or the
    * deadline passes. {@code onDone} never runs from within this method.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientSession {
   /** This object, its array's header, and its slots in a half-full table. */
-  private static final int OVERHEAD_BYTES = 88;
+  private static final int OVERHEAD_BYTES = 96;
 
   private static final int ARRAY_HEADER_BYTES = 16;
 
@@ -25,6 +25,9 @@ public final class ClientSession {
 
   public long minOpenSequence;
   long lastUseMillis;
+
+  /** The latest start of an admitted request, on its sender's clock. */
+  long maxStartMillis;
 
   /** The interned client id, which the node's shards share. */
   String sharedClientId = "";

@@ -4,31 +4,62 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.UUID;
+import java.util.stream.LongStream;
 
 /**
- * The next sequence of each client whose session has expired most recently. Only newer entries
- * remove one, so a wrong clock cannot make the retry of an applied request look like a new request.
+ * What remains of expired sessions: the next sequence of {@link #CAPACITY} clients, and of all
+ * others only the latest start of a request. So a wrong clock cannot make the retry of an applied
+ * request look like a new request.
  */
 final class ExpiredSessions {
   static final int CAPACITY = 2048;
 
-  /** Pairs of a client id's hash and its next sequence, oldest first. */
+  private static final int SEQUENCE_OFFSET = 1;
+  private static final int START_OFFSET = 2;
+  private static final int ENTRY_LENGTH = 3;
+
+  /** A client id's hash, its next sequence and its latest start, in the order of expiry. */
   private final LongArrayList entries = new LongArrayList();
 
-  void load(long[] savedEntries) {
-    entries.addElements(0, savedEntries);
+  /** The latest start among the removed entries, or 0. */
+  private long forgottenStartMillis;
+
+  void load(long[] saved) {
+    if (saved.length > 0) {
+      forgottenStartMillis = saved[0];
+      entries.addElements(0, saved, 1, saved.length - 1);
+    }
   }
 
   long[] save() {
-    return entries.toLongArray();
+    return entries.isEmpty()
+        ? new long[0]
+        : LongStream.concat(LongStream.of(forgottenStartMillis), entries.longStream()).toArray();
   }
 
-  void addClient(String clientId, long nextSequence) {
-    if (entries.size() == 2 * CAPACITY) {
-      entries.removeElements(0, 2);
-    }
+  void addClient(String clientId, long nextSequence, long startMillis) {
     entries.add(computeHash(clientId));
     entries.add(nextSequence);
+    entries.add(startMillis);
+    if (entries.size() > ENTRY_LENGTH * CAPACITY) {
+      removeEarliestEntry();
+    }
+  }
+
+  /** An entry from a clock that is far ahead stays, and so makes no other retry look forgotten. */
+  private void removeEarliestEntry() {
+    int earliest = 0;
+    for (int index = 0; index < entries.size(); index += ENTRY_LENGTH) {
+      if (entries.getLong(index + START_OFFSET) < entries.getLong(earliest + START_OFFSET)) {
+        earliest = index;
+      }
+    }
+    forgottenStartMillis = Math.max(forgottenStartMillis, entries.getLong(earliest + START_OFFSET));
+    entries.removeElements(earliest, earliest + ENTRY_LENGTH);
+  }
+
+  boolean mayHaveForgotten(long startMillis) {
+    return forgottenStartMillis > 0 && startMillis <= forgottenStartMillis;
   }
 
   /** Returns the lowest sequence that the client's expired session cannot have had, or 0. */
@@ -37,9 +68,9 @@ final class ExpiredSessions {
       return 0;
     }
     long hash = computeHash(clientId);
-    for (int index = entries.size() - 2; index >= 0; index -= 2) {
+    for (int index = entries.size() - ENTRY_LENGTH; index >= 0; index -= ENTRY_LENGTH) {
       if (entries.getLong(index) == hash) {
-        return entries.getLong(index + 1);
+        return entries.getLong(index + SEQUENCE_OFFSET);
       }
     }
     return 0;

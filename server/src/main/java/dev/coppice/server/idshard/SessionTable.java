@@ -63,7 +63,8 @@ public final class SessionTable {
       long[] sequences,
       List<long[]> refusedIds,
       @Added long[] contentHashes,
-      @Added boolean isSequenceWithoutToken) {}
+      @Added boolean isSequenceWithoutToken,
+      @Added long maxStartMillis) {}
 
   /** Least recently used first. */
   private final Object2ObjectLinkedOpenHashMap<String, ClientSession> sessions =
@@ -94,6 +95,7 @@ public final class SessionTable {
       var session = new ClientSession();
       session.minOpenSequence = saved.minOpenSequence();
       session.lastUseMillis = saved.lastUseMillis();
+      session.maxStartMillis = saved.maxStartMillis();
 
       for (int index = 0; index < saved.sequences().length; index++) {
         long contentHash = saved.contentHashes().length == 0 ? 0 : saved.contentHashes()[index];
@@ -141,6 +143,11 @@ public final class SessionTable {
         < (session == null ? expiredSessions.findNextSequence(clientId) : session.minOpenSequence);
   }
 
+  /** Returns whether a request that began at {@code startMillis} may have left no trace here. */
+  public boolean mayHaveForgotten(long startMillis) {
+    return expiredSessions.mayHaveForgotten(startMillis);
+  }
+
   /** Returns whether the shard has applied a batch that is not a refill. */
   boolean hasRecordedBatch() {
     return clockMillis > 0 || !sessions.isEmpty();
@@ -176,6 +183,7 @@ public final class SessionTable {
       session.minOpenSequence = expiredSessions.findNextSequence(admission.clientId());
     }
     session.lastUseMillis = clockMillis;
+    session.maxStartMillis = Math.max(session.maxStartMillis, admission.startMillis());
     session.minOpenSequence = Math.max(session.minOpenSequence, admission.minOpenSequence());
     session.putRequest(admission.sequence(), admission.contentHash(), admission.refusedIds());
     session.removeClosedPartialRequests();
@@ -189,7 +197,8 @@ public final class SessionTable {
       String clientId = sessions.firstKey();
       ClientSession session = requireNonNull(removeSession(clientId));
       long lastSequence = session.streamIndexes().mapToLong(session::getSequence).max().orElse(0);
-      expiredSessions.addClient(clientId, Math.max(session.minOpenSequence, lastSequence + 1));
+      expiredSessions.addClient(
+          clientId, Math.max(session.minOpenSequence, lastSequence + 1), session.maxStartMillis);
     }
   }
 
@@ -233,6 +242,7 @@ public final class SessionTable {
         session.streamIndexes().mapToLong(session::getSequence).toArray(),
         session.streamIndexes().mapToObj(session::getRefusedIds).toList(),
         Arrays.stream(contentHashes).allMatch(hash -> hash == 0) ? new long[0] : contentHashes,
-        /* isSequenceWithoutToken= */ false);
+        /* isSequenceWithoutToken= */ false,
+        session.maxStartMillis);
   }
 }

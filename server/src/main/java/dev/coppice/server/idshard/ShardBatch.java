@@ -50,6 +50,7 @@ public record ShardBatch(
    * @param payloads one per id, or none
    * @param absentRows a bitmap of the rows whose ids the leader has found absent, which saves each
    *     replica the lookup; empty below feature level 4
+   * @param startMillis that of the request's first attempt; 0 below feature level 4
    */
   public record Admission(
       String clientId,
@@ -61,7 +62,8 @@ public record ShardBatch(
       @Added long contentHash,
       @Added boolean isSequenceWithoutToken,
       @Added List<byte[]> payloads,
-      @Added long[] absentRows) {
+      @Added long[] absentRows,
+      @Added long startMillis) {
     boolean isAbsent(int row) {
       return row / Long.SIZE < absentRows.length && (absentRows[row / Long.SIZE] & 1L << row) != 0;
     }

@@ -201,7 +201,11 @@ final class AdmissionRound {
     } else {
       admissions.add(
           write.resolver.createAdmission(
-              rows, remainingRows, view.getShard().getCollection().dimension(), write.contentHash));
+              rows,
+              remainingRows,
+              view.getShard().getCollection().dimension(),
+              write.contentHash,
+              write.getLoggedStartMillis()));
       admittedRows.add(
           new AdmittedRows(write, rows, !mustWait, findLatestStartCounter(write, rows)));
       rowCount += rows.size();

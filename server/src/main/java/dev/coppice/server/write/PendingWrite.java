@@ -9,6 +9,7 @@ import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
@@ -385,10 +386,11 @@ public final class PendingWrite implements IdReservations.Attempt {
     long[] remainingIds = shard.getSessions().getRefusedIds(message.clientId(), message.sequence());
     boolean isAbandoned = shard.getSessions().isAbandoned(message.clientId(), message.sequence());
     if (remainingIds == null) {
+      isAbandoned |= mayBeForgotten();
       if (isAbandoned) {
         context.counters().increment(Counter.WRITES_ABANDONED);
         String reason =
-            "sequence=%d is older than a later write of its client, or than the expiry of its session"
+            "sequence=%d is older than a later write of its client, or than the loss of its session"
                 .formatted(message.sequence());
         sendReply(new WriteReply(new long[0], message.ids(), reason));
       }
@@ -420,6 +422,21 @@ public final class PendingWrite implements IdReservations.Attempt {
     }
     finishAdmission();
     return true;
+  }
+
+  /** Returns whether the shard may have admitted an earlier attempt, and lost its record since. */
+  private boolean mayBeForgotten() {
+    FirstAttempt first = precondition.getFirstAttempt();
+    return first.mayHaveEffect()
+        && (first.recoveryVersion() < context.map().getRecovery().version()
+            || view.getShard().getSessions().mayHaveForgotten(first.startMillis()));
+  }
+
+  /** Release 0.6.0 could not read a log entry with a start time. */
+  long getLoggedStartMillis() {
+    return context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
+        ? 0
+        : precondition.getFirstAttempt().startMillis();
   }
 
   /**

@@ -133,7 +133,7 @@ final class RowResolver {
 
   /** Returns the log's form of the checked {@code rows}; {@code remainingRows} are not admitted. */
   ShardBatch.Admission createAdmission(
-      IntList rows, BitSet remainingRows, int dimension, long contentHash) {
+      IntList rows, BitSet remainingRows, int dimension, long contentHash, long startMillis) {
     long[] ids = message.ids();
     float[] vectors = message.vectors();
     List<byte[]> payloads = message.payloads();
@@ -166,7 +166,8 @@ final class RowResolver {
         contentHash,
         /* isSequenceWithoutToken= */ false,
         payloads,
-        absentWrittenRows.toLongArray());
+        absentWrittenRows.toLongArray(),
+        startMillis);
   }
 
   private void copyNewVector(int row, int rowLength, float[] target, int offset) {

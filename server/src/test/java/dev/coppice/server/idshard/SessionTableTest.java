@@ -10,6 +10,10 @@ import org.junit.jupiter.api.Test;
 class SessionTableTest {
 
   static void admit(SessionTable table, String clientId, long sequence) {
+    admit(table, clientId, sequence, /* startMillis= */ 0);
+  }
+
+  private static void admit(SessionTable table, String clientId, long sequence, long startMillis) {
     table.recordAdmission(
         new ShardBatch.Admission(
             clientId,
@@ -21,7 +25,8 @@ class SessionTableTest {
             sequence,
             false,
             List.of(),
-            new long[0]));
+            new long[0],
+            startMillis));
   }
 
   @Test
@@ -73,8 +78,26 @@ class SessionTableTest {
             7,
             false,
             List.of(),
-            new long[0]));
+            new long[0],
+            /* startMillis= */ 0));
     assertThat(table.isAbandoned("client-1", 6)).isTrue();
+  }
+
+  @Test
+  void forgottenStartSurvivesARestoreAndIgnoresAClockThatIsFarAhead() {
+    var original = new SessionTable(0);
+    admit(original, "ahead", 1, Long.MAX_VALUE);
+    for (int index = 0; index < 32 + ExpiredSessions.CAPACITY; index++) {
+      admit(original, "client-" + index, 1, 1000 + index);
+    }
+    SessionTable expired = restoreTable(original);
+    expired.advanceClock(MINUTES.toMillis(31));
+    SessionTable table = restoreTable(expired);
+
+    assertThat(table.isAbandoned("client-0", 1)).isFalse();
+    assertThat(table.mayHaveForgotten(1000)).isTrue();
+    assertThat(table.mayHaveForgotten(1001)).isFalse();
+    assertThat(table.isAbandoned("ahead", 1)).isTrue();
   }
 
   @Test
@@ -93,7 +116,8 @@ class SessionTableTest {
               1,
               false,
               List.of(),
-              new long[0]));
+              new long[0],
+              /* startMillis= */ 0));
     }
     assertThat(table.getHeapBytes()).isPositive();
 
@@ -110,9 +134,9 @@ class SessionTableTest {
             0,
             List.of(
                 new SessionTable.SessionImage(
-                    "plain", 0, 5, new long[0], List.of(), new long[0], true),
+                    "plain", 0, 5, new long[0], List.of(), new long[0], true, 0),
                 new SessionTable.SessionImage(
-                    "token", -1, 5, new long[0], List.of(), new long[0], false)),
+                    "token", -1, 5, new long[0], List.of(), new long[0], false, 0)),
             new long[0]));
 
     assertThat(table.save().sessions()).isEmpty();

@@ -91,7 +91,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
               0,
               false,
               List.of(),
-              new long[0]));
+              new long[0],
+              /* startMillis= */ 0));
     }
     assertThat(tryWrite("new", 1)).isFalse();
 
@@ -120,7 +121,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
                 0,
                 false,
                 List.of(),
-                new long[0]));
+                new long[0],
+                /* startMillis= */ 0));
     shard.getSessions().advanceClock(5 * 60_000);
     boolean isAdmitted = tryWrite("new", 1);
 
@@ -148,7 +150,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
               0,
               false,
               List.of(),
-              new long[0]));
+              new long[0],
+              /* startMillis= */ 0));
     }
     assertThat(sessions.getHeapBytes()).isGreaterThan(2L * SESSION_LIMIT_BYTES);
     boolean isAdmitted = tryWrite("established", 11);

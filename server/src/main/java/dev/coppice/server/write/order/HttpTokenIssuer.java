@@ -9,6 +9,7 @@ import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.ClockReply;
@@ -79,6 +80,19 @@ public final class HttpTokenIssuer {
   /** Sends no message. Thread-safe. */
   public HttpToken issueToken() {
     return new HttpToken(nodeId, counter.getRunId(), history.issueCounter());
+  }
+
+  /**
+   * Returns the date of a write that starts now. Release 0.6.0 refuses tokens with one.
+   * Thread-safe.
+   */
+  public FirstAttempt issueDate() {
+    return map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
+        ? FirstAttempt.UNDATED
+        : new FirstAttempt(
+            Math.max(1, rpc.getScheduler().currentTimeMillis()),
+            map.getRecovery().version(),
+            /* mayHaveEffect= */ false);
   }
 
   /** Records the token of a reply to one of the gateway's writes. Thread-safe. */

@@ -102,7 +102,8 @@ final class WriteOrderTest {
             new long[0],
             new WritePrecondition.HttpConnection(5, 0),
             0,
-            0);
+            0,
+            null);
     assertThat(leader.isStale(guessed, ID)).isFalse();
 
     fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
@@ -212,6 +213,7 @@ final class WriteOrderTest {
         new long[0],
         new WritePrecondition.HttpConnection(0, 0),
         0,
-        0);
+        0,
+        null);
   }
 }
