@@ -2,6 +2,7 @@ package dev.coppice.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -10,6 +11,8 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,13 +60,29 @@ class ArchitectureTest {
     slices().assignedFrom(new PackageSlices()).should().beFreeOfCycles().check(CLASSES);
   }
 
-  /** The subpackages of {@code replica} are parts of a replica set, which owns and calls them. */
+  @Test
+  void packagesHaveAtMostThirtyClasses() {
+    Map<String, Long> classCountsByPackage =
+        CLASSES.stream()
+            .filter(type -> type.isTopLevelClass() && !type.getSimpleName().equals("package-info"))
+            .filter(type -> !type.getName().contains("$"))
+            .collect(Collectors.groupingBy(JavaClass::getPackageName, Collectors.counting()));
+    assertThat(classCountsByPackage)
+        .allSatisfy((name, classCount) -> assertThat(classCount).as(name).isLessThanOrEqualTo(30));
+  }
+
+  /**
+   * Two kinds of subpackage count as their parent. Those of {@code replica} are parts of a replica
+   * set, which owns and calls them. {@code client.search} uses the public types of {@code client},
+   * which compatibility keeps in the package of their caller.
+   */
   private static final class PackageSlices implements SliceAssignment {
     @Override
     public SliceIdentifier getIdentifierOf(JavaClass type) {
       String name = type.getPackageName();
       return name.startsWith("dev.coppice.")
-          ? SliceIdentifier.of(name.replaceFirst("(?<=server[.]replica)[.].*", ""))
+          ? SliceIdentifier.of(
+              name.replaceFirst("(?<=server[.]replica)[.].*|(?<=client)[.]search", ""))
           : SliceIdentifier.ignore();
     }
 

@@ -3,6 +3,7 @@ package dev.coppice.client;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
+import dev.coppice.client.search.BatchSearch;
 import dev.coppice.client.write.BoundedCaller;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.client.write.WriteFuture;

@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import dev.coppice.client.search.NeighborList;
 import dev.coppice.protocol.message.CellProfile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 public final class DistanceEstimator {
   /** Whether estimates use {@link VectorRowKernel} and {@link VectorColumnKernel}. */
-  static final boolean IS_VECTORIZED =
+  public static final boolean IS_VECTORIZED =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
           && VectorRowKernel.isSupported();
 
@@ -33,7 +33,7 @@ public final class DistanceEstimator {
   }
 
   /** Returns twice the error of {@code dimension} additions and the three roundings of a term. */
-  static double computeRelativeError(int dimension) {
+  public static double computeRelativeError(int dimension) {
     return (dimension + 4) * 0x1p-23;
   }
 
@@ -74,7 +74,7 @@ public final class DistanceEstimator {
   }
 
   /** Returns the error bound of this table's estimates, which is 0 for a short table. */
-  double getRelativeError() {
+  public double getRelativeError() {
     return columns.length == 0 ? 0 : computeRelativeError(columns.length);
   }
 
@@ -109,7 +109,7 @@ public final class DistanceEstimator {
   }
 
   /** Receives the indexes of a vector and of a center. */
-  interface PairVisitor {
+  public interface PairVisitor {
     void visit(int vectorIndex, int center);
   }
 
@@ -117,7 +117,7 @@ public final class DistanceEstimator {
    * Visits at least the pairs whose squared distance is at most {@code maxSquaredDistances} of the
    * vector. Several vectors share each load of a center.
    */
-  void filterCenters(float[][] vectors, double[] maxSquaredDistances, PairVisitor visitor) {
+  public void filterCenters(float[][] vectors, double[] maxSquaredDistances, PairVisitor visitor) {
     int tiledCount = 0;
     if (IS_VECTORIZED
         && columns.length > 0

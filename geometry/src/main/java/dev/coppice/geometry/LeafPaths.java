@@ -1,5 +1,6 @@
 package dev.coppice.geometry;
 
+import dev.coppice.geometry.routing.RoutingTree;
 import java.util.List;
 import java.util.function.Predicate;
 

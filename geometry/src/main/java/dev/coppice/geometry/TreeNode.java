@@ -27,7 +27,7 @@ public record TreeNode(
     return new TreeNode(id, 1, owner, null, 0);
   }
 
-  static TreeNode createPlaceholder(long id) {
+  public static TreeNode createPlaceholder(long id) {
     return new TreeNode(id, 0, NO_OWNER, null, 0);
   }
 

@@ -9,11 +9,11 @@ import jdk.incubator.vector.VectorSpecies;
  * only {@link DistanceEstimator} calls this class. The order of the additions is fixed, unlike that
  * of {@code reduceLanes}, so interpreted and compiled code agree, and a simulation is reproducible.
  */
-final class VectorRowKernel {
+public final class VectorRowKernel {
   /** A constant length lets the compiler unroll the loop, whose entry costs more than its body. */
   static final int BLOCK_LENGTH = 64;
 
-  static final VectorSpecies<Float> SPECIES =
+  public static final VectorSpecies<Float> SPECIES =
       FloatVector.SPECIES_PREFERRED.length() >= 16
           ? FloatVector.SPECIES_512
           : FloatVector.SPECIES_256;

@@ -1,4 +1,4 @@
-/** The distance function and the routing tree. */
+/** The distance function and the nodes of the routing tree, as they are stored and sent. */
 @NullMarked
 package dev.coppice.geometry;
 

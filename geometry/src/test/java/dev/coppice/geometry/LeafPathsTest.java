@@ -2,6 +2,7 @@ package dev.coppice.geometry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.geometry.routing.RoutingTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -7,30 +7,30 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /** A random routing tree over vectors of one awkward kind, with a reference router. */
-final class RandomTree {
+public final class RandomTree {
   private static final int[] DIMENSIONS = {1, 2, 3, 7, 64};
   private static final int KIND_COUNT = 6;
 
-  final SplittableRandom random;
-  final int dimension;
-  final List<Long> leafIds = new ArrayList<>(List.of(TreeNode.ROOT_ID));
+  public final SplittableRandom random;
+  public final int dimension;
+  public final List<Long> leafIds = new ArrayList<>(List.of(TreeNode.ROOT_ID));
   private final int kind;
   private final Map<Long, TreeNode> nodesById = new LinkedHashMap<>();
   private long nextId = 1;
 
-  RandomTree(int seed) {
+  public RandomTree(int seed) {
     random = new SplittableRandom(seed);
     kind = seed % KIND_COUNT;
     dimension = DIMENSIONS[seed / KIND_COUNT % DIMENSIONS.length];
     nodesById.put(TreeNode.ROOT_ID, TreeNode.createLeaf(TreeNode.ROOT_ID, 1));
   }
 
-  List<TreeNode> getNodes() {
+  public List<TreeNode> getNodes() {
     return List.copyOf(nodesById.values());
   }
 
   /** Refines the leaf of a random vector, and returns the new records. */
-  List<TreeNode> refineLeaf() {
+  public List<TreeNode> refineLeaf() {
     int centerCount = 2 + random.nextInt(random.nextInt(5) == 0 ? 70 : 4);
     float[] centers = new float[centerCount * dimension];
     double[] radii = new double[centerCount];
@@ -51,7 +51,7 @@ final class RandomTree {
   }
 
   /** Refines the last remainder by balls of widely differing radii, and returns the new records. */
-  List<TreeNode> appendBalls(List<float[]> centers) {
+  public List<TreeNode> appendBalls(List<float[]> centers) {
     float[] rows = new float[centers.size() * dimension];
     double[] radii = new double[centers.size()];
     for (int ball = 0; ball < radii.length; ball++) {
@@ -65,7 +65,7 @@ final class RandomTree {
   }
 
   /** Returns a copy in which about a tenth of the components have moved toward a random vector. */
-  float[] mutateVector(float[] vector) {
+  public float[] mutateVector(float[] vector) {
     float[] result = vector.clone();
     float[] target = createVector();
     for (int count = 0; count <= dimension / 10; count++) {
@@ -88,7 +88,7 @@ final class RandomTree {
     return records;
   }
 
-  float[] createVector() {
+  public float[] createVector() {
     float[] vector = new float[dimension];
     for (int axis = 0; axis < dimension; axis++) {
       vector[axis] =
@@ -105,7 +105,7 @@ final class RandomTree {
   }
 
   /** Routes by the definition of each division. */
-  long findLeafId(float[] vector) {
+  public long findLeafId(float[] vector) {
     TreeNode node = nodesById.get(TreeNode.ROOT_ID);
     while (!node.isLeaf()) {
       node = nodesById.get(node.firstChildId() + findChildIndex(node.division(), vector));

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The rows that one query may return: those that are live and match its filter. A scan selects each
  * range of rows when it reaches it, and must consult the mask before a row can shrink its radius.
  */
-final class RowMask {
+public final class RowMask {
   /** Re-ranking up to this many rows costs less than the bounds of a segment's parts. */
   private static final int MAX_DIRECT_ROW_COUNT = 192;
 
@@ -34,7 +34,7 @@ final class RowMask {
   private static final long BLOCK_BITS = -1L >>> -BLOCK_SIZE;
 
   /** Holds {@link #needsParts}, so that a search need not allocate it. */
-  final IntPredicate partsPredicate = this::needsParts;
+  public final IntPredicate partsPredicate = this::needsParts;
 
   private final FilterBuffers buffers = new FilterBuffers();
 
@@ -50,7 +50,7 @@ final class RowMask {
   private int rowsPerSelectedRow;
   private int matchCount;
 
-  void start(List<RowView> newViews, @Nullable Condition filter) {
+  public void start(List<RowView> newViews, @Nullable Condition filter) {
     views = newViews;
     matchers.clear();
     buffers.reset();
@@ -68,7 +68,7 @@ final class RowMask {
   }
 
   /** Returns false if the parts of a view are of no use, because few of its rows or none match. */
-  boolean needsParts(int viewIndex) {
+  public boolean needsParts(int viewIndex) {
     RowView view = views.get(viewIndex);
     return view.source().getPartCount() > 0
         && getMatcher(viewIndex).getMaxCount()
@@ -78,19 +78,19 @@ final class RowMask {
   /**
    * Returns the whole mask of a view as a list that must not be modified, or null if it has none.
    */
-  int @Nullable [] getListedRows(int viewIndex) {
+  public int @Nullable [] getListedRows(int viewIndex) {
     return getMatcher(viewIndex) instanceof RowListMatcher list ? list.getRows() : null;
   }
 
   /** Returns whether {@link #selectBlocks} may select rows of a view that fail the filter. */
-  boolean isApproximate(int viewIndex) {
+  public boolean isApproximate(int viewIndex) {
     return isFiltered(viewIndex)
         && getListedRows(viewIndex) == null
         && views.get(viewIndex).source().getPartCount() > 0;
   }
 
   /** Does as {@link Matcher#testRows}. */
-  long testRows(int viewIndex, int[] rows, int offset, long candidates) {
+  public long testRows(int viewIndex, int[] rows, int offset, long candidates) {
     try {
       return getMatcher(viewIndex).testRows(rows, offset, candidates);
     } catch (DamagedDataException e) {
@@ -99,7 +99,7 @@ final class RowMask {
   }
 
   /** Returns false if the deletions of a view are its whole mask. */
-  boolean isFiltered(int viewIndex) {
+  public boolean isFiltered(int viewIndex) {
     return getMatcher(viewIndex) != Matcher.Constant.ALL;
   }
 
@@ -107,14 +107,14 @@ final class RowMask {
    * Returns about the most matches among {@code rowCount} rows of a view, if they are spread
    * evenly.
    */
-  int estimateMatchCount(int viewIndex, int rowCount) {
+  public int estimateMatchCount(int viewIndex, int rowCount) {
     long maxCount = getMatcher(viewIndex).getMaxCount();
     int viewRowCount = views.get(viewIndex).rowCount();
     return maxCount >= viewRowCount ? rowCount : (int) (maxCount * rowCount / viewRowCount);
   }
 
   /** Returns false only if no row of a view matches. */
-  boolean mayMatch(int viewIndex) {
+  public boolean mayMatch(int viewIndex) {
     return views.get(viewIndex).rowCount() > 0 && getMatcher(viewIndex) != Matcher.Constant.NONE;
   }
 
@@ -122,7 +122,7 @@ final class RowMask {
    * Makes the other methods valid for the rows in {@code [from, to)} of a view, until the next
    * call. Returns an upper bound on the number of those rows in the mask.
    */
-  int selectRows(int viewIndex, int from, int to) {
+  public int selectRows(int viewIndex, int from, int to) {
     RowView view = views.get(viewIndex);
     deletions = view.deletions();
     isFiltered = isFiltered(viewIndex);
@@ -140,7 +140,7 @@ final class RowMask {
    * have no row in the mask. Returns the number that remain. The mask may be {@linkplain
    * #isApproximate approximate}.
    */
-  int selectBlocks(int viewIndex, Part part, int[] blocks, int count) {
+  public int selectBlocks(int viewIndex, Part part, int[] blocks, int count) {
     int end = part.firstRow() + part.rowCount();
     if (!isFiltered(viewIndex) || count == 0) {
       matchCount = isFiltered(viewIndex) ? 0 : selectRows(viewIndex, part.firstRow(), end);
@@ -171,12 +171,12 @@ final class RowMask {
   }
 
   /** Returns an upper bound on the number of rows in the mask, after {@link #selectBlocks}. */
-  int getMatchCount() {
+  public int getMatchCount() {
     return matchCount;
   }
 
   /** Returns the bits of a selected block of a filtered view. */
-  long getBlockBits(int firstRow) {
+  public long getBlockBits(int firstRow) {
     int word = firstRow >>> 6;
     return (words[word] >>> firstRow | words[word + 1] << 1 << ~firstRow) & BLOCK_BITS;
   }
@@ -204,12 +204,12 @@ final class RowMask {
   }
 
   /** Returns about how many of the selected rows there are for each one in the mask. */
-  int getRowsPerSelectedRow() {
+  public int getRowsPerSelectedRow() {
     return rowsPerSelectedRow;
   }
 
   /** Returns 1 if a selected row is in the mask and otherwise 0, for loops without branches. */
-  int getBit(int row) {
+  public int getBit(int row) {
     return (int) (getWord(row >>> 6) >>> row) & 1;
   }
 
@@ -221,7 +221,7 @@ final class RowMask {
   }
 
   /** Returns the first row of the mask in {@code [start, end)}, or {@code end}. */
-  int findRow(int start, int end) {
+  public int findRow(int start, int end) {
     if (start >= end) {
       return end;
     }

@@ -6,7 +6,7 @@ import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.Segment;
 
 /** Finds and reads rows, and throws if they fail their checksums. Not thread-safe. */
-final class RowVerifier {
+public final class RowVerifier {
   private final RowChecksum checksum = new RowChecksum();
 
   /**
@@ -33,7 +33,7 @@ final class RowVerifier {
    *
    * @throws CorruptSegmentException if the row's vector, id or version is damaged
    */
-  void copyVector(RowSource source, int row, float[] target, int offset) {
+  public void copyVector(RowSource source, int row, float[] target, int offset) {
     source.copyVector(row, target, offset);
     checkRow(source, row);
   }
@@ -51,7 +51,7 @@ final class RowVerifier {
    *
    * @throws CorruptSegmentException if the row's payload, id or version is damaged
    */
-  static byte[] readPayload(RowSource source, int row) {
+  public static byte[] readPayload(RowSource source, int row) {
     byte[] payload = source.readPayload(row);
     if (payload == null) {
       throw new CorruptSegmentException(

@@ -86,7 +86,7 @@ public final class SegmentCatalog {
     }
   }
 
-  SegmentStorage getStorage() {
+  public SegmentStorage getStorage() {
     return storage;
   }
 

@@ -218,7 +218,7 @@ public final class Snapshot {
     return dimension;
   }
 
-  List<RowView> getViews() {
+  public List<RowView> getViews() {
     return views;
   }
 

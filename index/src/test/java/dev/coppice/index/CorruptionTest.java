@@ -5,6 +5,8 @@ import static dev.coppice.index.StoreFixtures.runMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.index.search.ScanQuery;
+import dev.coppice.index.search.Searcher;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;

@@ -4,11 +4,11 @@ import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.Distance;
-import dev.coppice.index.part.BlockVerifier;
 import dev.coppice.index.part.PartModel;
-import dev.coppice.index.part.PartQuery;
-import dev.coppice.index.part.RowScorer;
-import dev.coppice.index.part.ScoreBound;
+import dev.coppice.index.part.scoring.BlockVerifier;
+import dev.coppice.index.part.scoring.PartQuery;
+import dev.coppice.index.part.scoring.RowScorer;
+import dev.coppice.index.part.scoring.ScoreBound;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.Segment;
 import java.util.function.Supplier;

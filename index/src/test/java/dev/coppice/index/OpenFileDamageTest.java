@@ -3,6 +3,8 @@ package dev.coppice.index;
 import static dev.coppice.index.StoreFixtures.insertRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.index.search.ScanQuery;
+import dev.coppice.index.search.Searcher;
 import dev.coppice.index.segment.Segment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;

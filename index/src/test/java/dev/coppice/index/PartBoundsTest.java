@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.PartKernels;
-import dev.coppice.index.part.PartBounds;
+import dev.coppice.index.part.scoring.PartBounds;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.Segment;
 import java.util.ArrayList;

@@ -3,6 +3,8 @@ package dev.coppice.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.index.search.ScanQuery;
+import dev.coppice.index.search.Searcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;

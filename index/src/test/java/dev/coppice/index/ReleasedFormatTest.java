@@ -2,6 +2,8 @@ package dev.coppice.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.index.search.ScanQuery;
+import dev.coppice.index.search.Searcher;
 import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.Segment;
 import java.io.IOException;

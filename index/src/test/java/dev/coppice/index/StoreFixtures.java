@@ -3,6 +3,10 @@ package dev.coppice.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.Distance;
+import dev.coppice.index.search.Neighbors;
+import dev.coppice.index.search.ScanQuery;
+import dev.coppice.index.search.ScanResult;
+import dev.coppice.index.search.Searcher;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -12,13 +16,13 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** Builds stores and checks searches against a linear scan. */
-final class StoreFixtures {
+public final class StoreFixtures {
   private record Neighbor(long id, double squaredDistance) {}
 
   private StoreFixtures() {}
 
   /** Runs maintenance until none is left, and returns the number of rows that it wrote. */
-  static long runMaintenance(PointStore store, boolean isIdle) {
+  public static long runMaintenance(PointStore store, boolean isIdle) {
     long writtenRowCount = 0;
     for (MaintenanceTask task; (task = store.startMaintenance(isIdle)) != null; ) {
       task.run();
@@ -29,7 +33,8 @@ final class StoreFixtures {
   }
 
   /** Inserts rows at version 1. Their ids are distinct and half of them have the sign bit set. */
-  static List<Row> insertRows(PointStore store, Supplier<float[]> sampler, int first, int count) {
+  public static List<Row> insertRows(
+      PointStore store, Supplier<float[]> sampler, int first, int count) {
     List<Row> rows = new ArrayList<>();
     for (int index = first; index < first + count; index++) {
       var row = new Row(index * 0x9E3779B97F4A7C15L, 1, sampler.get());
@@ -40,7 +45,7 @@ final class StoreFixtures {
   }
 
   /** Searches for {@code queries} together, checks the answers, and returns the rows scanned. */
-  static long checkSearch(
+  public static long checkSearch(
       Searcher searcher, Snapshot snapshot, Collection<Row> rows, ScanQuery... queries) {
     ScanResult result = searcher.search(snapshot, List.of(queries));
     for (int index = 0; index < queries.length; index++) {
@@ -57,7 +62,8 @@ final class StoreFixtures {
     return result.scannedRowCount();
   }
 
-  static void assertMatchesLinearScan(Neighbors actual, Collection<Row> rows, ScanQuery query) {
+  public static void assertMatchesLinearScan(
+      Neighbors actual, Collection<Row> rows, ScanQuery query) {
     Set<Long> seenIds = new HashSet<>();
     List<Neighbor> expected =
         rows.stream()

@@ -6,7 +6,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 
 /** Seeded distributions of vectors, both realistic and numerically hostile. */
-enum VectorFamily {
+public enum VectorFamily {
   /** Isotropic clusters and 0.1% outliers. */
   BLOBS,
   /** Overlapping 10-dimensional sheets with a little noise. */
@@ -33,7 +33,7 @@ enum VectorFamily {
   private static final int SHEET_DIMENSION = 10;
 
   /** Returns an endless source of vectors around {@code clusterCount} random centers. */
-  Supplier<float[]> createSampler(int dimension, int clusterCount, long seed) {
+  public Supplier<float[]> createSampler(int dimension, int clusterCount, long seed) {
     var random = new SplittableRandom(seed);
     float[][] centers = new float[clusterCount][];
     Arrays.setAll(centers, _ -> createVector(dimension, _ -> random.nextGaussian()));

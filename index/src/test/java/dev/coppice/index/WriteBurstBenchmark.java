@@ -3,6 +3,8 @@ package dev.coppice.index;
 import static dev.coppice.index.BenchmarkData.DIMENSION;
 
 import dev.coppice.geometry.Distance;
+import dev.coppice.index.search.ScanQuery;
+import dev.coppice.index.search.Searcher;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.coppice.node;
 
-import dev.coppice.planner.PlannerOptions;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.server.runtime.NodeTuning;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.coppice.node;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;

@@ -3,6 +3,11 @@ package dev.coppice.planner;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.Membership;
+import dev.coppice.planner.model.NodeModel;
+import dev.coppice.planner.model.ReplicaModel;
 import dev.coppice.protocol.cluster.Stripes;
 import java.util.List;
 import java.util.function.Predicate;

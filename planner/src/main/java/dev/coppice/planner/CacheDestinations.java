@@ -3,6 +3,11 @@ package dev.coppice.planner;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.CopyBudget;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.NodeModel;
+import dev.coppice.planner.model.Priority;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,5 +1,8 @@
 package dev.coppice.planner;
 
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.NodeModel;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,5 +1,9 @@
 package dev.coppice.planner;
 
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.CopyBudget;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.NodeModel;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.ArrayList;

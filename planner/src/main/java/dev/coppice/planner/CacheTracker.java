@@ -1,6 +1,14 @@
 package dev.coppice.planner;
 
 import dev.coppice.planner.message.Operation.SetCaches;
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.ClusterView;
+import dev.coppice.planner.model.CopyBudget;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.Membership;
+import dev.coppice.planner.model.NodeModel;
+import dev.coppice.planner.model.Priority;
+import dev.coppice.planner.model.ReplicaModel;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;

@@ -1,8 +1,15 @@
 package dev.coppice.planner;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.message.Operation.RebuildSubtree;
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.ClusterView;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.Membership;
+import dev.coppice.planner.model.NodeModel;
+import dev.coppice.planner.model.Priority;
+import dev.coppice.planner.model.ReplicaModel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.List;

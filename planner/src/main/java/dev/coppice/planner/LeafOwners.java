@@ -1,6 +1,9 @@
 package dev.coppice.planner;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.ClusterView;
+import dev.coppice.planner.model.GroupModel;
 import dev.coppice.protocol.cluster.Ids;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;

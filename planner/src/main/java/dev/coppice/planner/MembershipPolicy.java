@@ -2,6 +2,13 @@ package dev.coppice.planner;
 
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.CopyBudget;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.Membership;
+import dev.coppice.planner.model.NodeModel;
+import dev.coppice.planner.model.Priority;
+import dev.coppice.planner.model.ReplicaModel;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Collections;

@@ -1,8 +1,14 @@
 package dev.coppice.planner;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.MergePartners;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.message.Operation.Merge;
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.ClusterView;
+import dev.coppice.planner.model.CopyBudget;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.PendingHandoff;
+import dev.coppice.planner.model.Priority;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.ArrayList;

@@ -1,6 +1,13 @@
 package dev.coppice.planner;
 
 import dev.coppice.planner.message.ReplicaReport;
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.ClusterView;
+import dev.coppice.planner.model.CopyBudget;
+import dev.coppice.planner.model.GroupLoad;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.PlannerOptions;
+import dev.coppice.planner.model.Priority;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.status.NodeLoad;
 import java.util.List;

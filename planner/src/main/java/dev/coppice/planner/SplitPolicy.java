@@ -2,6 +2,16 @@ package dev.coppice.planner;
 
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.Operation.SplitCause;
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.ClusterView;
+import dev.coppice.planner.model.CopyBudget;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.Membership;
+import dev.coppice.planner.model.NodeModel;
+import dev.coppice.planner.model.PendingHandoff;
+import dev.coppice.planner.model.PlanPosition;
+import dev.coppice.planner.model.Priority;
+import dev.coppice.planner.model.ReplicaModel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.ArrayList;
@@ -15,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits cells that a bulk import planned, that are too large, or that take too many writes. */
 final class SplitPolicy {
-  /** The most that writes may cost a leader, whose event loop has one core. */
-  static final double MAX_WRITE_CORES = 0.5;
-
   /** After this many failures in a row, a split no longer counts as pending. */
   private static final int MAX_PENDING_FAILURE_COUNT = 3;
 
@@ -161,7 +168,7 @@ final class SplitPolicy {
   private boolean isWriteBound(GroupModel cell) {
     return cell.writeLoadTimer.update(
         model.settings.isBalancerEnabled()
-            && cell.leaderWriteCores >= MAX_WRITE_CORES
+            && cell.leaderWriteCores >= ClusterModel.MAX_WRITE_CORES
             && model.getRelativeSize(cell) >= ClusterModel.SMALL_CELL_SIZE
             && !model.isBeingImported(cell),
         model.nowNanos,

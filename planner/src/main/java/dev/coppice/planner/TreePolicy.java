@@ -1,12 +1,19 @@
 package dev.coppice.planner;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.RebuildCandidates;
 import dev.coppice.geometry.partition.RebuildCandidates.Candidate;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.message.Operation;
 import dev.coppice.planner.message.Operation.DropUnusedBalls;
 import dev.coppice.planner.message.Operation.RebuildSubtree;
 import dev.coppice.planner.message.Operation.RepairFanOut;
+import dev.coppice.planner.model.ClusterModel;
+import dev.coppice.planner.model.ClusterView;
+import dev.coppice.planner.model.CopyBudget;
+import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.PendingHandoff;
+import dev.coppice.planner.model.Priority;
+import dev.coppice.planner.model.TreeHistory;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
@@ -38,23 +45,6 @@ final class TreePolicy {
 
   /** The search for rebuilds reads the whole tree, so it waits this long per tree node. */
   private static final long SEARCH_INTERVAL_NANOS_PER_TREE_NODE = 200_000;
-
-  /** What the policy remembers of one cell. */
-  static final class History {
-    private final ConditionTimer emptyScanTimer = new ConditionTimer();
-    private final Backoff repairBackoff = new Backoff();
-    private double emptyScanRatioAtRepair;
-
-    /** The writes since the last search for rebuilds, and since the last check for balls. */
-    private double unsearchedWriteCount;
-
-    private double uncheckedWriteCount;
-    private long checkedPointCount;
-    private int minLeafCount = Integer.MAX_VALUE;
-    private int remainingCheckCount;
-    private long lastCheckNanos = ClusterModel.NEVER;
-    private boolean isInRebuild;
-  }
 
   private final ClusterModel model;
   private final OperationTracker tracker;
@@ -151,7 +141,7 @@ final class TreePolicy {
    * has lowered its share of empty scans.
    */
   private boolean isRepairDue(GroupModel cell) {
-    History history = cell.treeHistory;
+    TreeHistory history = cell.treeHistory;
     double ratio = getEmptyScanRatio(cell);
     boolean isWasteful =
         history.emptyScanTimer.update(
@@ -167,7 +157,7 @@ final class TreePolicy {
   }
 
   private void startRepair(GroupModel cell) {
-    History history = cell.treeHistory;
+    TreeHistory history = cell.treeHistory;
     history.emptyScanRatioAtRepair = getEmptyScanRatio(cell);
     history.repairBackoff.recordFailure(
         model.nowNanos, model.options.cooldownNanos(), Long.MAX_VALUE);
@@ -185,7 +175,7 @@ final class TreePolicy {
 
   /** The rows of a bulk import do not count: its plan was made for them. */
   private void recordWrites(GroupModel cell) {
-    History history = cell.treeHistory;
+    TreeHistory history = cell.treeHistory;
     if (cell.leaderReport == null) {
       return;
     }

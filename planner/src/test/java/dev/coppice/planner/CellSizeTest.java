@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.partition.MergePartners;
 import dev.coppice.planner.message.Operation.Split;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.HashMap;

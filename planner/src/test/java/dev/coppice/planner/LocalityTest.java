@@ -3,6 +3,8 @@ package dev.coppice.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.planner.model.NodeModel;
+import dev.coppice.planner.model.PlanPosition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -3,6 +3,8 @@ package dev.coppice.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.planner.message.Operation;
+import dev.coppice.planner.model.GroupLoad;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;

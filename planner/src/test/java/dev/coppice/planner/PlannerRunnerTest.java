@@ -7,6 +7,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.planner.message.ReplicaReport.LeaderReport;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.coppice.planner.message.Operation.Split;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Arrays;

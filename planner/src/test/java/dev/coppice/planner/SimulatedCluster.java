@@ -2,13 +2,15 @@ package dev.coppice.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.SimulatedGroup.Replica;
 import dev.coppice.planner.message.Operation.SetCaches;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.planner.message.ReplicaReport.CoVisit;
 import dev.coppice.planner.message.ReplicaReport.LeaderReport;
+import dev.coppice.planner.model.ClusterView;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;

@@ -3,6 +3,7 @@ package dev.coppice.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.planner.message.ReplicaReport.CoVisit;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Collections;
 import java.util.Comparator;

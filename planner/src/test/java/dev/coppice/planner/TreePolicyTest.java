@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.planner.message.Operation;
 import dev.coppice.planner.message.Operation.DropUnusedBalls;
 import dev.coppice.planner.message.Operation.RebuildSubtree;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

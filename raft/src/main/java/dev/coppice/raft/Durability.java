@@ -1,5 +1,7 @@
 package dev.coppice.raft;
 
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.HardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

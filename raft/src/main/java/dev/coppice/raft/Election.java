@@ -7,6 +7,7 @@ import dev.coppice.raft.RaftMessage.CommitNotice;
 import dev.coppice.raft.RaftMessage.Ping;
 import dev.coppice.raft.RaftMessage.VoteGrant;
 import dev.coppice.raft.RaftMessage.VoteRequest;
+import dev.coppice.raft.state.LogPosition;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

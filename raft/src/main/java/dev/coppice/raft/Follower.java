@@ -5,6 +5,8 @@ import dev.coppice.raft.RaftMessage.AppendRejection;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.AppendResponse;
 import dev.coppice.raft.RaftMessage.RecoveryPoint;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.SnapshotMetadata;
 import java.util.List;
 
 /** The receiving side of replication, for voters and learners. */

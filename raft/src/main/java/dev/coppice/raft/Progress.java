@@ -9,6 +9,7 @@ import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.AppendResponse;
 import dev.coppice.raft.RaftMessage.MemberStatus;
 import dev.coppice.raft.RaftMessage.RecoveryPoint;
+import dev.coppice.raft.state.Entry;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package dev.coppice.raft;
 
+import dev.coppice.raft.state.Configuration;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 

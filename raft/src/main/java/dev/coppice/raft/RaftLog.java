@@ -1,5 +1,8 @@
 package dev.coppice.raft;
 
+import dev.coppice.raft.state.Configuration;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.SnapshotMetadata;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,5 +1,8 @@
 package dev.coppice.raft;
 
+import dev.coppice.raft.state.Added;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.RunFence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,14 @@
 package dev.coppice.raft;
 
+import dev.coppice.raft.probe.ProbeAnswer;
+import dev.coppice.raft.probe.ProbeRound;
+import dev.coppice.raft.probe.ProbeState;
+import dev.coppice.raft.state.Configuration;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.LogPosition;
+import dev.coppice.raft.state.PersistentState;
+import dev.coppice.raft.state.RunFence;
+import dev.coppice.raft.state.SnapshotMetadata;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package dev.coppice.raft;
 import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.ReadRequest;
 import dev.coppice.raft.RaftMessage.ReadResponse;
+import dev.coppice.raft.state.Configuration;
 import java.util.ArrayDeque;
 
 /**

@@ -1,6 +1,7 @@
 package dev.coppice.raft;
 
 import dev.coppice.raft.RaftMessage.RemovalNotice;
+import dev.coppice.raft.state.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 

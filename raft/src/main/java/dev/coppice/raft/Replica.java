@@ -3,6 +3,10 @@ package dev.coppice.raft;
 import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.HaltNotice;
 import dev.coppice.raft.RaftMessage.MemberStatus;
+import dev.coppice.raft.state.Configuration;
+import dev.coppice.raft.state.HardState;
+import dev.coppice.raft.state.LogPosition;
+import dev.coppice.raft.state.PersistentState;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 

@@ -1,5 +1,6 @@
 package dev.coppice.raft;
 
+import dev.coppice.raft.state.Configuration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -15,6 +15,7 @@ import dev.coppice.raft.RaftMessage.RemovalResponse;
 import dev.coppice.raft.RaftMessage.TimeoutNow;
 import dev.coppice.raft.RaftMessage.VoteGrant;
 import dev.coppice.raft.RaftMessage.VoteRequest;
+import dev.coppice.raft.state.Configuration;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -11,14 +11,14 @@
  *       start. This follows Michael et al., "Recovering Shared Objects Without Stable Storage"
  *       (DISC 2017), and Dinis et al., "RR: A Fault Model for Efficient TEE Replication" (NDSS
  *       2023). A member whose host has evidence of an intact disk counts as in plain Raft, unless a
- *       {@link dev.coppice.raft.RunFence} shows that it has since run on another disk.
+ *       {@link dev.coppice.raft.state.RunFence} shows that it has since run on another disk.
  *   <li>There are no heartbeats. A leader sends only while a member lacks something or a read is
  *       pending, and an election timer runs only while its member has demand for a leader. An idle
  *       group has no timer, so its leader may have failed unnoticed.
  *   <li>Messages and records that no read or write waits for are marked as deferrable, so that the
  *       host can batch them. Learners receive only committed entries.
  *   <li>Snapshots travel outside Raft. The core only tells the host that it needs one.
- *   <li>A member can confirm a read by a {@link dev.coppice.raft.ProbeRound}, which needs any
+ *   <li>A member can confirm a read by a {@link dev.coppice.raft.probe.ProbeRound}, which needs any
  *       majority of the voters instead of the leader. No read depends on a clock.
  * </ul>
  *

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.HaltNotice;
+import dev.coppice.raft.probe.ProbeRound;
 import org.junit.jupiter.api.Test;
 
 /**

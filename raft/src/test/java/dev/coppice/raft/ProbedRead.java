@@ -2,6 +2,9 @@ package dev.coppice.raft;
 
 import static dev.coppice.raft.SafetyChecker.require;
 
+import dev.coppice.raft.probe.ProbeAnswer;
+import dev.coppice.raft.probe.ProbeRound;
+import dev.coppice.raft.probe.ProbeState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,8 @@ import static dev.coppice.raft.SafetyChecker.require;
 import static dev.coppice.raft.Scheduler.MILLISECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 
+import dev.coppice.raft.state.Configuration;
+import dev.coppice.raft.state.PersistentState;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;

@@ -8,6 +8,7 @@ import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.TimeoutNow;
 import dev.coppice.raft.RaftMessage.VoteGrant;
 import dev.coppice.raft.RaftMessage.VoteRequest;
+import dev.coppice.raft.state.PersistentState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;

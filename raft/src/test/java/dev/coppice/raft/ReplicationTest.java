@@ -5,6 +5,7 @@ import static dev.coppice.raft.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.raft.RaftCounters.Event;
+import dev.coppice.raft.state.PersistentState;
 import org.junit.jupiter.api.Test;
 
 /** Message costs, flow control, compaction and snapshots in a simulated group. */

@@ -1,6 +1,8 @@
 package dev.coppice.raft;
 
 import dev.coppice.raft.RaftMessage.AppendRequest;
+import dev.coppice.raft.state.Configuration;
+import dev.coppice.raft.state.Entry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

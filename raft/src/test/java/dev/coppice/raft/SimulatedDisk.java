@@ -2,6 +2,10 @@ package dev.coppice.raft;
 
 import static dev.coppice.raft.Scheduler.MICROSECOND;
 
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.HardState;
+import dev.coppice.raft.state.PersistentState;
+import dev.coppice.raft.state.SnapshotMetadata;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,6 +6,8 @@ import static dev.coppice.raft.Scheduler.SECOND;
 
 import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.AppendRequest;
+import dev.coppice.raft.state.Configuration;
+import dev.coppice.raft.state.PersistentState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;

@@ -4,6 +4,12 @@ import static dev.coppice.raft.SafetyChecker.require;
 import static dev.coppice.raft.Scheduler.MICROSECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 
+import dev.coppice.raft.probe.ProbeState;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.HardState;
+import dev.coppice.raft.state.LogPosition;
+import dev.coppice.raft.state.PersistentState;
+import dev.coppice.raft.state.SnapshotMetadata;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

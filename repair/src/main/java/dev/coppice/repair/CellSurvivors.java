@@ -1,8 +1,8 @@
 package dev.coppice.repair;
 
 import dev.coppice.geometry.LeafPaths;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.repair.RowHolder.Kind;
 import dev.coppice.repair.RowHolder.Region;

@@ -2,8 +2,8 @@ package dev.coppice.repair;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.LeafPaths;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.CollapsePlanner;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.message.LeafTransfer;

@@ -7,7 +7,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.client.RecoveryOptions;
 import dev.coppice.client.SearchResult.Neighbor;
-import dev.coppice.planner.PlannerOptions;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionTable;

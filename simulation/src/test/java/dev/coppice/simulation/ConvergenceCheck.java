@@ -7,8 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.bench.history.CheckedPayloads;
 import dev.coppice.geometry.CoverInvariants;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;

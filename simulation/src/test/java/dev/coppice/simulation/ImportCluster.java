@@ -22,7 +22,7 @@ import dev.coppice.index.StoreOptions;
 import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Fields;
-import dev.coppice.planner.PlannerOptions;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionSpec;

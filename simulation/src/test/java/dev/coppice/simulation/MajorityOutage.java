@@ -7,7 +7,7 @@ import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.geometry.Distance;
-import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;

@@ -8,7 +8,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.RecoveryOptions;
 import dev.coppice.node.Node;
 import dev.coppice.node.NodeConfig;
-import dev.coppice.planner.PlannerOptions;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;

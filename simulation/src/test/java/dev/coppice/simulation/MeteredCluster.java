@@ -9,7 +9,7 @@ import dev.coppice.client.Query;
 import dev.coppice.index.StoreOptions;
 import dev.coppice.node.Node;
 import dev.coppice.node.NodeConfig;
-import dev.coppice.planner.PlannerOptions;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Role;

@@ -19,7 +19,7 @@ import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.Location;
 import dev.coppice.payload.Payloads;
-import dev.coppice.planner.PlannerOptions;
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;

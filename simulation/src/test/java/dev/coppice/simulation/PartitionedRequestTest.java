@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.geometry.Distance;
-import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.Placement;

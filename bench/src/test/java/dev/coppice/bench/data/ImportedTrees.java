@@ -1,8 +1,8 @@
 package dev.coppice.bench.data;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
+import dev.coppice.geometry.routing.RoutingTree;
 import java.util.List;
 import java.util.SplittableRandom;
 

@@ -2,7 +2,7 @@ package dev.coppice.bench.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import org.junit.jupiter.api.Test;
 

@@ -1,10 +1,10 @@
 package dev.coppice.bench.data;
 
 import dev.coppice.geometry.DistanceEstimator;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.ModelCluster;
 import dev.coppice.geometry.partition.ModelCluster.Query;
+import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

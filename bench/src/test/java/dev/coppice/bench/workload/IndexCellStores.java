@@ -2,13 +2,13 @@ package dev.coppice.bench.workload;
 
 import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.MappedFileStorage;
-import dev.coppice.index.Neighbors;
 import dev.coppice.index.PointStore;
-import dev.coppice.index.ScanQuery;
-import dev.coppice.index.ScanResult;
-import dev.coppice.index.Searcher;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.Snapshot;
+import dev.coppice.index.search.Neighbors;
+import dev.coppice.index.search.ScanQuery;
+import dev.coppice.index.search.ScanResult;
+import dev.coppice.index.search.Searcher;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;

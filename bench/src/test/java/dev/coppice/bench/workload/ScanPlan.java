@@ -2,7 +2,7 @@ package dev.coppice.bench.workload;
 
 import dev.coppice.bench.workload.CellStores.Answer;
 import dev.coppice.geometry.Distance;
-import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package dev.coppice.client.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.map.SeedVote;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -10,7 +11,6 @@ import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Rpc;
-import dev.coppice.protocol.rpc.SeedVote;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.Vectors;
+import dev.coppice.geometry.routing.RoutingTree;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

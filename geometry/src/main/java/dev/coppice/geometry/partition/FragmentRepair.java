@@ -1,10 +1,10 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.Division;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.DisjointSets;
 import dev.coppice.geometry.clustering.Vectors;
+import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

@@ -1,8 +1,8 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.Probe;
+import dev.coppice.geometry.routing.RoutingTree;
 import java.util.function.Consumer;
 
 /**

@@ -1,6 +1,6 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 

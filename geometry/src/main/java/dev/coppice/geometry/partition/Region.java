@@ -2,9 +2,9 @@ package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.CoverScope;
 import dev.coppice.geometry.Division;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.Probe;
+import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,8 +1,8 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.Vectors;
+import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

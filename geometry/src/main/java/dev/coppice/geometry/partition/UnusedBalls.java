@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.Vectors;
+import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

@@ -5,11 +5,11 @@ import static dev.coppice.geometry.partition.PlannerTest.generate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.Division;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.Vectors;
 import dev.coppice.geometry.partition.ModelCluster.Query;
 import dev.coppice.geometry.partition.RebuildCandidates.Candidate;
+import dev.coppice.geometry.routing.RoutingTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

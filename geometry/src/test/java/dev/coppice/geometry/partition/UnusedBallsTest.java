@@ -3,8 +3,8 @@ package dev.coppice.geometry.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.Division;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -7,7 +7,7 @@ package dev.coppice.index.part;
  * @param features the features that a box covers; empty if the part has no boxes
  */
 public record BoxGrid(float[] minima, float[] maxima, int[] features, double step) {
-  static final int MAX_AXIS_COUNT = 16;
+  public static final int MAX_AXIS_COUNT = 16;
   static final int MAX_EDGE = 255;
 
   /** Returns the number of features that a box covers. */
@@ -16,7 +16,7 @@ public record BoxGrid(float[] minima, float[] maxima, int[] features, double ste
   }
 
   /** Returns the grid coordinate of a feature value. */
-  double getCoordinate(int feature, float value) {
+  public double getCoordinate(int feature, float value) {
     return ((double) value - minima[feature]) / step;
   }
 }

@@ -13,12 +13,12 @@ import dev.coppice.index.kernel.ShortCodeKernel;
 public record CodeLayout(
     int[] features, int wideWordCount, int mediumWordCount, int narrowWordCount) {
   /** The width of the norm field, in the low bits of word 0. */
-  static final int NORM_BITS = 9;
+  public static final int NORM_BITS = 9;
 
-  static final int MAX_NORM_CODE = (1 << NORM_BITS) - 1;
-  static final int MAX_ERROR_CODE = (1 << (Short.SIZE - NORM_BITS)) - 1;
+  public static final int MAX_NORM_CODE = (1 << NORM_BITS) - 1;
+  public static final int MAX_ERROR_CODE = (1 << (Short.SIZE - NORM_BITS)) - 1;
 
-  static final int SHORT_FIELD_COUNT = 3 * ShortCodeKernel.FEATURE_WORD_COUNT;
+  public static final int SHORT_FIELD_COUNT = 3 * ShortCodeKernel.FEATURE_WORD_COUNT;
 
   private static final int[] WIDE_FIELD_BITS = {8, 8};
   private static final int[] MEDIUM_FIELD_BITS = {6, 5, 5};
@@ -29,7 +29,7 @@ public record CodeLayout(
     return new CodeLayout(features, 0, ShortCodeKernel.FEATURE_WORD_COUNT, 0);
   }
 
-  boolean isShort() {
+  public boolean isShort() {
     return mediumWordCount == ShortCodeKernel.FEATURE_WORD_COUNT
         && wideWordCount + narrowWordCount == 0;
   }
@@ -40,7 +40,7 @@ public record CodeLayout(
   }
 
   /** Returns the field widths of a word other than word 0. The caller must not modify them. */
-  int[] getFieldBits(int word) {
+  public int[] getFieldBits(int word) {
     if (word <= wideWordCount) {
       return WIDE_FIELD_BITS;
     }

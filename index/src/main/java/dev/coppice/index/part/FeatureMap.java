@@ -39,18 +39,18 @@ public record FeatureMap(
     return axes;
   }
 
-  int getFeatureCount() {
+  public int getFeatureCount() {
     return axisCount == 0 ? centroid.length : axisCount + 1;
   }
 
   /** Bounds the error of computed features, relative to the norm of the normalized vector. */
-  double getRelativeError() {
+  public double getRelativeError() {
     double roundoffCount = 4 * (Math.sqrt(axisCount) + 1) * (centroid.length + axisCount + 4);
     return 4 * PrincipalAxes.MAX_DEFECT + roundoffCount * FloatKernels.UNIT_ROUNDOFF;
   }
 
   /** Writes the normalized {@code vector}. Float64 keeps the difference from overflowing. */
-  static void normalize(float[] vector, float[] centroid, double scale, float[] target) {
+  public static void normalize(float[] vector, float[] centroid, double scale, float[] target) {
     for (int column = 0; column < centroid.length; column++) {
       target[column] = (float) (((double) vector[column] - centroid[column]) * scale);
     }
@@ -60,7 +60,7 @@ public record FeatureMap(
    * Writes the features of a normalized query, and returns a bound on the error that it adds by
    * taking the residual from a difference of squares. That avoids a second pass over the axes.
    */
-  double computeQueryFeatures(float[] normalized, float squaredNorm, float[] features) {
+  public double computeQueryFeatures(float[] normalized, float squaredNorm, float[] features) {
     if (axisCount == 0) {
       System.arraycopy(normalized, 0, features, 0, centroid.length);
       return 0;

@@ -18,7 +18,7 @@ import dev.coppice.index.kernel.LookupKernels;
  */
 public record LookupCodes(
     float[] origins, float[] steps, float blockSpread, byte[] boxes, int[][] stages) {
-  static final int MAX_STAGE_COUNT = getStageCount(PrincipalAxes.MAX_AXIS_COUNT + 1);
+  public static final int MAX_STAGE_COUNT = getStageCount(PrincipalAxes.MAX_AXIS_COUNT + 1);
 
   /** With fewer blocks, boxes take more cache lines than they save. */
   private static final int MIN_BOXED_BLOCK_COUNT = 8;

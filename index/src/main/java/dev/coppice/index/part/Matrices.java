@@ -4,11 +4,11 @@ import dev.coppice.index.kernel.FloatKernels;
 import java.util.Arrays;
 
 /** Helpers for row-major float32 matrices. */
-final class Matrices {
+public final class Matrices {
   private Matrices() {}
 
   /** Returns the row length of the result of {@link #transpose} for {@code rowCount} rows. */
-  static int padColumnCount(int rowCount) {
+  public static int padColumnCount(int rowCount) {
     return Math.ceilDiv(rowCount, FloatKernels.COLUMN_ALIGNMENT) * FloatKernels.COLUMN_ALIGNMENT;
   }
 
@@ -65,7 +65,7 @@ final class Matrices {
   }
 
   /** Returns the float32 squared norm of {@code length} elements. */
-  static float computeSquaredNorm(float[] values, int offset, int length) {
+  public static float computeSquaredNorm(float[] values, int offset, int length) {
     return FloatKernels.computeDot(values, offset, values, offset, length);
   }
 

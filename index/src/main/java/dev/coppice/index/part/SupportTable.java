@@ -19,7 +19,7 @@ import java.util.List;
  */
 public final class SupportTable {
   /** The offset is negative infinity. */
-  static final int NO_BOUND = packWord(Double.NEGATIVE_INFINITY, 1);
+  public static final int NO_BOUND = packWord(Double.NEGATIVE_INFINITY, 1);
 
   /** Each pivot costs the build a dot product per row. */
   private static final int MAX_PIVOT_COUNT = 256;

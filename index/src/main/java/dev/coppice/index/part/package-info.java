@@ -1,7 +1,4 @@
-/**
- * Internal: groups similar rows into parts, encodes each part, and turns a query into lower bounds
- * on the distances to its rows. {@code journal/scan-proof.md} proves the bounds.
- */
+/** Internal: groups similar rows into parts, and builds the model and the codes of each part. */
 @NullMarked
 package dev.coppice.index.part;
 

@@ -1,8 +1,8 @@
 package dev.coppice.index.segment;
 
 import dev.coppice.index.kernel.CheckedRows;
-import dev.coppice.index.part.PartBounds;
 import dev.coppice.index.part.PartModel;
+import dev.coppice.index.part.scoring.PartBounds;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.lang.foreign.MemorySegment;
 import java.util.List;

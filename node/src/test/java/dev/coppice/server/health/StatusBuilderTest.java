@@ -3,7 +3,7 @@ package dev.coppice.server.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.gateway.message.ClusterStatusJson;
-import dev.coppice.planner.GroupLoad;
+import dev.coppice.planner.model.GroupLoad;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;

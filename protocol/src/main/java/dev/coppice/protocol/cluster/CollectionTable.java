@@ -1,7 +1,7 @@
 package dev.coppice.protocol.cluster;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.HashMap;

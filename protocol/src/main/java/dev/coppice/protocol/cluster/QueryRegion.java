@@ -1,9 +1,9 @@
 package dev.coppice.protocol.cluster;
 
 import dev.coppice.geometry.LeafSet;
-import dev.coppice.geometry.OwnerVisitor;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.OwnerVisitor;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.Field;
 import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;

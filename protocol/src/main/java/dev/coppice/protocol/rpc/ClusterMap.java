@@ -2,8 +2,8 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionRecord;
@@ -131,11 +131,11 @@ public final class ClusterMap {
   }
 
   /** Returns the request for the first page that this map lacks, or null if it is complete. */
-  @Nullable MapPageRequest getNextPageRequest() {
+  public @Nullable MapPageRequest getNextPageRequest() {
     return nextPageRequest;
   }
 
-  void mergePage(MapPage page) {
+  public void mergePage(MapPage page) {
     merge(page.delta());
     nextPageRequest = page.nextRequest();
   }
@@ -144,7 +144,7 @@ public final class ClusterMap {
    * Replaces all facts by those of {@code firstPage}, and takes its history. Facts of an ancestor
    * can have higher versions, if the repair has lost them, so a merge would keep them forever.
    */
-  void replaceFacts(MapPage firstPage) {
+  public void replaceFacts(MapPage firstPage) {
     nodes.clear();
     nodeIds.clear();
     placements.clear();
@@ -286,7 +286,7 @@ public final class ClusterMap {
     return Collections.unmodifiableCollection(cacheSets.values());
   }
 
-  Collection<RetiredCells> getRetiredCells() {
+  public Collection<RetiredCells> getRetiredCells() {
     return retiredCellsByBlockIndex.values();
   }
 
@@ -301,7 +301,7 @@ public final class ClusterMap {
   }
 
   /** Returns all placements, those of cells that have just retired included. */
-  Collection<Placement> getPlacements() {
+  public Collection<Placement> getPlacements() {
     return placements.values();
   }
 
@@ -319,7 +319,7 @@ public final class ClusterMap {
   }
 
   /** Sets the listener that runs after each merge, even one that only advances the version. */
-  void setMergeListener(Runnable mergeListener) {
+  public void setMergeListener(Runnable mergeListener) {
     this.mergeListener = mergeListener;
   }
 
@@ -425,17 +425,17 @@ public final class ClusterMap {
     return createDelta(sinceVersion, 0);
   }
 
-  long getMergeCount() {
+  public long getMergeCount() {
     return mergeCount;
   }
 
   /** The same for a map that also has what this one held at {@code sinceMergeCount}. */
-  MapDelta createDelta(long sinceVersion, long sinceMergeCount) {
+  public MapDelta createDelta(long sinceVersion, long sinceMergeCount) {
     return createDelta(streamFacts(sinceVersion, sinceMergeCount).toList(), version);
   }
 
   /** Returns the facts of that delta lazily. */
-  Stream<Fact> streamFacts(long sinceVersion, long sinceMergeCount) {
+  public Stream<Fact> streamFacts(long sinceVersion, long sinceMergeCount) {
     return Stream.concat(
             keysByPublishedVersion
                 .tailMap(Math.max(sinceVersion, UNPUBLISHED), false)
@@ -451,7 +451,7 @@ public final class ClusterMap {
   }
 
   /** Returns a delta of {@code facts}, which this map holds, that claims {@code deltaVersion}. */
-  MapDelta createDelta(List<Fact> facts, long deltaVersion) {
+  public MapDelta createDelta(List<Fact> facts, long deltaVersion) {
     long[] versions = new long[facts.size()];
     Arrays.setAll(
         versions,
@@ -469,7 +469,7 @@ public final class ClusterMap {
   }
 
   /** The same for facts that this map once held. An outdated one counts as unpublished. */
-  MapDelta createDeltaOfEarlierFacts(List<Fact> facts, long deltaVersion) {
+  public MapDelta createDeltaOfEarlierFacts(List<Fact> facts, long deltaVersion) {
     long[] versions = new long[facts.size()];
     for (int index = 0; index < versions.length; index++) {
       Key key = getKey(facts.get(index));

@@ -6,6 +6,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.map.MapServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

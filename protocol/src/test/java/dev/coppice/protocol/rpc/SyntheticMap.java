@@ -15,12 +15,13 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** Creates published cluster maps of any size, with a two-level tree and one cell per leaf. */
-final class SyntheticMap {
+public final class SyntheticMap {
   static final int DIMENSION = 64;
 
   private SyntheticMap() {}
 
-  static ClusterMap create(String address, int nodeCount, int rootChildCount, int leavesPerChild) {
+  public static ClusterMap create(
+      String address, int nodeCount, int rootChildCount, int leavesPerChild) {
     var random = new SplittableRandom(1);
     var map = new ClusterMap(1, new ClusterSettings(DIMENSION, 1, 130_000, true));
     for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {

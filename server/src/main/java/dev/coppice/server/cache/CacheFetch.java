@@ -4,7 +4,7 @@ import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.runtime.InputPacer.Source;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.CacheMessage.CacheCopyRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.replica.snapshot.SnapshotFetch;

@@ -12,7 +12,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.CacheMessage;
 import dev.coppice.server.message.CacheMessage.CacheCopyRequest;

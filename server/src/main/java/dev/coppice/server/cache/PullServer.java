@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.raft.Entry;
+import dev.coppice.raft.state.Entry;
 import dev.coppice.server.confirmation.PendingRead;
 import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.CacheMessage.CachePull;

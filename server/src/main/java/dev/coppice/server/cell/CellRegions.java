@@ -2,8 +2,8 @@ package dev.coppice.server.cell;
 
 import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.PartialNode;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.Ids;
 import java.util.Arrays;
 import java.util.List;

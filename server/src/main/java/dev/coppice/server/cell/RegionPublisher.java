@@ -3,8 +3,8 @@ package dev.coppice.server.cell;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.LeafPaths;
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.runtime.NodeContext;

@@ -1,7 +1,7 @@
 package dev.coppice.server.confirmation;
 
-import dev.coppice.raft.ProbeAnswer;
-import dev.coppice.raft.ProbeState;
+import dev.coppice.raft.probe.ProbeAnswer;
+import dev.coppice.raft.probe.ProbeState;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ReadProbeReply;
 import dev.coppice.server.replica.ProbeStates;

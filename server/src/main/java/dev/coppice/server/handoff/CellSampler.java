@@ -1,9 +1,9 @@
 package dev.coppice.server.handoff;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.CellSample;
 import dev.coppice.geometry.partition.QueryBall;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.cluster.CollectionSpec;

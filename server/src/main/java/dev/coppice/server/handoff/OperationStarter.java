@@ -1,11 +1,11 @@
 package dev.coppice.server.handoff;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.CellSample;
 import dev.coppice.geometry.partition.FanOutRepair;
 import dev.coppice.geometry.partition.RepairPlan;
 import dev.coppice.geometry.partition.SplitPlan;
 import dev.coppice.geometry.partition.SplitPlanner;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.message.Operation;
 import dev.coppice.planner.message.Operation.DropUnusedBalls;
 import dev.coppice.planner.message.Operation.Merge;

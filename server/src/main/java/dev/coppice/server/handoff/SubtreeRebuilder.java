@@ -1,12 +1,12 @@
 package dev.coppice.server.handoff;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.RebuildEstimate;
 import dev.coppice.geometry.partition.SubtreeSample;
 import dev.coppice.geometry.partition.SubtreeSampler;
-import dev.coppice.index.ScanQuery;
-import dev.coppice.index.Searcher;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.Snapshot;
+import dev.coppice.index.search.ScanQuery;
+import dev.coppice.index.search.Searcher;
 import dev.coppice.planner.message.Operation.RebuildSubtree;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;

@@ -2,9 +2,9 @@ package dev.coppice.server.health;
 
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
-import dev.coppice.planner.GroupLoad;
+import dev.coppice.geometry.routing.RoutingTree;
+import dev.coppice.planner.model.GroupLoad;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;

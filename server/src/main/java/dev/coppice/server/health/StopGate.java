@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.raft.Configuration;
+import dev.coppice.raft.state.Configuration;
 import dev.coppice.server.message.ReplicationMessage.AvailabilityInquiry;
 import dev.coppice.server.message.ReplicationMessage.AvailabilityReply;
 import dev.coppice.server.replica.Replica;

@@ -8,7 +8,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.NoReply;
-import dev.coppice.raft.Configuration;
+import dev.coppice.raft.state.Configuration;
 import dev.coppice.server.message.SnapshotMessage.AttachmentNotice;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;

@@ -2,8 +2,8 @@ package dev.coppice.server.ingest;
 
 import static java.util.Objects.requireNonNullElseGet;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.Row;
 import dev.coppice.index.RowCursor;
 import dev.coppice.index.Snapshot;

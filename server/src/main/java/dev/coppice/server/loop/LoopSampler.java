@@ -2,7 +2,7 @@ package dev.coppice.server.loop;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.coppice.server.query.Admission;
+import dev.coppice.server.query.admission.Admission;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 

@@ -5,7 +5,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.collection.CollectionFence;
 import dev.coppice.server.confirmation.ReadBarriers;
-import dev.coppice.server.query.CellPublisher;
+import dev.coppice.server.query.scan.CellPublisher;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.List;
 import java.util.function.LongConsumer;

@@ -1,8 +1,8 @@
 package dev.coppice.server.loop;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.map.MapFeed;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
-import dev.coppice.protocol.rpc.MapFeed;
 import dev.coppice.protocol.runtime.Loop;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.runtime.Counters;

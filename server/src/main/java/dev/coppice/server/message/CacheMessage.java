@@ -2,7 +2,7 @@ package dev.coppice.server.message;
 
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.schema.Added;
-import dev.coppice.raft.Entry;
+import dev.coppice.raft.state.Entry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -6,7 +6,7 @@ import dev.coppice.protocol.message.Extensible;
 import dev.coppice.protocol.message.RoutedMessage;
 import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.protocol.schema.Added;
-import dev.coppice.raft.ProbeAnswer;
+import dev.coppice.raft.probe.ProbeAnswer;
 import dev.coppice.server.message.ReplicationMessage.BatchStamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

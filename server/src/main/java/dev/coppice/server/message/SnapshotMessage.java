@@ -1,9 +1,9 @@
 package dev.coppice.server.message;
 
 import dev.coppice.protocol.schema.Added;
-import dev.coppice.raft.Entry;
-import dev.coppice.raft.LogPosition;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.LogPosition;
+import dev.coppice.raft.state.SnapshotMetadata;
 import java.util.List;
 
 /** The transfer of a replica's checkpoint and segment files. */

@@ -2,7 +2,7 @@ package dev.coppice.server.persistence;
 
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.rpc.ClusterMap;
-import dev.coppice.raft.PersistentState;
+import dev.coppice.raft.state.PersistentState;
 import dev.coppice.server.persistence.WalRecord.HistoryChange;
 import dev.coppice.server.persistence.WalRecord.MapChange;
 import dev.coppice.server.persistence.WalRecord.MapPart;

@@ -3,6 +3,7 @@ package dev.coppice.server.query;
 import dev.coppice.geometry.LeafSet;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.rpc.PeerState;
+import dev.coppice.server.query.scan.LocalScanner;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
 import dev.coppice.server.departure.PeerCursors;
+import dev.coppice.server.query.scan.LocalScanner;
 import dev.coppice.server.runtime.NodeContext;
 
 /** What the queries of one event loop share. */

@@ -1,12 +1,13 @@
 package dev.coppice.server.query;
 
 import dev.coppice.geometry.LeafSet;
-import dev.coppice.geometry.OwnerVisitor;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.OwnerVisitor;
 import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.message.Departure;
+import dev.coppice.server.query.scan.NeighborMerger;
 import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;

@@ -2,14 +2,16 @@ package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.departure.QueryWindow;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
+import dev.coppice.server.query.admission.CostClass;
+import dev.coppice.server.query.scan.LocalScanner;
 import dev.coppice.server.runtime.NodeContext;
 
 /**

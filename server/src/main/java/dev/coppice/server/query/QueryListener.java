@@ -1,6 +1,8 @@
 package dev.coppice.server.query;
 
 import dev.coppice.protocol.message.Message;
+import dev.coppice.server.query.admission.Admission;
+import dev.coppice.server.query.scan.NeighborPayloads;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the end of a query. */

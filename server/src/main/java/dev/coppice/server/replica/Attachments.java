@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.raft.Entry;
 import dev.coppice.raft.RaftMessage;
+import dev.coppice.raft.state.Entry;
 import dev.coppice.server.replica.snapshot.AttachmentFetch;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

@@ -1,6 +1,6 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.raft.Entry;
+import dev.coppice.raft.state.Entry;
 import dev.coppice.server.runtime.CacheBudget;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

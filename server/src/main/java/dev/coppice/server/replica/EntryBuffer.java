@@ -1,7 +1,7 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.raft.Entry;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.runtime.CacheBudget;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

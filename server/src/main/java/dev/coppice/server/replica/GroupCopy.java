@@ -3,7 +3,7 @@ package dev.coppice.server.replica;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentStorage;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.SnapshotMetadata;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,7 +1,7 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.raft.Entry;
-import dev.coppice.raft.PersistentState;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.PersistentState;
 import java.util.List;
 
 /**

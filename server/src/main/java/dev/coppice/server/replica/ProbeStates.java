@@ -1,6 +1,6 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.raft.ProbeState;
+import dev.coppice.raft.probe.ProbeState;
 import dev.coppice.server.replica.restart.InstanceCheck;
 import java.util.Map;
 import java.util.Set;

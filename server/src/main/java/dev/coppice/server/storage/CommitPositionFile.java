@@ -8,7 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.coppice.raft.LogPosition;
+import dev.coppice.raft.state.LogPosition;
 import dev.coppice.server.runtime.Linux;
 import dev.coppice.server.runtime.MachineId;
 import dev.coppice.server.storage.CommitPositions.Header;

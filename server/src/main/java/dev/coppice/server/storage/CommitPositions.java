@@ -1,6 +1,6 @@
 package dev.coppice.server.storage;
 
-import dev.coppice.raft.LogPosition;
+import dev.coppice.raft.state.LogPosition;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

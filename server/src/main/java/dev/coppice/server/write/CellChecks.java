@@ -1,7 +1,7 @@
 package dev.coppice.server.write;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Outages;

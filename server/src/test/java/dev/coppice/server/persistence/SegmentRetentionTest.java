@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.index.StoreManifest;
 import dev.coppice.protocol.runtime.ManualScheduler;
-import dev.coppice.raft.PersistentState;
+import dev.coppice.raft.state.PersistentState;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.runtime.NodeTuning;

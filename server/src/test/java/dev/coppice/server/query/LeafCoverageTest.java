@@ -6,6 +6,7 @@ import dev.coppice.geometry.LeafSet;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.server.message.Departure;
+import dev.coppice.server.query.scan.NeighborMerger;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.stream.LongStream;

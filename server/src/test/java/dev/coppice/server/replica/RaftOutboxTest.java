@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.ManualScheduler;
-import dev.coppice.raft.Entry;
 import dev.coppice.raft.RaftMessage;
+import dev.coppice.raft.state.Entry;
 import dev.coppice.server.message.ReplicationMessage.RaftPacket;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.coppice.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.coppice.raft.LogPosition;
+import dev.coppice.raft.state.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

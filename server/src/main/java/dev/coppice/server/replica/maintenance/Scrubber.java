@@ -4,7 +4,7 @@ import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Workers;
-import dev.coppice.raft.Configuration;
+import dev.coppice.raft.state.Configuration;
 import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;

@@ -1,8 +1,8 @@
 package dev.coppice.server.replica.restart;
 
 import dev.coppice.index.PointStore;
-import dev.coppice.raft.Configuration;
-import dev.coppice.raft.Entry;
+import dev.coppice.raft.state.Configuration;
+import dev.coppice.raft.state.Entry;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.replica.Attachments;
 import dev.coppice.server.replica.Replica;

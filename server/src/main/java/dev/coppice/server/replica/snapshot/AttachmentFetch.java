@@ -2,7 +2,7 @@ package dev.coppice.server.replica.snapshot;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.SegmentCatalog;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.SnapshotMessage.AttachmentRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.replica.Replica;

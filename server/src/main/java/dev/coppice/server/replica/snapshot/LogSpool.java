@@ -1,7 +1,7 @@
 package dev.coppice.server.replica.snapshot;
 
-import dev.coppice.raft.Entry;
-import dev.coppice.raft.LogPosition;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.LogPosition;
 import dev.coppice.server.replica.ReplicaSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -2,9 +2,9 @@ package dev.coppice.server.replica.snapshot;
 
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.raft.Entry;
-import dev.coppice.raft.LogPosition;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.LogPosition;
+import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.SnapshotMessage.SpoolRenewal;
 import dev.coppice.server.message.SnapshotMessage.SpoolReply;
 import dev.coppice.server.message.SnapshotMessage.SpoolRequest;

@@ -7,7 +7,7 @@ import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.runtime.InputPacer.Source;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceReply;

@@ -8,7 +8,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;

@@ -10,7 +10,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.RaftNode;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.SnapshotMessage.AttachmentRequest;
 import dev.coppice.server.message.SnapshotMessage.ChunkReply;

@@ -2,8 +2,8 @@ package dev.coppice.server.replica.snapshot;
 
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.runtime.Workers;
-import dev.coppice.raft.Entry;
-import dev.coppice.raft.LogPosition;
+import dev.coppice.raft.state.Entry;
+import dev.coppice.raft.state.LogPosition;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.rpc.NoReply;
-import dev.coppice.raft.LogPosition;
+import dev.coppice.raft.state.LogPosition;
 import dev.coppice.server.message.SnapshotMessage.SpoolRenewal;
 import dev.coppice.server.message.SnapshotMessage.SpoolReply;
 import dev.coppice.server.message.SnapshotMessage.SpoolRequest;

@@ -2,8 +2,8 @@ package dev.coppice.server.write.intent;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.message.Departure;

@@ -3,8 +3,8 @@ package dev.coppice.server.replica.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.net.MemoryBudget;
-import dev.coppice.raft.Configuration;
-import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.raft.state.Configuration;
+import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import java.util.ArrayList;

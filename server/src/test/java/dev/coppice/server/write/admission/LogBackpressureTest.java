@@ -3,8 +3,8 @@ package dev.coppice.server.write.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.runtime.ManualScheduler;
-import dev.coppice.raft.Entry;
 import dev.coppice.raft.RaftMessage;
+import dev.coppice.raft.state.Entry;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.message.HandoffMessage.HandoffInquiry;

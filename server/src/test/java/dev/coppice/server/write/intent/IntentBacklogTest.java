@@ -2,8 +2,8 @@ package dev.coppice.server.write.intent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionSpec;

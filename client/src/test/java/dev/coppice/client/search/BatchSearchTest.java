@@ -1,0 +1,103 @@
+package dev.coppice.client.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.Query;
+import dev.coppice.client.SearchResult;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BatchSearchTest {
+  private static final List<Query> QUERIES =
+      IntStream.range(0, 10_000).mapToObj(k -> Query.create(new float[1], k)).toList();
+  private static final List<SearchResult> RESULTS =
+      QUERIES.stream().map(BatchSearchTest::createResult).toList();
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private long nowNanos;
+
+  @Test
+  void boundsSearchesInFlightAndKeepsOrder() {
+    var completions = new ArrayDeque<Runnable>();
+    var batch =
+        createBatch(
+            QUERIES,
+            query -> {
+              var result = new CompletableFuture<SearchResult>();
+              completions.push(() -> result.complete(createResult(query)));
+              return result;
+            });
+    var results = batch.start();
+    while (!completions.isEmpty()) {
+      assertThat(completions).hasSizeLessThanOrEqualTo(256);
+      completions.pop().run();
+    }
+    assertThat(results).isCompletedWithValue(RESULTS);
+  }
+
+  @Test
+  void acceptsImmediateResultsAndNoQueries() {
+    assertThat(createBatch(QUERIES, BatchSearchTest::searchImmediately).start())
+        .isCompletedWithValue(RESULTS);
+    assertThat(createBatch(List.of(), BatchSearchTest::searchImmediately).start())
+        .isCompletedWithValue(List.of());
+  }
+
+  @Test
+  void failureNamesTheQuery() {
+    var failure = new CoppiceException(ErrorCode.UNAVAILABLE, "no majority");
+    var batch =
+        createBatch(
+            QUERIES,
+            query ->
+                query.k() == 300
+                    ? CompletableFuture.failedFuture(failure)
+                    : searchImmediately(query));
+    assertThat(batch.start().exceptionNow()).hasMessage("queries[300]: no majority");
+  }
+
+  /** One server answers in order, and takes a twelfth of the timeout for each search. */
+  @Test
+  void slowSearchesDoNotWaitForHalfOfTheirTimeout() {
+    var completions = new ArrayDeque<Runnable>();
+    var batch =
+        createBatch(
+            QUERIES,
+            query -> {
+              var result = new CompletableFuture<SearchResult>();
+              long startNanos = nowNanos;
+              completions.add(
+                  () -> {
+                    assertThat(nowNanos - startNanos).isLessThan(TIMEOUT.toNanos() / 2);
+                    result.complete(createResult(query));
+                  });
+              return result;
+            });
+    var results = batch.start();
+    while (!completions.isEmpty()) {
+      nowNanos += TIMEOUT.toNanos() / 12;
+      completions.remove().run();
+    }
+    assertThat(results).isCompletedWithValue(RESULTS);
+  }
+
+  private BatchSearch createBatch(
+      List<Query> queries, Function<Query, CompletableFuture<SearchResult>> search) {
+    return new BatchSearch(queries, search, TIMEOUT, () -> nowNanos);
+  }
+
+  private static CompletableFuture<SearchResult> searchImmediately(Query query) {
+    return CompletableFuture.completedFuture(createResult(query));
+  }
+
+  private static SearchResult createResult(Query query) {
+    return new SearchResult.Exact(List.of(), new SearchResult.Stats(1, 1, query.k()));
+  }
+}

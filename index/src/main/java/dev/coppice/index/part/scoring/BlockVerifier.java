@@ -1,0 +1,64 @@
+package dev.coppice.index.part.scoring;
+
+import dev.coppice.index.kernel.CheckedChunks;
+import dev.coppice.index.part.Codebook;
+import dev.coppice.index.part.PartModel;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+
+/**
+ * Verifies the blocks of short stages, once for all the queries that share a part. That also loads
+ * them into the cache: the scoring loop is too long to keep many cache misses in flight, and a
+ * sequential read takes half the time of a scattered one.
+ */
+public final class BlockVerifier {
+  /** A stage is read whole if the queries are expected to score each block this many times. */
+  private static final double MIN_STREAMED_SCORE_COUNT = 1.2;
+
+  /** By stage and block: 1 until the block has been verified. */
+  private final byte[][] pendingFlags = new byte[Codebook.MAX_STAGE_COUNT][0];
+
+  private final boolean[] isStreamed = new boolean[Codebook.MAX_STAGE_COUNT];
+  private int[] pendingBlocks = IntArrays.EMPTY_ARRAY;
+  private int partBlockCount;
+  private int remainingQueryCount;
+
+  /** Starts on a part of which nothing has been verified. */
+  public void startPart(PartModel model) {
+    partBlockCount = model.getBlockCount();
+    pendingBlocks = IntArrays.grow(pendingBlocks, partBlockCount);
+    for (int stage = 0; stage < model.codebook().stages().length; stage++) {
+      pendingFlags[stage] = ByteArrays.grow(pendingFlags[stage], partBlockCount);
+      Arrays.fill(pendingFlags[stage], 0, partBlockCount, (byte) 1);
+      isStreamed[stage] = false;
+    }
+  }
+
+  /** Sets how many queries may still scan the part, including the next one. */
+  public void setRemainingQueryCount(int queryCount) {
+    remainingQueryCount = queryCount;
+  }
+
+  /** Verifies {@code blocks[0..blockCount)} of a short stage, or more; returns false on damage. */
+  boolean verifyBlocks(int stage, CheckedChunks codes, int[] blocks, int blockCount) {
+    if (isStreamed[stage]) {
+      return true;
+    }
+    int count = 0;
+    if (blockCount * remainingQueryCount > MIN_STREAMED_SCORE_COUNT * partBlockCount) {
+      isStreamed[stage] = true;
+      for (; count < partBlockCount; count++) {
+        pendingBlocks[count] = count;
+      }
+    } else {
+      byte[] flags = pendingFlags[stage];
+      for (int position = 0; position < blockCount; position++) {
+        pendingBlocks[count] = blocks[position];
+        count += flags[blocks[position]];
+        flags[blocks[position]] = 0;
+      }
+    }
+    return codes.areIntact(pendingBlocks, 0, count);
+  }
+}

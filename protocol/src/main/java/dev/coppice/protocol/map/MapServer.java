@@ -1,0 +1,212 @@
+package dev.coppice.protocol.map;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.Division;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.TreeFact;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.MapMessage.MapCursor;
+import dev.coppice.protocol.message.MapMessage.MapDelta;
+import dev.coppice.protocol.message.MapMessage.MapPage;
+import dev.coppice.protocol.message.MapMessage.MapPageRequest;
+import dev.coppice.protocol.message.MapMessage.SyncReply;
+import dev.coppice.protocol.message.MapMessage.SyncRequest;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.AbstractList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the cluster map: deltas to known clients, and pages to new ones. A client can send
+ * requests after the first page, and encoding a large map does not stall the node.
+ *
+ * <p>Pages come from a snapshot that recent clients share. Only the last page carries the map
+ * version, so a client never claims a version whose facts it lacks.
+ */
+public final class MapServer {
+  /** The approximate encoded size at which a page ends. */
+  static final int PAGE_BYTES = 256 << 10;
+
+  static final long MAX_SNAPSHOT_AGE_NANOS = SECONDS.toNanos(30);
+  private static final int MAX_SNAPSHOT_COUNT = 4;
+  private static final int TYPICAL_FACT_BYTES = 64;
+
+  /** Deltas above {@link #PAGE_BYTES} leave a node at 20 MB/s at most (journal/scale.md). */
+  private static final long NANOS_PER_DELTA_BYTE = 50;
+
+  private record Snapshot(long id, long historyId, long createdNanos, List<MapDelta> pages) {}
+
+  private final ClusterMap map;
+  private final Scheduler scheduler;
+  private final long sourceId;
+
+  /** Oldest first. Older snapshots let slow clients finish. */
+  private final Deque<Snapshot> snapshots = new ArrayDeque<>();
+
+  private long nextLargeDeltaNanos;
+
+  public MapServer(ClusterMap map, Scheduler scheduler) {
+    this.map = map;
+    this.scheduler = scheduler;
+    nextLargeDeltaNanos = scheduler.nanoTime();
+    sourceId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns what the requester may lack. After a large change of the map all nodes and clients lack
+   * megabytes, so a requester may have to ask another node. It always learns which nodes are
+   * evicted, because those must not serve.
+   */
+  public SyncReply getDelta(SyncRequest request) {
+    MapCursor cursor = request.cursor();
+    long sinceMergeCount = cursor.sourceId() == sourceId ? cursor.mergeCount() : 0;
+    boolean isLarge = isLarge(map.streamFacts(request.sinceVersion(), sinceMergeCount));
+    if (isLarge && scheduler.nanoTime() < nextLargeDeltaNanos) {
+      var evictions = new ArrayList<Fact>();
+      map.getNodes().stream().filter(NodeRecord::isEvicted).forEach(evictions::add);
+      if (map.getRecovery().memberNodeIds().length > 0) {
+        evictions.add(map.getRecovery());
+      }
+      return new SyncReply(map.createDelta(evictions, 0), cursor);
+    }
+    MapDelta delta = map.createDelta(request.sinceVersion(), sinceMergeCount);
+    if (isLarge) {
+      long byteCount = delta.facts().stream().mapToLong(MapServer::estimateBytes).sum();
+      nextLargeDeltaNanos = scheduler.nanoTime() + byteCount * NANOS_PER_DELTA_BYTE;
+    }
+    return new SyncReply(delta, new MapCursor(sourceId, map.getMergeCount()));
+  }
+
+  /** Returns what a map at {@code sinceVersion} may lack, or null if that exceeds a page. */
+  public static @Nullable MapDelta createSmallDelta(ClusterMap map, long sinceVersion) {
+    return isLarge(map.streamFacts(sinceVersion, 0)) ? null : map.createDelta(sinceVersion);
+  }
+
+  /**
+   * Returns the whole map, or a summary if it exceeds a page. A summary lacks the routing tree; see
+   * {@link MapDownload}.
+   */
+  public static MapDelta createJoinDelta(ClusterMap map) {
+    return isLarge(map.streamFacts(0, 0))
+        ? map.createDelta(
+            map.streamFacts(0, 0).filter(fact -> !(fact instanceof TreeFact)).toList(),
+            MapDelta.SUMMARY_VERSION)
+        : map.createDelta(0);
+  }
+
+  /** Returns whether {@code facts} exceed a page, and reads no more of them than that needs. */
+  public static boolean isLarge(Stream<Fact> facts) {
+    long[] byteCount = {0};
+    return facts.anyMatch(fact -> (byteCount[0] += estimateBytes(fact)) > PAGE_BYTES);
+  }
+
+  /**
+   * Returns the requested page, or the first page of a recent snapshot if there is no such page.
+   */
+  public MapPage getPage(MapPageRequest request) {
+    snapshots.removeIf(snapshot -> snapshot.historyId() != map.getHistory().getId());
+    for (Snapshot snapshot : snapshots) {
+      if (snapshot.id() == request.snapshotId()
+          && request.pageIndex() >= 0
+          && request.pageIndex() < snapshot.pages().size()) {
+        return createPage(snapshot, request.pageIndex());
+      }
+    }
+    return createPage(getRecentSnapshot(), 0);
+  }
+
+  private Snapshot getRecentSnapshot() {
+    long nowNanos = scheduler.nanoTime();
+    Snapshot newest = snapshots.peekLast();
+    if (newest != null && nowNanos - newest.createdNanos() < MAX_SNAPSHOT_AGE_NANOS) {
+      return newest;
+    }
+    var snapshot =
+        new Snapshot(
+            scheduler.getRandom().nextLong(1, Long.MAX_VALUE),
+            map.getHistory().getId(),
+            nowNanos,
+            splitMap(map));
+    if (snapshot.pages().size() > 1) {
+      snapshots.add(snapshot);
+      if (snapshots.size() > MAX_SNAPSHOT_COUNT) {
+        snapshots.remove();
+      }
+    }
+    return snapshot;
+  }
+
+  private static MapPage createPage(Snapshot snapshot, int pageIndex) {
+    return new MapPage(
+        snapshot.pages().get(pageIndex),
+        pageIndex + 1 < snapshot.pages().size()
+            ? new MapPageRequest(snapshot.id(), pageIndex + 1)
+            : null);
+  }
+
+  /**
+   * Returns the present facts in pages. The first has all that requests need: the nodes, the
+   * collections, the ID shards and the first root. Each access builds its page, so that no call
+   * takes long in a large map.
+   */
+  public static List<MapDelta> splitMap(ClusterMap map) {
+    var facts = new ArrayList<Fact>(map.getNodes());
+    map.getPlacements().stream().filter(group -> !Ids.isCell(group.groupId())).forEach(facts::add);
+    if (map.getRecovery().version() > 0) {
+      facts.add(map.getRecovery());
+    }
+    map.getCollections()
+        .streamRecords()
+        .filter(record -> record.version() > CollectionRecord.IMPLICIT_VERSION)
+        .forEach(facts::add);
+    int rootIndex = facts.size();
+    for (CollectionSpec collection : map.getCollections().getSpecs()) {
+      map.getTree(collection.id())
+          .getNodes()
+          .forEach(node -> facts.add(TreeFact.create(collection.id(), node)));
+    }
+    map.getPlacements().stream().filter(group -> Ids.isCell(group.groupId())).forEach(facts::add);
+    facts.addAll(map.getRetiredCells());
+    facts.addAll(map.getCacheSets());
+    var boundaries = IntArrayList.of(0);
+    long byteCount = 0;
+    for (int index = rootIndex; index < facts.size() - 1; index++) {
+      byteCount += estimateBytes(facts.get(index));
+      if (byteCount >= PAGE_BYTES) {
+        boundaries.add(index + 1);
+        byteCount = 0;
+      }
+    }
+    boundaries.add(facts.size());
+    long version = map.getVersion();
+    return new AbstractList<>() {
+      @Override
+      public MapDelta get(int page) {
+        return map.createDeltaOfEarlierFacts(
+            facts.subList(boundaries.getInt(page), boundaries.getInt(page + 1)),
+            page == size() - 1 ? version : 0);
+      }
+
+      @Override
+      public int size() {
+        return boundaries.size() - 1;
+      }
+    };
+  }
+
+  private static long estimateBytes(Fact fact) {
+    Division division = fact instanceof TreeFact region ? region.node().division() : null;
+    return TYPICAL_FACT_BYTES
+        + (division == null ? 0 : Float.BYTES * (long) division.centers().length);
+  }
+}

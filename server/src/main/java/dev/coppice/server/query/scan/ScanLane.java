@@ -1,0 +1,179 @@
+package dev.coppice.server.query.scan;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.index.search.Searcher;
+import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.server.query.admission.Admission;
+import dev.coppice.server.query.admission.CostClass;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Runs the scans that wait for one lane of the workers, in short tasks. The cost classes share the
+ * workers by weighted fair queueing.
+ */
+final class ScanLane {
+  /** A pass takes waiting scans, and a task passes, up to this cost. Nothing can preempt them. */
+  static final long TASK_NANOS = MILLISECONDS.toNanos(3);
+
+  /**
+   * Tasks are short, because scans that arrive during one cannot join its passes, and its replies
+   * wait for its end. But they take this many times as long as the turn between two of them, which
+   * costs system calls, and at least this fraction of the limit.
+   */
+  private static final int TASK_RATIO = 3;
+
+  /** A class gets this many times the CPU of the next one while both have waiting scans. */
+  private static final int WEIGHT_RATIO = 4;
+
+  private final NodeContext context;
+  private final Workers.Lane lane;
+  private final LongConsumer onCorruptFile;
+  private final int parallelism;
+  private final List<ScanQueue<ScanTarget>> queues;
+  private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+  private long virtualTimeNanos;
+  private boolean isDispatchScheduled;
+
+  private static final class Worker {
+    final Searcher searcher = new Searcher();
+
+    /** The end of the previous task if scans were waiting then, and otherwise 0. */
+    long backloggedSinceNanos;
+
+    long budgetNanos = TASK_NANOS;
+  }
+
+  /** {@code initialScanNanos} stands for the cost of a scan until some have been measured. */
+  ScanLane(
+      NodeContext context, Workers.Lane lane, long initialScanNanos, LongConsumer onCorruptFile) {
+    this.context = context;
+    this.lane = lane;
+    this.onCorruptFile = onCorruptFile;
+    parallelism = context.workers().getParallelism(lane);
+    queues =
+        Stream.generate(() -> new ScanQueue<ScanTarget>(Searcher.MAX_QUERY_COUNT, initialScanNanos))
+            .limit(CostClass.COUNT)
+            .toList();
+    Stream.generate(Worker::new).limit(parallelism).forEach(idleWorkers::add);
+  }
+
+  /** Returns the time between two completed scans of the cheapest class while they wait. */
+  long getServiceIntervalNanos() {
+    return (long) queues.getFirst().getMeanServiceNanos() / parallelism;
+  }
+
+  long getQueueDelayNanos(int costClass, long nowNanos) {
+    return queues.get(costClass).getDelayNanos(parallelism, nowNanos);
+  }
+
+  /**
+   * Returns the sum of {@code otherDelayNanos} and the queue's delay, as far as scans cause it.
+   * Fewer queries would not shorten a delay that compilation, writes or another process cause. The
+   * limit lets a full task of queries into each turn however long the turns are.
+   */
+  long getLimitedDelayNanos(int costClass, long otherDelayNanos, long nowNanos) {
+    double backlogNanos = queues.get(costClass).getRecentBacklogNanos();
+    return Math.min(
+        otherDelayNanos + getQueueDelayNanos(costClass, nowNanos),
+        (long) (backlogNanos * Admission.TARGET_DELAY_NANOS / TASK_NANOS));
+  }
+
+  void add(ScanTarget target, QueuedScan scan) {
+    ScanQueue<ScanTarget> queue = queues.get(scan.nodeScan().request.costClass());
+    queue.virtualTimeNanos = Math.max(queue.virtualTimeNanos, virtualTimeNanos);
+    queue.add(target, scan);
+    scheduleDispatch();
+  }
+
+  /** Returns the class whose turn it is, or -1 if no scan waits. */
+  private int findNextClass() {
+    int next = -1;
+    for (int costClass = 0; costClass < CostClass.COUNT; costClass++) {
+      ScanQueue<ScanTarget> queue = queues.get(costClass);
+      if (!queue.isEmpty()
+          && (next < 0 || queue.virtualTimeNanos < queues.get(next).virtualTimeNanos)) {
+        next = costClass;
+      }
+    }
+    return next;
+  }
+
+  private void scheduleDispatch() {
+    if (!isDispatchScheduled && !idleWorkers.isEmpty() && findNextClass() >= 0) {
+      isDispatchScheduled = true;
+      context.scheduler().defer(this::dispatchTasks);
+    }
+  }
+
+  private void dispatchTasks() {
+    isDispatchScheduled = false;
+    for (int costClass; !idleWorkers.isEmpty() && (costClass = findNextClass()) >= 0; ) {
+      startTask(costClass);
+    }
+  }
+
+  private void startTask(int costClass) {
+    ScanQueue<ScanTarget> queue = queues.get(costClass);
+    long nowNanos = context.nanoTime();
+    var passes = new ArrayList<ScanPass>();
+    double backlogNanos = queue.getBacklogNanos();
+    virtualTimeNanos = queue.virtualTimeNanos;
+    queue.takeBatches(
+        Math.min((double) idleWorkers.element().budgetNanos, backlogNanos / idleWorkers.size()),
+        (double) TASK_NANOS,
+        (target, scans) -> {
+          scans.removeIf(scan -> scan.nodeScan().dropIfObsolete(scan, nowNanos));
+          CellView view = scans.isEmpty() ? null : target.acquireView();
+          if (view == null) {
+            scans.forEach(
+                scan -> scan.nodeScan().failCell(scan.cellIndex(), target.createReadFailure()));
+          } else {
+            passes.add(new ScanPass(view, scans, nowNanos));
+          }
+        });
+    if (passes.isEmpty()) {
+      return;
+    }
+    Worker worker = idleWorkers.pop();
+    long startNanos = worker.backloggedSinceNanos > 0 ? worker.backloggedSinceNanos : nowNanos;
+    Workers workers = context.workers();
+    workers.submit(
+        lane,
+        () -> {
+          passes.forEach(pass -> pass.run(worker.searcher, workers));
+          return passes;
+        },
+        _ -> finishTask(worker, costClass, passes, startNanos));
+  }
+
+  private void finishTask(Worker worker, int costClass, List<ScanPass> passes, long startNanos) {
+    idleWorkers.push(worker);
+    long nowNanos = context.nanoTime();
+    int scanCount = 0;
+    long scanNanos = 0;
+    for (ScanPass pass : passes) {
+      scanCount += pass.getScanCount();
+      scanNanos += pass.getElapsedNanos();
+    }
+    ScanQueue<ScanTarget> queue = queues.get(costClass);
+    queue.recordTask(scanCount, scanNanos, nowNanos - startNanos);
+    // The limit keeps a pause of the process from costing the class its next turns.
+    queue.virtualTimeNanos +=
+        Math.min(nowNanos - startNanos, 4 * TASK_NANOS) * Math.powExact(WEIGHT_RATIO, costClass);
+    worker.budgetNanos =
+        Math.clamp(
+            TASK_RATIO * (nowNanos - startNanos - scanNanos), TASK_NANOS / TASK_RATIO, TASK_NANOS);
+    worker.backloggedSinceNanos = findNextClass() >= 0 ? nowNanos : 0;
+    for (ScanPass pass : passes) {
+      pass.finishScans(context.counters(), onCorruptFile);
+    }
+    scheduleDispatch();
+  }
+}
