@@ -37,6 +37,9 @@ final class TreePolicy {
   /** The share of scans that must be avoidable. Leaders decline a smaller gain. */
   private static final double MIN_AVOIDABLE_SHARE = 1.0 / 3;
 
+  /** A cell keeps the boundaries that an import has planned until this share of it is written. */
+  private static final double MIN_WRITTEN_SHARE = 0.3;
+
   /** A cell may keep fewer leaves than this unchecked. */
   private static final int MIN_CHECKED_LEAF_COUNT = 8;
 
@@ -150,6 +153,7 @@ final class TreePolicy {
             model.nowNanos,
             model.options.settleTimeNanos() / 4);
     return isWasteful
+        && history.writeCount >= MIN_WRITTEN_SHARE * cell.pointCount
         && (history.repairBackoff.isElapsed(model.nowNanos)
             || ratio < (1 - Allocator.MIN_GAIN) * history.emptyScanRatioAtRepair)
         && cell.caches.isEmpty()
@@ -185,6 +189,7 @@ final class TreePolicy {
       return;
     }
     double writeCount = cell.writeRate * model.elapsedNanos / 1e9;
+    history.writeCount += writeCount;
     history.unsearchedWriteCount += writeCount;
     history.uncheckedWriteCount += writeCount;
     if (history.minLeafCount == Integer.MAX_VALUE) {

@@ -525,6 +525,10 @@ final class QueryLoadTest {
   void backsOffFromFanOutRepairsThatDoNotHelp() {
     SimulatedCluster cluster = createServing(11, 60);
     cluster.getCells().get(3).emptyScanRatio = 0.9;
+    cluster.runFor(60);
+    assertThat(cluster.countEvents(EventKind.FAN_OUT_REPAIR)).isZero();
+
+    cluster.getCells().get(3).writeRate = 1000;
     cluster.runFor(300);
     assertThat(cluster.countEvents(EventKind.FAN_OUT_REPAIR)).isBetween(1L, 2L);
   }

@@ -5,6 +5,7 @@ public final class TreeHistory {
   public final ConditionTimer emptyScanTimer = new ConditionTimer();
   public final Backoff repairBackoff = new Backoff();
   public double emptyScanRatioAtRepair;
+  public double writeCount;
 
   /** The writes since the last search for rebuilds, and since the last check for balls. */
   public double unsearchedWriteCount;
