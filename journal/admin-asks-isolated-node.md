@@ -12,6 +12,6 @@ a node that is down. `drain` leaves its check to the directory if the status lac
 A second model tester found that a seed of 0.5.0 still passed the run to any upgraded node, also one that is down. Such a node is now skipped.
 Until the directory has marked it as down, or if it is itself the first seed, a node that is cut off can still coordinate; the plan then lists the others as absent.
 
-**Tests.** `IsolatedNodeAdminTest`, `RecoveryCoordinatorTest.upgradedNodeThatIsCutOffDoesNotCoordinate`.
+**Tests.** `IsolatedNodeAdminTest`, `RepairCoordinatorTest.upgradedNodeThatIsCutOffDoesNotCoordinate`.
 
 **Cost.** `recover` tries its seeds in turn, and each silent one delays its start.

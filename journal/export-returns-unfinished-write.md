@@ -11,7 +11,7 @@ rebuilt from the cells, without the write.
 repeated `UNAVAILABLE` as a shard without a majority. `coppice export` retries for 75 s. Only the intents in the snapshot count, so steady writes
 do not starve an export.
 
-**Tests.** `RecoveryIntentTest`: `exportReturnsNoWriteThatNoSurvivorHas`, `everyReplicaRefusesExportsUntilTheCellHasTheWrite` and `exportWaitsForNoLaterWrite`.
+**Tests.** `RepairIntentTest`: `exportReturnsNoWriteThatNoSurvivorHas`, `everyReplicaRefusesExportsUntilTheCellHasTheWrite` and `exportWaitsForNoLaterWrite`.
 
 **Cost.** If a cell is lost during a write, that write's shard cannot be exported until the cell returns or `recover` has rebuilt it. An import
 without ids can then fail too, because it starts an export to learn whether the cluster is empty.
@@ -24,5 +24,5 @@ write has been sent, because the shard sees the same in these two runs:
 1. The cell has applied the write, a search has returned it, and the reply was lost. The old value would contradict that search.
 2. The cell has not received it, and the shard is then rebuilt without any replica that has the intent. The new value would be undone.
 
-A write that was never sent, because its cell was known to be lost, is refused and blocks nothing. `RecoveryIntentTest.getNeedsOnlyItsShard`
+A write that was never sent, because its cell was known to be lost, is refused and blocks nothing. `RepairIntentTest.getNeedsOnlyItsShard`
 remains an expected failure.

@@ -9,6 +9,6 @@ have ignored. `recover` discarded them without `--accept-data-loss`.
 up to 20 differing ids, and needs the flag if there are any, or if no comparison is possible. The cells' points then stay: versions
 cannot order two histories.
 
-**Test.** `RecoverySourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`.
+**Test.** `RepairSourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`.
 
 **Cost.** The plan reads the halted shards and all cells. A replica that only lags by a term also asks for consent.

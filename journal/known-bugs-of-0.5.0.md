@@ -8,12 +8,12 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | Item | Subject | Result |
 |---|---|---|
 | A1 | Two old disks lose writes unnoticed | [Fixed](two-old-disks-lose-writes.md) without a reboot: `RestartRuleTest.twoOldDisksStopTheirGroupsUntilTheyAreTrusted`. Open after reboots: XFAIL `UndetectableFaultTest.writeSurvivesTwoOldDisksAndReboots`. |
-| A2 | With `--trust-disks`, one restored disk loses writes | [Fixed](trust-disks-skips-lossless-rebuild.md) where a lossless rebuild exists: `RecoverySourceTest.waitingCellIsRebuiltAlthoughDisksAreTrusted`. Otherwise open after a reboot, as the setting's stated risk: XFAIL `KnownIssuesTest.writeSurvivesOneRestoredDiskAlthoughDisksAreTrusted`. |
+| A2 | With `--trust-disks`, one restored disk loses writes | [Fixed](trust-disks-skips-lossless-rebuild.md) where a lossless rebuild exists: `RepairSourceTest.waitingCellIsRebuiltAlthoughDisksAreTrusted`. Otherwise open after a reboot, as the setting's stated risk: XFAIL `KnownIssuesTest.writeSurvivesOneRestoredDiskAlthoughDisksAreTrusted`. |
 | A3 | Evicted nodes acknowledge writes that are lost | [Fixed](evicted-nodes-acknowledge-lost-writes.md) with a lease: `DemotedVoterTest` and `LiveMajorityTest.evictedMajorityServesNothingWhileTheRecoveredNodeIsDown`. |
 | A4 | `recover` during a partition | [Open](recover-during-partition.md); the writes are kept and reported: XFAIL `UndetectableFaultTest.writeOfTheMajoritySurvivesARecoveryOfTheMinority`. A run on both sides was not examined. |
 | A5 | Two voters win one term | [Fixed](both-voters-replaced-across-partition.md): `ErasedVoterTest` |
 | A6 | A memory snapshot or running clone | [Partly fixed](memory-snapshot-restores-sync-position.md): `LiveMajorityTest.resumedMemorySnapshotLosesNoWrite`. XFAIL `LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed` and `LiveMajorityTest.secondInstanceOfARunningNodeLosesNoWrite`. |
-| A7 | `recover` loses what survivors lack | [Fixed](stale-shard-overrides-current-cell.md) for what a present disk has: `RecoveryStepTest`. A halted shard [needs consent](halted-shard-rebuilt-without-consent.md): `RecoverySourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`. [No read returns](export-returns-unfinished-write.md) a write that a lossless rebuild undoes: `RecoveryIntentTest`. |
+| A7 | `recover` loses what survivors lack | [Fixed](stale-shard-overrides-current-cell.md) for what a present disk has: `RepairStepTest`. A halted shard [needs consent](halted-shard-rebuilt-without-consent.md): `RepairSourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`. [No read returns](export-returns-unfinished-write.md) a write that a lossless rebuild undoes: `RepairIntentTest`. |
 | A8 | A hidden pause gives stale reads | [Fixed](hidden-pause-stale-read.md): `PauseTest`. Open for a sender that was paused too: XFAIL `UndetectableFaultTest.pauseThatIsHiddenFromANodeAndItsClientCausesNoStaleRead`. |
 | A9 | Clock rates over 5% apart | Fixed for one fast leader, and for drift that was measured before the grant: `ClockRateTest`. Open for two fast voters, or across a change of leader. No real suspend was tested. |
 | A10 | A delayed plain HTTP write overwrites | [Fixed](delayed-plain-write.md) with the token, and open without: XFAIL cases of `test_delayed_http_upsert_does_not_undo_a_delete` |
@@ -73,7 +73,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | D12 | Groups returned 7 s late after a pause beside a dead voter | [Not reproduced](failover.md#a-pause-that-overlaps-a-dead-voter): `PauseBesideDeadVoterTest` |
 | D13 | Queries of every cell at 2,000/s | Only speed; not rerun |
 | D14 | A query that outlasts the departure horizon fails | Open: XFAIL `DepartureHorizonTest.slowQuerySucceedsWhilePointsMove`. The horizon is now [shorter on small heaps](departure-log-heap.md). |
-| D15 | Healthy cells need other groups | [Open](lost-id-shard.md): XFAIL `HealthyCellTest`, `FrozenHandoffTest.writeToAFrozenLeafNeedsNoRecipient`, and `RecoveryIntentTest.getNeedsOnlyItsShard`, a case that worked in 0.5.0 |
+| D15 | Healthy cells need other groups | [Open](lost-id-shard.md): XFAIL `HealthyCellTest`, `FrozenHandoffTest.writeToAFrozenLeafNeedsNoRecipient`, and `RepairIntentTest.getNeedsOnlyItsShard`, a case that worked in 0.5.0 |
 | D16 | Only a near node relays writes | [Fixed](relay-needs-near-node.md): `DistantRelayTest`. A node that is stopped or cut off cannot answer its own HTTP callers; [the Python client moves on](python-paused-nodes.md). |
 | D17 | Unknown instead of refused | [Fixed](unknown-instead-of-refused.md): `LostCellWriteTest`. That a partial result lists the healthy cells that it has not read is intended: `QueryExecutionTest.boundsTheScansOfAPartialResultAndListsEveryUnreadCell`. |
 | D18 | Writes without `client_id` are refused after a pause | Intended, as such a write [may be late](delayed-plain-write.md). A token now suffices too. |
@@ -105,8 +105,8 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 
 | Lead | Result |
 |---|---|
-| `recover` with TLS or mixed releases | A model tester found nothing in 20 recoveries with TLS. [One bug](upgraded-recover-trusts-half-filled-shard.md) after an upgrade is fixed: `ShardRecoveryTest`. |
-| `recover` after a power loss of a cell's survivor | [Fixed](recover-drops-cell-log-tail.md): `RecoveryStepTest` |
+| `recover` with TLS or mixed releases | A model tester found nothing in 20 recoveries with TLS. [One bug](upgraded-recover-trusts-half-filled-shard.md) after an upgrade is fixed: `ShardRepairTest`. |
+| `recover` after a power loss of a cell's survivor | [Fixed](recover-drops-cell-log-tail.md): `RepairStepTest` |
 | A query during a hidden pause misses a moved point | [Fixed](hidden-pause-stale-read.md), unless the scanning nodes are paused too: `QueryExecutionTest.restartsAfterAHiddenPauseBetweenItsScans` |
 | Damage cancels in codes, boxes or the Bloom filter | [Fixed](segment-damage-hides-point.md): `CheckedChunksTest` |
 | A power loss of a backup's disk | [Fixed](interrupted-export-destroys-backup.md): `PointWriterTest.exportSurvivesTwoCrashesAtAnyRename`. No test drops unsynced writes. |

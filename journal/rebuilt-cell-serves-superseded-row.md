@@ -11,6 +11,6 @@ run keeps the list. They refuse scans as unavailable. The simulator now checks e
 
 **Rejected.** Looking each merged row up in all cells: that takes one call per page and cell.
 
-**Test.** `RecoverySearchTest`.
+**Test.** `RepairSearchTest`.
 
 **Cost.** These cells serve later, by the time of the shards' rebuild. The fact has an added component.

@@ -8,6 +8,6 @@ Every run failed with "does not serve requests now". An empty node without a clu
 **Fix.** `NodeFinder` tells them apart by a ping, which carries the cluster id, and by the node id. It repeats that ping, because the node's reply to a concurrent request ends it
 without an answer. The test showed that only after other changes had shifted its timing.
 
-**Test.** `RecoverySourceTest.nodeOfAnotherClusterOrOfNoneCountsAsAbsent`.
+**Test.** `RepairSourceTest.nodeOfAnotherClusterOrOfNoneCountsAsAbsent`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ If the cells were lost during the refill, the points were gone, although the pre
 **Fix.** The node first copies the halted replica (`RetainedReplicas`), and stores the copy as a checkpoint under another subject id.
 It removes the copy once no recovery is running.
 
-**Test.** `RecoverySourceTest.replacedShardReplicaIsKeptUntilTheRecoveryHasFinished`.
+**Test.** `RepairSourceTest.replacedShardReplicaIsKeptUntilTheRecoveryHasFinished`.
 
 **Cost.** The old and the new shard both take disk space until then. It needs feature level 3; a cluster with an earlier node keeps no copy.

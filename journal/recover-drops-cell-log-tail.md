@@ -8,6 +8,6 @@ The only survivor of a cell had restarted. `recover --accept-data-loss` lost the
 **Fix.** `SurvivorReader` decodes those entries without applying them. Their insertions and removals were committed in an ID shard,
 so they count whatever became of the entries. The points of an open handoff count too.
 
-**Test.** `RecoveryStepTest`, whose coordinator loses power.
+**Test.** `RepairStepTest`, whose coordinator loses power.
 
 **Cost.** None.

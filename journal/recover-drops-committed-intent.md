@@ -22,7 +22,7 @@ is unavailable, or after 3 s. An export went on in those cases, until a [later f
 shard is rebuilt before the cell has it, and no present replica knows of its commit, or a node runs 0.5.0. Intents from before an earlier rebuild are ignored, because no watermark need cover
 them; so are those of a shard that 0.5.0 has rebuilt, or that has had 1,000 membership changes.
 
-**Tests.** `RecoveryIntentTest` and `RowSelectionTest.committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow`.
+**Tests.** `RepairIntentTest` and `RowSelectionTest.committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow`.
 
 **Cost.** One call per survivor of a lost shard, and one cell write per open intent. A get waits for a concurrent write of its id, and needs a second
 hop on a follower for up to 500 ms after one. It fails while that write's cell is lost, also if the write was acknowledged just before

@@ -10,6 +10,6 @@ staged points of a retired donor. The rebuild read neither.
 [merge](stale-shard-overrides-current-cell.md) reads the copies as survivors. Letting the donor keep the leaves was rejected: it would need a log
 command that undoes `Freeze`, and would not cover the recipient.
 
-**Test.** `RecoverySourceTest.frozenPointsOfAnAvailableDonorAreKept`. No test covers the staged points of a recipient.
+**Test.** `RepairSourceTest.frozenPointsOfAnAvailableDonorAreKept`. No test covers the staged points of a recipient.
 
 **Cost.** A copy shares the segment files of its original, and keeps them until the recovery has finished. It needs feature level 3.

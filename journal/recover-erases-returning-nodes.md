@@ -9,6 +9,6 @@ was lossless, and its eviction erased the shard: 0 of 200 points remained.
 **Fix.** A survey that plans a rebuild checks that, and asks the absent nodes again. If either shows a running node, it starts again, and
 fails without a change after three attempts.
 
-**Tests.** `RecoverySourceTest.nodesThatReturnDuringTheSurveyAreNotEvicted` and `majorityThatOnlyTheCoordinatorMissesIsNotEvicted`.
+**Tests.** `RepairSourceTest.nodesThatReturnDuringTheSurveyAreNotEvicted` and `majorityThatOnlyTheCoordinatorMissesIsNotEvicted`.
 
 **Cost.** Up to 0.5 s per survey.

@@ -10,7 +10,7 @@ the command exited with 0. 190 of 1,007 acknowledged points were missing.
 **Fix.** A later plan may only shrink: another evicted node, group, action or data risk fails the run before any change.
 The client must also poll each plan within 5 s. A run that has started to change the cluster still finishes without its client.
 
-**Tests.** `RecoveryPlanTest`. Tests that sent one request and waited now poll as the client does (`ManualCluster.startRecovery`).
+**Tests.** `RepairPlanTest`. Tests that sent one request and waited now poll as the client does (`ManualCluster.startRecovery`).
 
 **Cost.** A further fault during the wait needs a second command.
 

@@ -9,6 +9,6 @@ with "nodes keep starting and stopping".
 
 **Fix.** It compares the node ids, as `Survey` does.
 
-**Test.** `RecoveryPlanTest.successorWithAnotherAdvertisedAddressDoesNotEndAnAbsence`.
+**Test.** `RepairPlanTest.successorWithAnotherAdvertisedAddressDoesNotEndAnAbsence`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ without it sets its data aside.
 **Failed attempt.** Evicting every node that the list lacks also evicted nodes that had joined during an interrupted run, when no
 directory recorded them (`LOST_NODES`). So a node is exempt [until it is admitted](diverged-writes-not-kept-after-growth.md) outside a recovery.
 
-**Test.** `RecoverySourceTest.nodeThatNoSurvivorKnewIsEvictedButALaterOneIsNot`.
+**Test.** `RepairSourceTest.nodeThatNoSurvivorKnewIsEvictedButALaterOneIsNot`.
 
 **Cost.** A new component of the fact, used from feature level 3.

@@ -9,7 +9,7 @@ with 0, and none of 2,500 points was current, although the upgraded node had 1,2
 feature level, and an upgraded node answers one without it with an error. That ends a run of 0.5.0 in its survey, before any change, and so
 covers old clients and stale records.
 
-**Test.** `RecoveryCoordinatorTest`.
+**Test.** `RepairCoordinatorTest`.
 
 **Cost.** In a mixed cluster, `coppice recover` of 0.5.0 fails whenever it draws an old node, even for a rebuild without loss.
 

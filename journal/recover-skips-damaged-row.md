@@ -9,6 +9,6 @@ One bit of an id was flipped in one replica of an ID shard. `recover` exited wit
 long, and otherwise fails. The damaged replica stays: emptying it could cost its group the majority. The scrubber also spares the
 replicas of halted or unreachable groups, which no peer restores; a restart drops a damaged one, and keeps its files as `*.dropped`.
 
-**Tests.** The five cases of `RecoverySourceTest` with damage.
+**Tests.** The five cases of `RepairSourceTest` with damage.
 
 **Cost.** A rebuild of some ID shards verifies all rows of the cells. A run also fails if different rows are damaged in every replica.

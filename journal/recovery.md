@@ -115,4 +115,4 @@ replica.
 
 Three of these survived 300 seeds of the first scripts, whose steps took milliseconds and whose resumed nodes found their eviction
 queued. No seed detects the removal of the retired-donor check or of a rebuilt cell's watermarks: both need a deposed leader that
-still runs, which eviction nearly always prevents. `RecoveryFenceTest` covers the first, and `RecoverySourceTest` the second.
+still runs, which eviction nearly always prevents. `RecoveryFenceTest` covers the first, and `RepairSourceTest` the second.

@@ -11,6 +11,6 @@ a complete replica of the cell.
 lagging replica of a shard that was filled long ago, which a mark in the `Recovery` fact would miss. The merge reads the halted cells of
 earlier runs too.
 
-**Test.** `RecoveryStepTest` crashes the coordinator and loses a further node at each step, and compares each id with the remaining disks.
+**Test.** `RepairStepTest` crashes the coordinator and loses a further node at each step, and compares each id with the remaining disks.
 
 **Cost.** None. A shard that 0.5.0 has left half filled needs [another proof](upgraded-recover-trusts-half-filled-shard.md).

@@ -8,6 +8,6 @@ A node started on a copy from before a rebuild. The next `recover` undid all wri
 **Fix.** Survivors are ranked by term first, which every rebuild raises. A rebuilt shard's versions start at its placement version times
 2^40, so an older replica never takes a later row for one that it has removed.
 
-**Test.** `RecoverySourceTest.replicaFromBeforeARebuildDoesNotOverrideALaterOne`.
+**Test.** `RepairSourceTest.replicaFromBeforeARebuildDoesNotOverrideALaterOne`.
 
 **Cost.** None.

@@ -26,7 +26,7 @@ still knows which were committed.
   unless it [has every commit](recover-revives-deletes-after-ball-drop.md).
 - The watermarks of a cell that has lost committed entries also exclude the rows that it has lost.
 
-**Tests.** `RecoveryStepTest` and `RowSelectionTest`. `RecoveryScripts` no longer clears the history: `PermittedLosses` adds only the
+**Tests.** `RepairStepTest` and `RowSelectionTest`. `RepairScripts` no longer clears the history: `PermittedLosses` adds only the
 states that the present disks allow.
 
 **Cost.** Each row at risk is read from every survivor, and looked up in those of its shard and leaf. All present nodes must have feature

@@ -8,6 +8,6 @@ After an interrupted `recover`, half of the searches failed while `status` exite
 **Fix.** The groups of the `Recovery` fact are `GROUPS_UNAVAILABLE`, with the advice to run the command again. The command gives that
 advice too when its coordinator has restarted.
 
-**Test.** `RecoverySourceTest.healthShowsAnUnfinishedRecoveryAndTheReadOnlyPeriod`.
+**Test.** `RepairSourceTest.healthShowsAnUnfinishedRecoveryAndTheReadOnlyPeriod`.
 
 **Cost.** None.

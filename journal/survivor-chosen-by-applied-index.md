@@ -7,6 +7,6 @@ Two survivors of an ID shard had applied the same entries, and one had an acknow
 
 **Fix.** They are ranked by the term and index of their last entry, as in an election.
 
-**Test.** `RecoverySourceTest.longerLogOfTwoSurvivorsIsKept`.
+**Test.** `RepairSourceTest.longerLogOfTwoSurvivorsIsKept`.
 
 **Cost.** None.

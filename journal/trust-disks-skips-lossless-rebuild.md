@@ -7,6 +7,6 @@ Only a cell waited, and one of its disks was restored. With the flag, which the 
 
 **Fix.** A waiting group is rebuilt whenever that is lossless. The error recommends plain `coppice recover`.
 
-**Test.** `RecoverySourceTest.waitingCellIsRebuiltAlthoughDisksAreTrusted`.
+**Test.** `RepairSourceTest.waitingCellIsRebuiltAlthoughDisksAreTrusted`.
 
 **Cost.** In that case the command now evicts the absent nodes, and a rebuilt ID shard refuses writes for two minutes.

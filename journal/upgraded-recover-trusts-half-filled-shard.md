@@ -8,6 +8,6 @@ although a complete replica of the cell was present.
 **Fix.** A rebuilt shard is filled only if it has the first version of its own rebuild, or a later batch. Its leader commits no batch while
 the recovery lists it. A shard that 0.5.0 has filled, and that has had no write since, gives its rows but proves no delete.
 
-**Test.** `ShardRecoveryTest`.
+**Test.** `ShardRepairTest`.
 
 **Cost.** None.

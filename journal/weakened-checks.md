@@ -29,7 +29,7 @@ of the simulator hid bugs. "Only speed" means that the old bound is an expected 
 | E17 | No checker compares reads | Restored in part: `SurvivalChecker` compares gets and exports with earlier reads. [Searches may differ](unacknowledged-write-reverts.md). |
 | E17 | Chaos excuses errors with two impaired nodes, needs a list of faults, and keeps the page cache | Open. Its clients do not know the placements, and it has no privileges. The simulator's `CELL_OUTAGE` and `POWER_CUTS` cover these cases. |
 | E18 | The mutation check skipped seeds that fail anyway | Restored: such a seed fails the check |
-| E18 | Nothing detected the removal of a rebuilt cell's watermarks | Restored: `RecoverySourceTest.rebuiltCellIgnoresALateInsertionOfADeletedPoint`. `RecoveryFenceTest` covers the retired donor. |
+| E18 | Nothing detected the removal of a rebuilt cell's watermarks | Restored: `RepairSourceTest.rebuiltCellIgnoresALateInsertionOfADeletedPoint`. `RecoveryFenceTest` covers the retired donor. |
 | E21 | `SchemaTest` missed swapped components | Restored: schemas have the components' names from 0.5.0 on, and a name may not move |
 
 [known-bugs-of-0.5.0.md](known-bugs-of-0.5.0.md) has the other items.
@@ -45,7 +45,7 @@ A model that made none of these changes read them. It ran the old check where a 
 | The mutation `scan-ignores-later-handoff-step` | Its text occurred twice, so it could not be applied | **Restored,** but not run |
 | `MeteredCluster`, the small model | A reply to a cache has 512 KiB, as in production, instead of 16 KiB | Weaker, and restored. With 16 KiB, two cases of `HotspotContainmentTest` had failed requests 5 s after the hotspot. They pass since the later fixes of the caches' start. |
 | `QueryRoutingTest`, a paused client | 2 or 3 requests in 3 s instead of none | **Weaker, and justified:** they report the waiting queries |
-| `WriteAheadLogTest`, `LogRecoveryFuzzTest`, `SegmentRetentionTest` | They wait 100 ms for the synced sequence | **Weaker, and justified:** the restart rule covers a log that loses its end sooner, and a new case keeps the old check for a sole voter |
+| `WriteAheadLogTest`, `LogReplayFuzzTest`, `SegmentRetentionTest` | They wait 100 ms for the synced sequence | **Weaker, and justified:** the restart rule covers a log that loses its end sooner, and a new case keeps the old check for a sole voter |
 | `CacheTopologyTest`, `QueryLoadTest`, the connections in `QueryRoutingTest` | At most 312 caches; a relay may lack children; ready caches may change their order; fewer connections | Subject gone: the tree has two levels, and a client keeps two caches |
 | `WriteAdmissionTest`, `WritePacerTest` | Scans use 2/3 of a core instead of 1/2; other periods | As strict: new cases check the periods at lower loads exactly |
 | `PayloadWriteTest` | Six clients instead of one | As strict: more searches arrive at once. It also passes with one. |
@@ -99,7 +99,7 @@ A model that made none of these changes read each one.
 | `HeapLimitsTest`, in place of an expected failure | Stricter, but [reverted with its fix](memory-limits-exceed-heap.md); the expected failure is back |
 | `SharedAddressTest`, in place of one in `ClockLeadTest` | As strict; the step now needs a new clock id |
 | The scenario `LOST_ACTIVE_VOTER` | Its timing changed, because it rarely reached its recovery; the checks are equal. Of 60 seeds, 9 rebuild both kinds. |
-| `RecoveryScripts`, `DemotedVoterTest`, `LiveMajorityTest` | They pass `--accept-data-loss` where nodes may have been evicted. **Restored:** no data may be at risk there, and only runs without the flag count as lossless. |
+| `RepairScripts`, `DemotedVoterTest`, `LiveMajorityTest` | They pass `--accept-data-loss` where nodes may have been evicted. **Restored:** no data may be at risk there, and only runs without the flag count as lossless. |
 | `DiskLosses` | **Weaker, and justified:** the known wait of two voters [includes an uncommitted promotion](simulator-misjudges-two-seeds.md), as a quorum does |
 | `ReadinessProbe` | A stricter probe and a gentler workload: `chaos` [awaits promotions](chaos-overlooks-demoted-voter.md). An expected failure keeps that case. |
 | `FaultInjector`, `StalledDiskTest`, `InputErrorTest`, `ResumedNodeTest`, `RepeatedTermTest`, `FastLeaderClockTest`, `test_restored_disk.py` | Stricter |
@@ -119,12 +119,12 @@ A model that made none of these changes read each one, and removed a fix where t
 | `OverloadTest`, far queries | The p99 may reach 90 ms instead of 50; in between, the test is aborted | **Weaker, and not restored.** It is [only speed](far-query-overload-latency.md). The near case keeps 50 ms. |
 | `FrozenHandoffTest` | Its first write precedes the freeze, and the set-up moves a leader | **Weaker.** The limits are equal, and it still fails without both the backoff and the leader's rejection. But `ReadOnlyLeaves` hides the removal of the refusal in `RejectedLeaves`, which a cell led by 0.5.0 needs. `RejectedLeavesTest` now detects that; no test covers its call in `CellWriter`. |
 | `PauseTest` | Two cases pause for 2 s instead of 6 | **Restored:** they run with both. The shorter pause is the harder one to detect. |
-| `RecoveryIntentTest`, new in this range | An export observes the write instead of a get; writes are dropped for 40 s instead of 32; the expected failure moved to the export | As strict: all three cases fail without `IntentReplay`. The get now fails, which is a [new limit](recover-drops-committed-intent.md). |
+| `RepairIntentTest`, new in this range | An export observes the write instead of a get; writes are dropped for 40 s instead of 32; the expected failure moved to the export | As strict: all three cases fail without `IntentReplay`. The get now fails, which is a [new limit](recover-drops-committed-intent.md). |
 | `IntentMemoryTest` | Replies are delayed only once an intent is open | As strict: the bounds are equal, and without the memory check it fails with 414,720 bytes against 196,608 |
 | `AdmissionRoundTest` | It compares the remaining rows instead of counting them | Stricter |
 | `StalledDiskTest` | The set-up waits up to 5 s for a leader | As strict: no time passes if one exists, and otherwise the set-up threw |
-| `RestartRuleTest`, `LostCellWriteTest`, `RecoverySourceTest` | Restarts that must cause a wait are reboots | As strict. `LiveMajorityTest` requires that the plain restarts serve. |
-| `RecoveryStepTest` | Each seed runs with every kind of loss | Stricter |
+| `RestartRuleTest`, `LostCellWriteTest`, `RepairSourceTest` | Restarts that must cause a wait are reboots | As strict. `LiveMajorityTest` requires that the plain restarts serve. |
+| `RepairStepTest` | Each seed runs with every kind of loss | Stricter |
 | `test_unsent_batches_are_refused` | The failure is that of a whole request | As strict for that case. After refused ids the write [now goes on](write-stops-at-lost-cell.md), which two other tests check. |
 | The simulator | A crash at a disk operation keeps tmpfs, unless it is a power loss | As on a real machine |
 | The simulator | It checks searches during a recovery, requires success after one, and skips no seed of a mutation | Stricter |

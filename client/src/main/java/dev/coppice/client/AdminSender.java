@@ -156,7 +156,7 @@ final class AdminSender {
     return readyAddress
         .thenCompose(address -> chooseCoordinator(address))
         .thenCompose(
-            address -> new RecoveryPoller(rpc, address, timeoutNanos, onProgress).start(options));
+            address -> new RepairPoller(rpc, address, timeoutNanos, onProgress).start(options));
   }
 
   /** Brings the cached map up to date with some node. */

@@ -340,8 +340,8 @@ public final class BulkImporter implements AutoCloseable {
   }
 
   /**
-   * Identifies the latest recovery that has rebuilt a group or trusted disks, or returns 0. Rows
-   * that were acknowledged before a change of the result may have been lost.
+   * Identifies the latest repair that has rebuilt a group or trusted disks, or returns 0. Rows that
+   * were acknowledged before a change of the result may have been lost.
    */
   public long fetchRecoveryId() {
     client.checkCanBlock();
@@ -352,7 +352,7 @@ public final class BulkImporter implements AutoCloseable {
 
   /**
    * Returns whether the cluster map, or an ID shard's last reply to this client, names another
-   * recovery than {@code recoveryId}. The map alone can miss one: after the directory was restored,
+   * repair than {@code recoveryId}. The map alone can miss one: after the directory was restored,
    * the client's map version is ahead of the new facts.
    */
   public boolean hasOtherRecovery(long recoveryId) {

@@ -670,7 +670,7 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   /**
-   * Plans, and unless {@code options} forbid it carries out, the recovery of unavailable groups.
+   * Plans, and unless {@code options} forbid it carries out, the repair of unavailable groups.
    * Returns the final report, whose state may be {@code FAILED}.
    *
    * @param onProgress receives every report, on the I/O thread

@@ -255,23 +255,23 @@ public final class Node {
 
   private void joinCluster() {
     isIdentityDurable = true;
-    ClusterMap recoveredMap = store.getMap();
-    if (recoveredMap != null) {
-      UpgradeCheck.checkFeatureLevel(recoveredMap);
-      recoverReplicas(recoveredMap);
+    ClusterMap storedMap = store.getMap();
+    if (storedMap != null) {
+      UpgradeCheck.checkFeatureLevel(storedMap);
+      loadReplicas(storedMap);
       return;
     }
     Consumer<ClusterMap> onJoined =
         map -> {
           UpgradeCheck.checkFeatureLevel(map);
           store.setMap(map);
-          store.whenAllDurable(() -> rpc.getScheduler().defer(() -> recoverReplicas(map)));
+          store.whenAllDurable(() -> rpc.getScheduler().defer(() -> loadReplicas(map)));
         };
     joiner = new ClusterJoiner(rpc, disk, self, config.seeds(), config.settings(), onJoined);
     joiner.start();
   }
 
-  private void recoverReplicas(ClusterMap map) {
+  private void loadReplicas(ClusterMap map) {
     clusterId = map.getClusterId();
     ClusterJoiner.deleteMarkers(disk);
     revokeFoundingPermission();
@@ -297,7 +297,7 @@ public final class Node {
 
     var newServices =
         new NodeServices(newContext, store, self, config, disk, processHealth, onEvicted);
-    List<ReplicaCheckpoint> checkpoints = store.takeRecoveredReplicas();
+    List<ReplicaCheckpoint> checkpoints = store.takeStoredReplicas();
     Runnable serve =
         () -> {
           services = newServices;
@@ -311,7 +311,7 @@ public final class Node {
         map,
         () -> {
           announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
-          announcer.start(() -> newServices.replicas.recoverReplicas(checkpoints, serve));
+          announcer.start(() -> newServices.replicas.loadReplicas(checkpoints, serve));
         });
   }
 
@@ -327,7 +327,7 @@ public final class Node {
   private void handleRequest(Request envelopeRequest) {
     NodeServices current = services;
     Request request =
-        current == null ? envelopeRequest : current.fence.unwrapRequest(envelopeRequest);
+        current == null ? envelopeRequest : current.collectionFence.unwrapRequest(envelopeRequest);
     Message message = request.getMessage();
     try {
       RequestValidator.checkPermission(message, request.getRole());

@@ -132,7 +132,7 @@ final class NodeServices implements GroupFactory {
   private static final long DIRECTORY_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
 
   final ReplicaSet replicas;
-  final CollectionFence fence;
+  final CollectionFence collectionFence;
   final RecoveryMonitor recoveryMonitor;
   final HealthMonitor health;
   final StopGate stopGate;
@@ -177,7 +177,7 @@ final class NodeServices implements GroupFactory {
     this.onEvicted = onEvicted;
     plannerOptions = config.plannerOptions();
     seeds = config.seeds();
-    fence = new CollectionFence(context.map());
+    collectionFence = new CollectionFence(context.map());
     replicas =
         new ReplicaSet(context, store, this, new NodeCondition(context, config.cpuCapacity()));
     replicas.getErasureRule().setLocalSocketId(config.socketId());
@@ -228,7 +228,7 @@ final class NodeServices implements GroupFactory {
                 if (fact instanceof Placement placement) {
                   replicas.onPlacementChanged(placement);
                 } else if (fact instanceof CollectionRecord record) {
-                  fence.updateRecord(record);
+                  collectionFence.updateRecord(record);
                   replicas.onCollectionChanged(record);
                   if (record.isDeleted()) {
                     tokenIssuer.removeCollection(record.spec());
@@ -278,7 +278,7 @@ final class NodeServices implements GroupFactory {
             publisher,
             new OwnerReadBarriers(replicas),
             replicas.getScrubber()::removeUsers,
-            fence,
+            collectionFence,
             RequestValidator::isValid),
         self);
   }

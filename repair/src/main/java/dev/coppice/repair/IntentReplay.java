@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.server.idshard.ShardRecovery;
+import dev.coppice.server.idshard.ShardRepair;
 import dev.coppice.server.message.RecoveryResult.OpenWrite;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.GroupReplacer;
@@ -66,7 +66,7 @@ final class IntentReplay {
    */
   private long getMinVersion(long groupId) {
     long placementVersion = requireNonNull(caller.context.map().getPlacement(groupId)).version();
-    return ShardRecovery.createFirstVersion(
+    return ShardRepair.createFirstVersion(
         Math.max(0, placementVersion - GroupReplacer.PLACEMENT_VERSION_GAP + 1));
   }
 

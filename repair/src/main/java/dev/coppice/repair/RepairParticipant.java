@@ -14,7 +14,7 @@ import dev.coppice.repair.eviction.RepairFence;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
 import dev.coppice.server.idshard.IdShard;
-import dev.coppice.server.idshard.ShardRecovery;
+import dev.coppice.server.idshard.ShardRepair;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.RecoveryCall.FindRows;
 import dev.coppice.server.message.RecoveryCall.InspectCell;
@@ -319,7 +319,7 @@ final class RepairParticipant {
       request.replyError(ErrorCode.OVERLOADED, "the ID shard has too many rows to flush");
     } else {
       replica.propose(
-          ShardRecovery.encodeCommand(
+          ShardRepair.encodeCommand(
               refill,
               context
                   .map()

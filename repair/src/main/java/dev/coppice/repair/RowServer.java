@@ -17,7 +17,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.idshard.IdShard;
-import dev.coppice.server.idshard.ShardRecovery;
+import dev.coppice.server.idshard.ShardRepair;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.RecoveryCall.OpenRows;
@@ -188,8 +188,8 @@ final class RowServer {
     } else if (machine instanceof IdShard shard) {
       sendPage(
           cursor,
-          List.of(ShardRecovery.createWatermark(shard)),
-          ShardRecovery.findOpenMoves(shard, cursor::isInRegion),
+          List.of(ShardRepair.createWatermark(shard)),
+          ShardRepair.findOpenMoves(shard, cursor::isInRegion),
           request);
     } else {
       sendPage(cursor, ((Cell) machine).getWatermarks(), List.of(), request);

@@ -6,7 +6,7 @@ import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.server.idshard.ShardRecovery;
+import dev.coppice.server.idshard.ShardRepair;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.PointChanges.Removal;
@@ -117,7 +117,7 @@ final class ShardRebuild {
   private CompletableFuture<?> finishRefill(int shardIndex) {
     Placement placement =
         requireNonNull(caller.context.map().getPlacement(Ids.getShardGroupId(shardIndex)));
-    long maxVersion = ShardRecovery.createFirstVersion(placement.version());
+    long maxVersion = ShardRepair.createFirstVersion(placement.version());
     return refillShard(shardIndex, new PointChanges(List.of(), List.of()), maxVersion);
   }
 

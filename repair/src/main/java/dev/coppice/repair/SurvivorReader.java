@@ -7,7 +7,7 @@ import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
 import dev.coppice.server.cell.OutgoingHandoff;
 import dev.coppice.server.idshard.IdShard;
-import dev.coppice.server.idshard.ShardRecovery;
+import dev.coppice.server.idshard.ShardRepair;
 import dev.coppice.server.message.HandoffAttempt;
 import dev.coppice.server.message.LeafTransfer;
 import dev.coppice.server.message.PointChanges;
@@ -45,7 +45,7 @@ final class SurvivorReader {
    */
   static void applyCommittedLog(Replica replica) {
     boolean isShard = Ids.isShard(replica.getGroupId());
-    GroupReplacer.applyLog(replica, command -> isShard && ShardRecovery.isRefill(command));
+    GroupReplacer.applyLog(replica, command -> isShard && ShardRepair.isRefill(command));
   }
 
   /** Copies the halted replica of an ID shard, before a new group takes its id. */
@@ -109,8 +109,8 @@ final class SurvivorReader {
   ShardSurvivor inspectShard(HaltedReplica replica, boolean isCommittedOnly) {
     var shard = (IdShard) replica.machine();
     return new ShardSurvivor(
-        ShardRecovery.createWatermark(shard),
-        ShardRecovery.findOpenWrites(
+        ShardRepair.createWatermark(shard),
+        ShardRepair.findOpenWrites(
             context, shard, isCommittedOnly ? List.of() : replica.getUnappliedCommands()));
   }
 
@@ -159,7 +159,7 @@ final class SurvivorReader {
 
   /** Refills are applied, so an unapplied command follows the last one. */
   private static boolean hasAllRows(IdShard shard, HaltedReplica replica) {
-    return ShardRecovery.isFilled(
+    return ShardRepair.isFilled(
             shard, GroupReplacer.getMinReplacementVersion(replica.getLastTerm()))
         || !replica.getUnappliedCommands().isEmpty();
   }

@@ -65,11 +65,11 @@ enum Scenario {
   INVALID_VALUES(5, 1, AvailabilityScripts::sendInvalidValues, AVAILABILITY),
   CELL_OUTAGE(25, 5, MajorityOutage::stopCell, AVAILABILITY, NO_PLANNER_CHURN),
   DIRECTORY_OUTAGE(10, 9, MajorityOutage::stopDirectory, AVAILABILITY, NO_PLANNER_CHURN),
-  LOST_CELL(15, 5, RecoveryScripts::loseCell),
-  LOST_SHARD(4, 12, RecoveryScripts::loseShardOrDirectory),
-  LOST_NODES(4, 3, RecoveryScripts::loseMostNodes),
-  LOST_ACTIVE_VOTER(10, 3, RecoveryScripts::loseActiveVoter),
-  HALTED_GROUP(10, 1, RecoveryScripts::haltGroup),
+  LOST_CELL(15, 5, RepairScripts::loseCell),
+  LOST_SHARD(4, 12, RepairScripts::loseShardOrDirectory),
+  LOST_NODES(4, 3, RepairScripts::loseMostNodes),
+  LOST_ACTIVE_VOTER(10, 3, RepairScripts::loseActiveVoter),
+  HALTED_GROUP(10, 1, RepairScripts::haltGroup),
   /** Runs only by name, because one seed takes minutes. */
   LARGE_CLUSTER(0, 1000, RandomFaultScripts::injectAnyFaults, PRODUCTION_SIZE);
 

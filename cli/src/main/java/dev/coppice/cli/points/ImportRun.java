@@ -148,7 +148,7 @@ final class ImportRun {
     if (checkpointFile != null) {
       checkpoint = openCheckpoint(checkpointFile, recoveryId).withImportId(0);
       addedRowCount = checkpoint.storedRowCount();
-      // An old disk that starts without a recovery lacks the latest rows, but keeps recoveryId.
+      // An old disk that starts without a repair lacks the latest rows, but keeps recoveryId.
       long verifiedRowCount = VERIFIED_ROWS_PER_SHARD * client.getSettings().shardCount();
       new RowIdChecker(client)
           .checkRowsAreStored(source, Math.max(0, addedRowCount - verifiedRowCount), addedRowCount);

@@ -47,7 +47,7 @@ public sealed interface Fact
       return withVersion(version + 1, newState);
     }
 
-    /** Returns the final record of a node that was absent during a recovery. */
+    /** Returns the final record of a node that was absent during a repair. */
     public NodeRecord createEvicted() {
       return withVersion(Long.MAX_VALUE, NodeState.REPLACED);
     }
@@ -219,7 +219,7 @@ public sealed interface Fact
   record CollectionRegion(int collectionId, TreeNode node) implements TreeFact {}
 
   /**
-   * The state of the latest recovery of lost groups. Its coordinator writes it.
+   * The state of the latest repair of lost groups. Its coordinator writes it.
    *
    * @param groupIds the groups that are being rebuilt; no handoff begins unless it is empty
    * @param readOnlyGroupIds the ID shards that have recently lost their client sessions

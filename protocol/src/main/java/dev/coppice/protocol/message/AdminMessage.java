@@ -71,7 +71,7 @@ public sealed interface AdminMessage extends ClientMessage {
   record DrainRequest(String address, boolean isDraining) implements AdminMessage {}
 
   /**
-   * Makes the receiver coordinate a recovery. A repeated {@code runId} only asks for its report.
+   * Makes the receiver coordinate a repair. A repeated {@code runId} only asks for its report.
    *
    * @param isDryRun whether to stop after the plan
    * @param resumesGroups ignored; true in every supported client
@@ -89,10 +89,10 @@ public sealed interface AdminMessage extends ClientMessage {
     }
   }
 
-  /** Asks the coordinator of a recovery for its report. */
+  /** Asks the coordinator of a repair for its report. */
   record RecoverPoll(long runId) implements AdminMessage {}
 
-  /** The state of a recovery. */
+  /** The state of a repair. */
   record RecoverReply(RecoveryReport report) implements AdminMessage {}
 
   /** Divides an empty cluster into the cells of a bulk import, before the points arrive. */

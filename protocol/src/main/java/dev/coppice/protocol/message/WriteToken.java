@@ -8,7 +8,7 @@ package dev.coppice.protocol.message;
  * @param runId identifies the run of the node whose counter is meant, and is never 0
  * @param counter the value of that node's write counter
  * @param requestStartCounter the answered write had started by this value of that counter
- * @param recoveryVersion identifies the shard's log, which a recovery can replace
+ * @param recoveryVersion identifies the shard's log, which a repair can replace
  * @param logIndex a committed entry of that log, which every replica of the shard understands
  */
 public record WriteToken(

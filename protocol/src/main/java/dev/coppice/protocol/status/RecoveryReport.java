@@ -4,15 +4,15 @@ import dev.coppice.protocol.schema.Added;
 import java.util.List;
 
 /**
- * The plan and the progress of one recovery.
+ * The plan and the progress of one repair.
  *
  * @param absentNodes the addresses of the nodes that do not answer; a rebuild evicts them
  * @param groups the unavailable groups
  * @param isDataAtRisk both a lost cell and a lost ID shard may lack writes, or a halted ID shard
  *     differs from the cells
- * @param steps what the recovery has done so far
+ * @param steps what the repair has done so far
  * @param error why the state is {@code FAILED}; otherwise empty
- * @param mayBeEvicted a recovery on an absent node may have evicted the present nodes, so the plan
+ * @param mayBeEvicted a repair on an absent node may have evicted the present nodes, so the plan
  *     may start a second history. Like {@code isDataAtRisk}, it needs consent to data loss.
  */
 public record RecoveryReport(
@@ -33,7 +33,7 @@ public record RecoveryReport(
     this(state, absentNodes, groups, isDataAtRisk, steps, error, false);
   }
 
-  /** The states of a recovery. The plan is empty while it is {@code PLANNING}. */
+  /** The states of a repair. The plan is empty while it is {@code PLANNING}. */
   public enum State {
     PLANNING,
     RUNNING,

@@ -40,16 +40,16 @@ public final class EvictionNotifier {
 
   private final NodeContext context;
   private final ClusterMap map;
-  private final RepairFence fence;
+  private final RepairFence repairFence;
   private long nextSendNanos;
   private long nextLogNanos;
 
   /** The members that the notice of this node's eviction has listed, or none. */
   private long[] remainingNodeIds = {};
 
-  EvictionNotifier(NodeContext context, RepairFence fence) {
+  EvictionNotifier(NodeContext context, RepairFence repairFence) {
     this.context = context;
-    this.fence = fence;
+    this.repairFence = repairFence;
     map = context.map();
     nextSendNanos = context.nanoTime();
     nextLogNanos = context.nanoTime();
@@ -106,7 +106,7 @@ public final class EvictionNotifier {
           .filter(node -> !node.isEvicted())
           .forEach(node -> facts.add(node.createEvicted()));
       Recovery recovery = notice.recovery();
-      boolean isOmitted = recovery != null && fence.isOmitted(recovery, context.nodeId());
+      boolean isOmitted = recovery != null && repairFence.isOmitted(recovery, context.nodeId());
       if (isOmitted) {
         facts.add(recovery);
       }

@@ -27,7 +27,7 @@ public final class EvictionService {
 
   private final NodeContext context;
   private final ReplicaSet replicas;
-  private final RepairFence fence;
+  private final RepairFence repairFence;
   private final EvictionCheck evictionCheck;
   private final EvictionNotifier evictionNotifier;
   private final AnnouncerCheck announcerCheck;
@@ -49,9 +49,9 @@ public final class EvictionService {
     this.context = context;
     this.replicas = replicas;
     this.onEvicted = onEvicted;
-    fence = new RepairFence(context);
+    repairFence = new RepairFence(context);
     evictionCheck = new EvictionCheck(context, dispatcher);
-    evictionNotifier = new EvictionNotifier(context, fence);
+    evictionNotifier = new EvictionNotifier(context, repairFence);
     announcerCheck = new AnnouncerCheck(context, evictionNotifier);
     historyTracker = new HistoryTracker(context, store, evictionNotifier, this::onHistoryChange);
     context.rpc().setHistoryListener(historyTracker);
@@ -74,7 +74,7 @@ public final class EvictionService {
     if (isEvicted || evictionCheck.tryHold(request)) {
       return true;
     }
-    Message refusal = fence.findRefusal(request.getMessage(), request.getCollectionId());
+    Message refusal = repairFence.findRefusal(request.getMessage(), request.getCollectionId());
     if (refusal != null) {
       request.reply(refusal);
       if (request.getMessage() instanceof NodeReport report) {
@@ -100,8 +100,8 @@ public final class EvictionService {
     if (delta == null) {
       return hasEvictedShardMajority(
           nodeId ->
-              fence.isEvicted(nodeId)
-                  || fence.isOmitted(context.map().getRecovery(), nodeId)
+              repairFence.isEvicted(nodeId)
+                  || repairFence.isOmitted(context.map().getRecovery(), nodeId)
                   || evictionNotifier.isUnlisted(nodeId));
     }
     // A node that is not evicted by name is unknown to the repair, or a copy has taken its place.
@@ -155,7 +155,7 @@ public final class EvictionService {
 
   /** Call it for each announcement. The map may lack {@code node}, or its address. */
   public void checkAnnouncer(NodeRecord node, boolean isDirectoryAvailable) {
-    if (fence.isEvicted(node.nodeId())) {
+    if (repairFence.isEvicted(node.nodeId())) {
       evictionNotifier.sendNotice(node.address());
     } else {
       announcerCheck.checkAnnouncer(node, isDirectoryAvailable);
@@ -167,7 +167,7 @@ public final class EvictionService {
     // Whether the data must be kept depends on the replicas, which are open once the node has
     // started.
     boolean hasMetDescendant = isStarted && historyTracker.getEvictingDelta() != null;
-    if (!isEvicted && (hasMetDescendant || fence.isEvicted(context.nodeId()))) {
+    if (!isEvicted && (hasMetDescendant || repairFence.isEvicted(context.nodeId()))) {
       isEvicted = true;
       LOGGER.error(
           "A recovery has evicted this node. It sets its data aside and rejoins as a new node.");
@@ -181,6 +181,6 @@ public final class EvictionService {
     checkEviction();
     evictionCheck.tick();
     evictionNotifier.tick();
-    fence.tick();
+    repairFence.tick();
   }
 }

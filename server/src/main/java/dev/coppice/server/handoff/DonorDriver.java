@@ -146,7 +146,7 @@ final class DonorDriver {
   }
 
   /** Ends a handoff that an earlier leader began. */
-  void recoverHandoff() {
+  void resumeHandoff() {
     if (isStopped) {
       return;
     }

@@ -69,7 +69,7 @@ public final class HandoffLeader implements CellLeader.Operations {
     OutgoingHandoff inherited = cell.getOutgoing();
     if (inherited != null) {
       driver = new DonorDriver(context, replica, inherited, this::onHandoffEnded);
-      context.scheduler().defer(driver::recoverHandoff);
+      context.scheduler().defer(driver::resumeHandoff);
     }
   }
 

@@ -237,9 +237,7 @@ final class OperationStarter {
     }
   }
 
-  /**
-   * A recovery, and the fill of an import, rely on the owners of all leaves staying as they are.
-   */
+  /** A repair, and the fill of an import, rely on the owners of all leaves staying as they are. */
   private void proposeCommand(CellCommand command) {
     if (context.map().getRecovery().isRunning() || cell.isImportFilling()) {
       endOperation();

@@ -261,7 +261,7 @@ public final class IdShard implements StateMachine {
       lastVersion = Math.max(lastVersion, refill.maxVersion());
       order.recordRestoredRows(lastVersion);
 
-      return ShardRecovery.applyRefill(refill.changes(), rows);
+      return ShardRepair.applyRefill(refill.changes(), rows);
     }
     var admittedIds = new ArrayList<long[]>(batch.admissions().size());
     for (ShardBatch.Admission admission : batch.admissions()) {

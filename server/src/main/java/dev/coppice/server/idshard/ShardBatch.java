@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param elapsedMillis monotonic time since the leader's previous batch, which ages the sessions
  * @param completedVersions intents that the cells have applied; they close before any new one opens
- * @param refill the only content of an entry of a recovery, apart from {@code record}
+ * @param refill the only content of an entry of a repair, apart from {@code record}
  * @param record of the collection; it holds for the admissions of later batches
  * @param importStep the only content of an entry of an import, which is proposed beside the batches
  */

@@ -7,7 +7,7 @@ import dev.coppice.index.StoreOptions;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.idshard.IdShard;
-import dev.coppice.server.idshard.ShardRecovery;
+import dev.coppice.server.idshard.ShardRepair;
 import dev.coppice.server.lookup.PointRowsBuilder;
 import dev.coppice.server.message.FillMessage.FillPage;
 import dev.coppice.server.message.FillMessage.FillPull;
@@ -42,7 +42,7 @@ final class LeafIndex {
     this.indexId = indexId;
     this.tree = tree;
     rows = shard.getRows().acquireSharedSnapshot();
-    watermark = ShardRecovery.createWatermark(shard);
+    watermark = ShardRepair.createWatermark(shard);
     slices = new RoutedSlice[(int) Math.ceilDiv(rows.getEndPosition(), sliceRowCount)];
   }
 

@@ -35,8 +35,8 @@ final class ShardAccess {
       replica.read(
           request,
           () -> {
-            ShardImport fence = ((IdShard) replica.getMachine()).getImport();
-            if (fence != null && fence.isCommitted()) {
+            ShardImport shardImport = ((IdShard) replica.getMachine()).getImport();
+            if (shardImport != null && shardImport.isCommitted()) {
               // As with an open intent, a search could miss a row that this read has returned.
               request.replyError(
                   ErrorCode.OVERLOADED,

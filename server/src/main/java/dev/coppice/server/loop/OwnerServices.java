@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * What the query loops need of the owner thread. They call only {@code publisher}, {@code fence},
- * {@code validator} and the probe states of {@code barriers} on their own threads.
+ * What the query loops need of the owner thread. They call only {@code publisher}, {@code
+ * collectionFence}, {@code validator} and the probe states of {@code barriers} on their own
+ * threads.
  *
  * @param onCorruptFile receives the id of a segment file that a scan has found damaged
  */
@@ -22,7 +23,7 @@ public record OwnerServices(
     CellPublisher publisher,
     ReadBarriers barriers,
     LongConsumer onCorruptFile,
-    CollectionFence fence,
+    CollectionFence collectionFence,
     Validator validator) {
   /** Tests whether a peer of {@code role} may send {@code message}, and its arguments. */
   public interface Validator {

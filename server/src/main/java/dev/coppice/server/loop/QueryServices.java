@@ -97,7 +97,8 @@ final class QueryServices {
     sampler = new LoopSampler(context, admission);
     rpc.setLoadSupplier(admission::getLoad);
     rpc.setLateReplyListener(ownerContext.rpc().getLateReplyListener());
-    rpc.setRequestHandler(request -> dispatchRequest(owner.fence().unwrapRequest(request)));
+    rpc.setRequestHandler(
+        request -> dispatchRequest(owner.collectionFence().unwrapRequest(request)));
   }
 
   /** Returns whether this loop can start a request. The owner also answers the invalid ones. */

@@ -12,7 +12,7 @@ import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.idshard.IdShard;
-import dev.coppice.server.idshard.ShardRecovery;
+import dev.coppice.server.idshard.ShardRepair;
 import dev.coppice.server.message.HandoffMessage.QuerySampleUpdate;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.QueryCoordinator;
@@ -259,7 +259,7 @@ final class LoadSampler {
         sendQuerySample(cell);
       }
     } else if (copy.getMachine() instanceof IdShard shard) {
-      writeRate = rates.update(shard, ShardRecovery.getWriteCount(shard));
+      writeRate = rates.update(shard, ShardRepair.getWriteCount(shard));
     }
     Placement placement = context.map().getPlacement(copy.getGroupId());
     int recipientCount =

@@ -8,7 +8,7 @@ import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.schema.Added;
 import java.util.List;
 
-/** A request of a recovery's coordinator. Each is safe to repeat, except {@link ReadRows}. */
+/** A request of a repair's coordinator. Each is safe to repeat, except {@link ReadRows}. */
 public sealed interface RecoveryCall {
   /**
    * Asks a node for its map since {@code mapVersion}, and its replicas of {@code groupIds}.

@@ -76,7 +76,7 @@ public sealed interface RecoveryResult {
   /**
    * A halted replica, and the end of its log.
    *
-   * @param hasAllRows it is of an ID shard, and not of one that a recovery has yet to fill
+   * @param hasAllRows it is of an ID shard, and not of one that a repair has yet to fill
    */
   record Survivor(long groupId, long memberId, long lastTerm, long lastIndex, boolean hasAllRows) {}
 

@@ -5,7 +5,7 @@ import dev.coppice.protocol.cluster.Fact;
 /** The steps of {@code coppice recover}, which its coordinator sends to the other nodes. */
 public sealed interface RepairMessage extends NodeMessage {
   /**
-   * A call of a recovery's coordinator.
+   * A call of a repair's coordinator.
    *
    * @param groupId 0 in a call to a node
    * @param recoveryVersion that of the coordinator's {@link Fact.Recovery}, or 0 while it plans

@@ -35,7 +35,7 @@ final class CheckpointTracker {
   private final Long2ObjectLinkedOpenHashMap<Checkpoint> newest =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  /** The sequences of the checkpoints that a recovery may still need. */
+  /** The sequences of the checkpoints that a replay may still need. */
   private final LongRBTreeSet neededSequences = new LongRBTreeSet();
 
   private final Long2IntOpenHashMap fileReferenceCounts = new Long2IntOpenHashMap();

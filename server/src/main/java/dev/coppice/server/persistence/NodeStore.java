@@ -58,10 +58,10 @@ public final class NodeStore {
   private final SpaceReserve reserve;
   private final CommitPositions commitPositions;
   private final StopTicketFile stopTicketFile;
-  private final RecoveredState state = new RecoveredState();
+  private final ReplayedState state = new ReplayedState();
   private final boolean isFirstRun;
 
-  private List<ReplicaCheckpoint> recoveredReplicas;
+  private List<ReplicaCheckpoint> storedReplicas;
   private @Nullable Iterator<MapDelta> unwrittenPages;
   private int savedFeatureLevel;
   private int savedEnabledFeatureLevel;
@@ -103,8 +103,8 @@ public final class NodeStore {
     wal.setReserve(reserve);
     segments.setSpaceGuard(reserve::isInUse);
     checkpoints = new CheckpointTracker(wal, segments, workers);
-    List<RecoveredState.RecoveredReplica> replicas = state.takeReplicas();
-    replicas.sort(Comparator.comparingLong(RecoveredState.RecoveredReplica::sequence));
+    List<ReplayedState.StoredReplica> replicas = state.takeReplicas();
+    replicas.sort(Comparator.comparingLong(ReplayedState.StoredReplica::sequence));
     // The old node checkpoint is somewhere in the log, so all of it stays until the new one is
     // durable.
     checkpoints.add(NODE_SUBJECT, 0, 0, new long[0]);
@@ -112,7 +112,7 @@ public final class NodeStore {
       checkpoints.addReplica(replica.checkpoint(), replica.sequence(), replica.byteCount());
     }
     checkpoints.deleteOrphanFiles();
-    recoveredReplicas = replicas.stream().map(RecoveredState.RecoveredReplica::checkpoint).toList();
+    storedReplicas = replicas.stream().map(ReplayedState.StoredReplica::checkpoint).toList();
     isFirstRun = state.nodeId == 0;
     if (isFirstRun) {
       state.nodeId = Ids.generateNodeId(scheduler.getRandom());
@@ -150,9 +150,9 @@ public final class NodeStore {
   }
 
   /** Returns the replicas that the WAL held, once. */
-  public List<ReplicaCheckpoint> takeRecoveredReplicas() {
-    List<ReplicaCheckpoint> replicas = recoveredReplicas;
-    recoveredReplicas = List.of();
+  public List<ReplicaCheckpoint> takeStoredReplicas() {
+    List<ReplicaCheckpoint> replicas = storedReplicas;
+    storedReplicas = List.of();
     return replicas;
   }
 

@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** What a recovery does to the local replicas of lost groups. */
+/** What a repair does to the local replicas of lost groups. */
 public final class GroupReplacer {
   /**
    * Exceeds the membership changes that a lost group can have made without any node's knowledge.

@@ -194,7 +194,7 @@ public final class Replica implements GroupCopy {
         && raft.getAwaitedVoters().length == 0;
   }
 
-  /** Skips the {@link DemotedVoterCheck}. Only an operator can rule out an earlier recovery. */
+  /** Skips the {@link DemotedVoterCheck}. Only an operator can rule out an earlier repair. */
   public void skipDemotedVoterCheck() {
     isDemotedVoterCheckSkipped = true;
     awaitsDemotedVoters = false;

@@ -43,7 +43,7 @@ import dev.coppice.server.replica.restart.ErasureRule;
 import dev.coppice.server.replica.restart.GroupFounder;
 import dev.coppice.server.replica.restart.MembershipLease;
 import dev.coppice.server.replica.restart.PeerLinks;
-import dev.coppice.server.replica.restart.ReplicaRecovery;
+import dev.coppice.server.replica.restart.ReplicaLoader;
 import dev.coppice.server.replica.restart.SoleVoterCheck;
 import dev.coppice.server.replica.restart.StopTicket;
 import dev.coppice.server.replica.restart.StoppedNodes;
@@ -189,12 +189,12 @@ public final class ReplicaSet {
    * Verifies the files of the replicas that the WAL held, starts them all, then runs {@code
    * onDone}.
    */
-  public void recoverReplicas(List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
+  public void loadReplicas(List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
     List<ReplicaCheckpoint> originals =
         checkpoints.stream().filter(each -> !RetainedReplicas.isCopy(each)).toList();
     retained.openCopies(
         checkpoints.stream().filter(RetainedReplicas::isCopy).toList(),
-        () -> new ReplicaRecovery(this, originals, onDone).start());
+        () -> new ReplicaLoader(this, originals, onDone).start());
   }
 
   public List<Replica> getAll() {

@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Keeps copies of the replicas that a recovery makes drop their rows, until that recovery has
- * finished. A copy shares the segment files of its original. It is stored as a checkpoint, whose
- * subject id no group has.
+ * Keeps copies of the replicas that a repair makes drop their rows, until that repair has finished.
+ * A copy shares the segment files of its original. It is stored as a checkpoint, whose subject id
+ * no group has.
  */
 public final class RetainedReplicas {
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry with length -1 is a sync marker. It is written after each fdatasync, and so proves
  * that every byte before it was durable. The random salt keeps the contents of a payload from
- * passing for a marker when recovery searches past damage.
+ * passing for a marker when replay searches past damage.
  *
  * <p>All versions have the same layout. The payloads of later ones have more kinds and components.
  */

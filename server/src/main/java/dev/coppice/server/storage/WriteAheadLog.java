@@ -124,17 +124,17 @@ public final class WriteAheadLog {
       Scheduler scheduler,
       Workers workers,
       long maxFileBytes,
-      LogRecovery.Result recovered) {
+      LogReplay.Result replayed) {
     this.scheduler = scheduler;
     this.workers = workers;
     commitExecutor = scheduler::defer;
     this.maxFileBytes = maxFileBytes;
-    writer = new LogWriter(disk, recovered.range());
+    writer = new LogWriter(disk, replayed.range());
     commitPositions = disk.getCommitPositions();
-    commitPositions.verifyLog(recovered.fileEnds());
-    fileSizes = recovered.fileSizes();
+    commitPositions.verifyLog(replayed.fileEnds());
+    fileSizes = replayed.fileSizes();
     totalBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
-    lastSequence = recovered.lastSequence();
+    lastSequence = replayed.lastSequence();
     durableSequence = lastSequence;
   }
 
@@ -150,7 +150,7 @@ public final class WriteAheadLog {
   public static WriteAheadLog open(
       Disk disk, Scheduler scheduler, Workers workers, long maxFileBytes, Consumer<Record> replay) {
     return new WriteAheadLog(
-        disk, scheduler, workers, maxFileBytes, LogRecovery.recover(disk, replay));
+        disk, scheduler, workers, maxFileBytes, LogReplay.replayLog(disk, replay));
   }
 
   /**
@@ -162,7 +162,7 @@ public final class WriteAheadLog {
   public static boolean hasRecord(Path file, Predicate<byte[]> isMatch) throws IOException {
     OptionalLong firstSequence = LogFormat.parseFileName(file.getFileName().toString());
     return firstSequence.isPresent()
-        && LogRecovery.readRecords(
+        && LogReplay.readRecords(
                 firstSequence.getAsLong(),
                 MemorySegment.ofArray(Files.readAllBytes(file)),
                 walRecord -> isMatch.test(walRecord.payload()))

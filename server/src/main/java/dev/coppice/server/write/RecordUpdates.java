@@ -73,7 +73,7 @@ final class RecordUpdates {
   }
 
   void addRequest(RecordUpdate update, Request request) {
-    // A batch would prove to a later recovery that the refill has ended.
+    // A batch would prove to a later repair that the refill has ended.
     if (context.map().getRecovery().isRebuilding(replica.getGroupId())) {
       request.replyError(ErrorCode.UNAVAILABLE, "the ID shard is being rebuilt");
       return;

@@ -129,7 +129,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     recordUpdates.tick();
     admittedWrites.removeIf(PendingWrite::isAnswered);
     if (context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS
-        // A batch proves to a later recovery that the refill has ended.
+        // A batch proves to a later repair that the refill has ended.
         && !context.map().getRecovery().isRebuilding(replica.getGroupId())
         && shard.getSessions().getHeapBytes() >= getSessionLimitBytes()) {
       isCompletionDue = true;

@@ -147,7 +147,7 @@ final class SegmentRetentionTest {
 
   private static boolean lacksFile(InMemoryDisk crashedDisk) {
     NodeStore recovered = openStore(crashedDisk, new ManualScheduler());
-    return !recovered.takeRecoveredReplicas().stream()
+    return !recovered.takeStoredReplicas().stream()
         .flatMapToLong(checkpoint -> Arrays.stream(checkpoint.image().getFileIds()))
         .allMatch(recovered.getSegments()::contains);
   }

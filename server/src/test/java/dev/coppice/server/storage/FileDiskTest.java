@@ -92,7 +92,7 @@ class FileDiskTest {
       // Each run starts a file, and its batches end inside and beyond the padding.
       for (int run = 0; run < 3; run++) {
         List<Integer> lengths = new ArrayList<>();
-        var recovered = LogRecovery.recover(disk, record -> lengths.add(record.payload().length));
+        var recovered = LogReplay.replayLog(disk, record -> lengths.add(record.payload().length));
         assertThat(lengths).isEqualTo(expectedLengths);
         var writer = new LogWriter(disk, recovered.range());
         var format = new LogFormat(recovered.lastSequence() + 1, run);

@@ -49,7 +49,7 @@ public final class CellPublisher {
   /**
    * Takes over the change listener of {@code replicas}.
    *
-   * @param isBlocked tests whether a recovery forbids the scans of a label
+   * @param isBlocked tests whether a repair forbids the scans of a label
    */
   public CellPublisher(
       Scheduler scheduler, ReplicaSet replicas, LongPredicate isBlocked, int loopCount) {

@@ -91,7 +91,7 @@ public final class Scrubber {
     }
   }
 
-  /** No peer restores a replica of a lost group, and a recovery may need its other rows. */
+  /** No peer restores a replica of a lost group, and a repair may need its other rows. */
   private boolean mayBeLastCopy(Replica replica) {
     return replica.isHalted()
         || replicas.getContacts().lacksResponsiveMajority(replica.getGroupId(), CONTACT_NANOS);

@@ -22,7 +22,7 @@ import java.util.Collections;
 import java.util.stream.LongStream;
 
 /**
- * Keeps a quorum whose voters have all restarted from serving if a recovery may have evicted them
+ * Keeps a quorum whose voters have all restarted from serving if a repair may have evicted them
  * meanwhile. A {@link MembershipLease} of this node rules that out, as does the map of a node that
  * has one. Otherwise the group needs the maps of its absent and demoted voters.
  */

@@ -8,14 +8,14 @@ import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.storage.CommitPositions;
 
 /**
- * Proves that no recovery has evicted a node while it was stopped. A recovery evicts only nodes
- * that have been silent for {@link #EVICTION_DELAY_NANOS}, which exceeds any stop that the lease
+ * Proves that no repair has evicted a node while it was stopped. A repair evicts only nodes that
+ * have been silent for {@link #EVICTION_DELAY_NANOS}, which exceeds any stop that the lease
  * outlasts.
  */
 public final class MembershipLease {
   private static final long DURATION_NANOS = SECONDS.toNanos(20);
 
-  /** The probes of a recovery may miss a shorter run, so that does not renew the lease. */
+  /** The probes of a repair may miss a shorter run, so that does not renew the lease. */
   public static final long MIN_UPTIME_NANOS = SECONDS.toNanos(3);
 
   /** Covers the lease, and the uptime before and after it that the probes may miss. */
@@ -33,11 +33,11 @@ public final class MembershipLease {
   public MembershipLease(Scheduler scheduler, NodeStore store) {
     this.scheduler = scheduler;
     positions = store.getCommitPositions();
-    // No recovery has probed a node before its first run.
+    // No repair has probed a node before its first run.
     minUptimeNanos = store.isFirstRun() ? 0 : MIN_UPTIME_NANOS;
   }
 
-  /** Takes over the lease of the previous run. Call it once the node answers a recovery. */
+  /** Takes over the lease of the previous run. Call it once the node answers a repair. */
   public void start() {
     resumeLease(minUptimeNanos);
   }
@@ -70,7 +70,7 @@ public final class MembershipLease {
     return pauseEndNanos;
   }
 
-  /** Returns whether the node's map has the evictions of every recovery that could reach it. */
+  /** Returns whether the node's map has the evictions of every repair that could reach it. */
   public boolean isHeld() {
     if (isHeld) {
       checkPause(scheduler.getMachineNanos());
@@ -78,7 +78,7 @@ public final class MembershipLease {
     return isHeld;
   }
 
-  /** A recovery cannot distinguish a pause from a stop, so its end counts as a restart. */
+  /** A repair cannot distinguish a pause from a stop, so its end counts as a restart. */
   private void checkPause(long nowNanos) {
     if (nowNanos - lastTickNanos > MIN_UPTIME_NANOS) {
       pauseEndNanos = nowNanos;

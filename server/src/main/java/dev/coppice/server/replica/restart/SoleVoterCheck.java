@@ -199,7 +199,7 @@ public final class SoleVoterCheck {
       return;
     }
     List<Fact> facts = join.map().facts();
-    // A map that lacks one of this node's evictions is from the other side of a recovery.
+    // A map that lacks one of this node's evictions is from the other side of a repair.
     if (facts.stream()
         .anyMatch(
             fact ->

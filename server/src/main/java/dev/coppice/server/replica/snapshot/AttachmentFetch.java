@@ -1,21 +1,16 @@
 package dev.coppice.server.replica.snapshot;
 
 import dev.coppice.index.PointStore;
-import dev.coppice.index.SegmentCatalog;
 import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.SnapshotMessage.AttachmentRequest;
-import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
-import dev.coppice.server.storage.IncomingSegment;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the attachment of a log entry from the group's leader to a replica's disk. */
-public final class AttachmentFetch extends SnapshotFetch {
-  private final ReplicaSet replicas;
-  private final Replica replica;
+public final class AttachmentFetch extends DiskFetch {
   private final Source source;
   private final Consumer<@Nullable PointStore> onDone;
 
@@ -26,19 +21,12 @@ public final class AttachmentFetch extends SnapshotFetch {
       long attachmentId,
       long leaderNodeId,
       Consumer<@Nullable PointStore> onDone) {
-    super(replicas, replica.getGroupId());
-    this.replicas = replicas;
-    this.replica = replica;
+    super(replicas, replica);
     this.onDone = onDone;
     source =
         new Source(
             leaderNodeId,
             new AttachmentRequest(replica.getGroupId(), attachmentId, replicas.context.nodeId()));
-  }
-
-  @Override
-  protected boolean isCancelled() {
-    return replica.isClosed();
   }
 
   @Override
@@ -49,27 +37,6 @@ public final class AttachmentFetch extends SnapshotFetch {
   @Override
   protected void findSources(Consumer<List<Source>> onSources) {
     onSources.accept(List.of(source));
-  }
-
-  /** A full disk fails the write of a segment. */
-  @Override
-  protected boolean tryReserveSpace(SnapshotOffer offer) {
-    return true;
-  }
-
-  @Override
-  protected IncomingSegment createSegment(long byteCount) {
-    return replicas.store.getSegments().createIncoming();
-  }
-
-  @Override
-  protected void releaseSegment(long fileId) {
-    replicas.store.releaseFile(fileId);
-  }
-
-  @Override
-  protected SegmentCatalog getCatalog() {
-    return replicas.context.catalog();
   }
 
   @Override

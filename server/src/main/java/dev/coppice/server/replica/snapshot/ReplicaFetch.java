@@ -3,19 +3,16 @@ package dev.coppice.server.replica.snapshot;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
-import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.runtime.InputPacer.Source;
 import dev.coppice.raft.state.SnapshotMetadata;
-import dev.coppice.server.message.SnapshotMessage.SnapshotOffer;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceReply;
 import dev.coppice.server.message.SnapshotMessage.SnapshotSourceRequest;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
-import dev.coppice.server.storage.IncomingSegment;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -29,15 +26,13 @@ import org.jspecify.annotations.Nullable;
  * Copies a snapshot to a replica's disk, from the source that the leader names, or else from any
  * member. After a failure, Raft asks for another.
  */
-public final class ReplicaFetch extends SnapshotFetch {
+public final class ReplicaFetch extends DiskFetch {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
   /** Gives cells that go to the same nodes different trees, and so different busiest nodes. */
   private static final long MAX_JITTER_NANOS = MILLISECONDS.toNanos(30);
 
-  private final ReplicaSet replicas;
   private final NodeContext context;
-  private final Replica replica;
   private final long minIndex;
   private long leaderNodeId;
   private boolean isPaced;
@@ -46,17 +41,10 @@ public final class ReplicaFetch extends SnapshotFetch {
   private @Nullable String spoolAddress;
 
   public ReplicaFetch(ReplicaSet replicas, Replica replica, long leaderNodeId, long minIndex) {
-    super(replicas, replica.getGroupId());
-    this.replicas = replicas;
+    super(replicas, replica);
     this.context = replicas.context;
-    this.replica = replica;
     this.leaderNodeId = leaderNodeId;
     this.minIndex = minIndex;
-  }
-
-  @Override
-  protected boolean isCancelled() {
-    return replica.isClosed();
   }
 
   @Override
@@ -117,27 +105,6 @@ public final class ReplicaFetch extends SnapshotFetch {
               new SnapshotRequest(replica.getGroupId(), minIndex, allowsRelay, context.nodeId())));
     }
     return sources;
-  }
-
-  /** A full disk fails the write of a segment. */
-  @Override
-  protected boolean tryReserveSpace(SnapshotOffer offer) {
-    return true;
-  }
-
-  @Override
-  protected IncomingSegment createSegment(long byteCount) {
-    return replicas.store.getSegments().createIncoming();
-  }
-
-  @Override
-  protected void releaseSegment(long fileId) {
-    replicas.store.releaseFile(fileId);
-  }
-
-  @Override
-  protected SegmentCatalog getCatalog() {
-    return context.catalog();
   }
 
   @Override

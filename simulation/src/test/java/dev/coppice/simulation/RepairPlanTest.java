@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two voters of a cell have stopped, and a recovery waits for their membership leases. */
-final class RecoveryPlanTest {
+final class RepairPlanTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
   private static final RecoverRequest REQUEST = new RecoverRequest(1, false, true, true);
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A coordinator of 0.6.0 evicts nodes without starting a new history. */
-final class RecoveryCoordinatorTest {
+final class RepairCoordinatorTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
 
   private final ManualCluster cluster = new ManualCluster(1);

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An ID shard is rebuilt after a write that its cell has not received. */
-final class RecoveryIntentTest {
+final class RepairIntentTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
   private static final long[] IDS = {7};
   private static final long SHARD = Ids.getShardGroupId(0);
@@ -47,7 +47,7 @@ final class RecoveryIntentTest {
   private final List<Server> servers;
   private final ClientCore client;
 
-  RecoveryIntentTest() {
+  RepairIntentTest() {
     servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     client = cluster.connect(ADDRESSES);
     separateLeaders();

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Searches while {@code recover --accept-data-loss} has filled a cell, but not the ID shard. */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
-final class RecoverySearchTest {
+final class RepairSearchTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
   private static final long SHARD = Ids.getShardGroupId(0);
 
@@ -47,7 +47,7 @@ final class RecoverySearchTest {
   private final ManualCluster cluster;
   private final List<Server> servers;
 
-  RecoverySearchTest(boolean isMultiCore) {
+  RepairSearchTest(boolean isMultiCore) {
     cluster = new ManualCluster(1, isMultiCore);
     servers = new ArrayList<>(cluster.foundCluster(ADDRESSES, ADDRESSES.size()));
   }

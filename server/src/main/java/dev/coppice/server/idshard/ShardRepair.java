@@ -21,12 +21,12 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What a recovery reads from an ID shard, and writes to a new one. */
-public final class ShardRecovery {
+/** What a repair reads from an ID shard, and writes to a new one. */
+public final class ShardRepair {
   /** A rebuilt shard's versions start at its placement version shifted by this. */
   private static final int FIRST_VERSION_SHIFT = 40;
 
-  private ShardRecovery() {}
+  private ShardRepair() {}
 
   /**
    * Returns a version above all that the groups before {@code placementVersion} can have assigned,

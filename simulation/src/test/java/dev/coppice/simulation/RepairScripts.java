@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * Scripts that destroy a majority of a group during handoffs, and then run {@code coppice recover}
  * until it succeeds, while nodes crash. The old voters return at any time.
  */
-final class RecoveryScripts {
+final class RepairScripts {
   private static final DurationRange ORDER_INTERVAL = new DurationRange(30, 400);
   private static final DurationRange BURST_INTERVAL = new DurationRange(100, 1000);
   private static final DurationRange STEP_DELAY = new DurationRange(0.05, 30);
@@ -78,7 +78,7 @@ final class RecoveryScripts {
   private boolean isDataAtRisk;
   private boolean mayBeEvicted;
 
-  private RecoveryScripts(Simulation simulation) {
+  private RepairScripts(Simulation simulation) {
     this.simulation = simulation;
     events = simulation.events;
     random = events.getRandom();
@@ -104,20 +104,20 @@ final class RecoveryScripts {
   }
 
   static void loseCell(Simulation simulation) {
-    var script = new RecoveryScripts(simulation);
+    var script = new RepairScripts(simulation);
     script.runUntilStep(script::stopMajority);
     script.recoverAndCheck(/* mayLoseWrites= */ true);
   }
 
   static void loseShardOrDirectory(Simulation simulation) {
-    var script = new RecoveryScripts(simulation);
+    var script = new RepairScripts(simulation);
     script.runUntilStep(_ -> script.stopMajority(script.chooseMetadataGroup()));
     script.recoverAndCheck(/* mayLoseWrites= */ true);
   }
 
   /** Halts a group as diverged logs would. No node is lost. */
   static void haltGroup(Simulation simulation) {
-    var script = new RecoveryScripts(simulation);
+    var script = new RepairScripts(simulation);
     script.runUntilStep(
         label ->
             script.haltReplica(script.random.nextBoolean() ? label : script.chooseMetadataGroup()));
@@ -128,7 +128,7 @@ final class RecoveryScripts {
    * Stops most nodes of an idle cluster. The remaining replicas are current, so nothing is lost.
    */
   static void loseMostNodes(Simulation simulation) {
-    var script = new RecoveryScripts(simulation);
+    var script = new RepairScripts(simulation);
     simulation.workload.deleteHalf();
     simulation.workload.requireSuccess("before the first fault");
     simulation.events.runFor(SECONDS.toNanos(5));
@@ -150,7 +150,7 @@ final class RecoveryScripts {
    * has every write, so the recovery often needs no consent, and must then lose nothing.
    */
   static void loseActiveVoter(Simulation simulation) {
-    var script = new RecoveryScripts(simulation);
+    var script = new RepairScripts(simulation);
     var machines = new ArrayList<>(simulation.cluster.getMachines());
     Collections.shuffle(machines, script.random);
     SimulatedMachine demoted = machines.getFirst();

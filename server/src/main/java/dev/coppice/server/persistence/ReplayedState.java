@@ -20,7 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The result of replaying the WAL. */
-public final class RecoveredState {
+public final class ReplayedState {
   private record ReplayedReplica(
       long sequence,
       int byteCount,
@@ -28,7 +28,7 @@ public final class RecoveredState {
       PersistentState.Replayer replayer) {}
 
   /** A replica's last checkpoint, brought up to date, and its WAL sequence and stored size. */
-  public record RecoveredReplica(long sequence, int byteCount, ReplicaCheckpoint checkpoint) {}
+  public record StoredReplica(long sequence, int byteCount, ReplicaCheckpoint checkpoint) {}
 
   private final Long2ObjectMap<ReplayedReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
   final Long2LongMap removedMemberIds = new Long2LongLinkedOpenHashMap();
@@ -95,12 +95,12 @@ public final class RecoveredState {
   }
 
   /** Returns the replicas and forgets them, so that their logs can be collected later. */
-  List<RecoveredReplica> takeReplicas() {
-    var recovered = new ArrayList<RecoveredReplica>();
+  List<StoredReplica> takeReplicas() {
+    var replayed = new ArrayList<StoredReplica>();
     for (ReplayedReplica replica : replicas.values()) {
       ReplicaCheckpoint old = replica.checkpoint();
-      recovered.add(
-          new RecoveredReplica(
+      replayed.add(
+          new StoredReplica(
               replica.sequence(),
               replica.byteCount(),
               new ReplicaCheckpoint(
@@ -111,6 +111,6 @@ public final class RecoveredState {
                   old.attachmentIds())));
     }
     replicas.clear();
-    return recovered;
+    return replayed;
   }
 }

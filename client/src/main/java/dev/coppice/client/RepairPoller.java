@@ -16,8 +16,8 @@ import dev.coppice.protocol.status.RecoveryReport.State;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Starts a recovery on one node, and follows it to its end. */
-final class RecoveryPoller {
+/** Starts a repair on one node, and follows it to its end. */
+final class RepairPoller {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final Rpc rpc;
@@ -28,7 +28,7 @@ final class RecoveryPoller {
   private long deadlineNanos;
 
   /** {@code timeoutNanos} bounds the time without a reply of the node at {@code address}. */
-  RecoveryPoller(Rpc rpc, String address, long timeoutNanos, Consumer<RecoveryReport> onProgress) {
+  RepairPoller(Rpc rpc, String address, long timeoutNanos, Consumer<RecoveryReport> onProgress) {
     this.rpc = rpc;
     this.address = address;
     this.timeoutNanos = timeoutNanos;

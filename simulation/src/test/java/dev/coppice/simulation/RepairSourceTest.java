@@ -50,7 +50,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which replicas {@code recover} reads, on five nodes with one cell and one ID shard. */
-final class RecoverySourceTest {
+final class RepairSourceTest {
   private static final List<String> ADDRESSES =
       IntStream.range(0, 5).mapToObj(index -> "a" + index + ":1").toList();
   private static final long CELL = Ids.FIRST_LABEL;

@@ -18,15 +18,14 @@ import java.util.Objects;
  * Starts the replicas that the WAL held. Their files are verified in parallel, and no replica
  * starts before all are known to be intact or have been dropped.
  */
-public final class ReplicaRecovery {
+public final class ReplicaLoader {
   private final ReplicaSet replicas;
   private final List<ReplicaCheckpoint> checkpoints;
   private final Runnable onDone;
   private final Map<Long, List<PointStore>> storesByGroupId = new HashMap<>();
   private int completedCount;
 
-  public ReplicaRecovery(
-      ReplicaSet replicas, List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
+  public ReplicaLoader(ReplicaSet replicas, List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
     this.replicas = replicas;
     this.checkpoints = checkpoints;
     this.onDone = onDone;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
  * records. That prefix is shorter than the log only if the damage reached the last sync marker, and
  * a power loss has also undone the {@link SyncedSequence}.
  */
-class LogRecoveryFuzzTest {
+class LogReplayFuzzTest {
   @Test
   void damageIsReportedOrLeavesAPrefix() {
     int corruptCount = 0;
@@ -35,7 +35,7 @@ class LogRecoveryFuzzTest {
         writer.append(List.of(MemorySegment.ofArray(damaged)));
       }
       try {
-        assertThat(LogRecovery.recover(disk.copy(), _ -> {}).lastSequence())
+        assertThat(LogReplay.replayLog(disk.copy(), _ -> {}).lastSequence())
             .as("seed %d", seed)
             .isEqualTo(payloads.size());
       } catch (CorruptLogException _) {
@@ -44,7 +44,7 @@ class LogRecoveryFuzzTest {
       disk.delete("synced-" + payloads.size());
       var replayed = new ArrayList<byte[]>();
       try {
-        LogRecovery.recover(disk, record -> replayed.add(record.payload()));
+        LogReplay.replayLog(disk, record -> replayed.add(record.payload()));
         if (replayed.size() < payloads.size()) {
           assertThat(name.equals(names.getLast()) && !hasLastMarker(original, damaged))
               .as("records were lost without an error, seed %d", seed)
@@ -63,7 +63,7 @@ class LogRecoveryFuzzTest {
   }
 
   private static List<byte[]> writeLog(Disk disk, SplittableRandom random) {
-    var writer = new LogWriter(disk, LogRecovery.recover(disk, _ -> {}).range());
+    var writer = new LogWriter(disk, LogReplay.replayLog(disk, _ -> {}).range());
     var payloads = new ArrayList<byte[]>();
     var format = new LogFormat(1, random.nextLong());
     for (int batchCount = random.nextInt(8); batchCount >= 0; batchCount--) {

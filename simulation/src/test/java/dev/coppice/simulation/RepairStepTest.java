@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Interrupts {@code recover} at each of its steps, by a crash and the loss of further nodes, and
  * repeats it. Each id must keep the newest state that a remaining disk had before the first run.
  */
-final class RecoveryStepTest {
+final class RepairStepTest {
   private static final long FOREVER_NANOS = HOURS.toNanos(100);
   private static final int MAX_RUN_COUNT = 6;
 

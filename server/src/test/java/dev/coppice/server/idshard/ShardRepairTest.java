@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** When a rebuilt ID shard counts as filled. */
-final class ShardRecoveryTest {
+final class ShardRepairTest {
   private static final long REPLACEMENT_VERSION = 1001;
 
   private final CellFixture fixture = new CellFixture();
@@ -20,25 +20,25 @@ final class ShardRecoveryTest {
 
   @Test
   void refillEndsWithTheFirstVersion() {
-    assertThat(ShardRecovery.isFilled(shard, 0)).isTrue();
+    assertThat(ShardRepair.isFilled(shard, 0)).isTrue();
     applyRefill(0);
-    assertThat(ShardRecovery.isFilled(shard, REPLACEMENT_VERSION)).isFalse();
-    applyRefill(ShardRecovery.createFirstVersion(REPLACEMENT_VERSION));
-    assertThat(ShardRecovery.isFilled(shard, REPLACEMENT_VERSION)).isTrue();
+    assertThat(ShardRepair.isFilled(shard, REPLACEMENT_VERSION)).isFalse();
+    applyRefill(ShardRepair.createFirstVersion(REPLACEMENT_VERSION));
+    assertThat(ShardRepair.isFilled(shard, REPLACEMENT_VERSION)).isTrue();
   }
 
   /** Release 0.5.0 sends the highest version so far with each page. */
   @Test
   void refillOfAnEarlierReleaseEndsOnlyWithABatch() {
     applyRefill(60_000);
-    assertThat(ShardRecovery.isFilled(shard, REPLACEMENT_VERSION)).isFalse();
+    assertThat(ShardRepair.isFilled(shard, REPLACEMENT_VERSION)).isFalse();
     shard.apply(2, ShardBatch.CODEC.encode(new ShardBatch(120_000, new long[0], List.of())));
-    assertThat(ShardRecovery.isFilled(shard, REPLACEMENT_VERSION)).isTrue();
+    assertThat(ShardRepair.isFilled(shard, REPLACEMENT_VERSION)).isTrue();
   }
 
   private void applyRefill(long maxVersion) {
     var changes =
         new PointChanges(List.of(new Insertion(7, 5, 0, new float[1], Row.NO_PAYLOAD)), List.of());
-    shard.apply(1, ShardRecovery.encodeCommand(new Refill(changes, maxVersion), null));
+    shard.apply(1, ShardRepair.encodeCommand(new Refill(changes, maxVersion), null));
   }
 }

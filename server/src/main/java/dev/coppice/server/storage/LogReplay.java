@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * {@link SyncedSequence}. A torn tail is never truncated, since the new process writes to a new
  * file.
  */
-final class LogRecovery {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+final class LogReplay {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogReplay.class);
 
   /**
    * The state of the log.
@@ -46,9 +46,9 @@ final class LogRecovery {
   record FileEnd(
       SyncPosition position, long tailOffset, List<MemorySegment> tailParts, boolean isStopped) {}
 
-  private LogRecovery() {}
+  private LogReplay() {}
 
-  static Result recover(Disk disk, Consumer<WriteAheadLog.Record> replay) {
+  static Result replayLog(Disk disk, Consumer<WriteAheadLog.Record> replay) {
     List<String> names = disk.list();
     NavigableMap<Long, Long> fileSizes = new TreeMap<>();
     for (String name : names) {
