@@ -6,12 +6,15 @@ import static dev.coppice.bench.data.ClusterModel.sampleGaussian;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Overlapping 10-dimensional Gaussian sheets around 32 scene centers, scaled by a decaying spectrum
  * and rotated, as embeddings of driving video are.
  */
 final class DrivesModel implements ClusterModel {
+  private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_PREFERRED;
   private static final int SCENE_COUNT = 32;
   private static final int SHEET_DIMENSION = 10;
   private static final double SPECTRUM_EXPONENT = -0.35;
@@ -47,15 +50,31 @@ final class DrivesModel implements ClusterModel {
     return random -> {
       float[] latent = sampleGaussian(random, dimension, NOISE_STANDARD_DEVIATION);
       addScaled(latent, 1, center);
-      for (float[] direction : basis) {
-        addScaled(latent, (float) random.nextGaussian(), direction);
-      }
+      addCombination(latent, sampleGaussian(random, SHEET_DIMENSION, 1), basis);
       float[] vector = new float[dimension];
-      for (int row = 0; row < dimension; row++) {
-        addScaled(vector, latent[row], transform[row]);
-      }
+      addCombination(vector, latent, transform);
       return vector;
     };
+  }
+
+  /**
+   * Has the result of one {@link ClusterModel#addScaled} per row, bit for bit. The compiler leaves
+   * most of such a short loop scalar.
+   */
+  private static void addCombination(float[] target, float[] factors, float[][] rows) {
+    int index = 0;
+    for (; index < SPECIES.loopBound(target.length); index += SPECIES.length()) {
+      FloatVector sum = FloatVector.fromArray(SPECIES, target, index);
+      for (int row = 0; row < rows.length; row++) {
+        sum = sum.add(FloatVector.fromArray(SPECIES, rows[row], index).mul(factors[row]));
+      }
+      sum.intoArray(target, index);
+    }
+    for (; index < target.length; index++) {
+      for (int row = 0; row < rows.length; row++) {
+        target[index] += factors[row] * rows[row][index];
+      }
+    }
   }
 
   /** Returns a random orthonormal matrix, by modified Gram-Schmidt. */

@@ -38,8 +38,8 @@ public final class BaseLoader {
     importer = new BulkImporter(client, _ -> {});
   }
 
-  /** Lets the generators share an import by files, if the collection is empty. */
-  public void tryImportFiles(Generator generator, boolean hasPayloads) {
+  /** Lets the generators share an import by files, and returns whether the collection allows it. */
+  public boolean tryImportFiles(Generator generator, boolean hasPayloads) {
     declareFields(hasPayloads);
     // The first and the last row tell the bases of different families and seeds apart.
     long key =
@@ -51,10 +51,13 @@ public final class BaseLoader {
             Arrays.hashCode(base.vectors().readRows(base.getCount() - 1, 1)));
     Duration timeout =
         generator.count() > 1 ? SHARED_RESUME_TIMEOUT : ImportOptions.DEFAULT_RESUME_TIMEOUT;
-    if (importer.tryImportFiles(
-        new ImportOptions(key, generator.index(), generator.count(), timeout), base.getCount())) {
+    boolean hasBegun =
+        importer.tryImportFiles(
+            new ImportOptions(key, generator.index(), generator.count(), timeout), base.getCount());
+    if (hasBegun) {
       log.accept("Importing by files");
     }
+    return hasBegun;
   }
 
   /** Divides an empty cluster into cells, from one random row of each equal range of the base. */

@@ -36,9 +36,7 @@ public record Benchmark(
   /** Gives the other generators time to finish before this one changes the data. */
   private static final long UNDO_DELAY_NANOS = 20 * RunClock.NANOS_PER_SECOND;
 
-  /**
-   * Replays the phases, verifies the writes and checks the answers against the unwritten points.
-   */
+  /** Replays the phases and verifies the writes. The record has the answers, still unchecked. */
   public RunRecord replayWorkload(@Nullable LoadResult load) {
     Generator generator = options.generator();
     int clientCount = generator.getShare(options.clientCount());
@@ -91,7 +89,7 @@ public record Benchmark(
               generator.index(),
               generator.count(),
               load,
-              phaseRunner.checkAnswers(staleAnswers),
+              phaseRunner.createRecords(staleAnswers),
               writes,
               verification.lostWrites(),
               verification.unverifiedCount(),

@@ -3,7 +3,6 @@ package dev.coppice.bench.load;
 import dev.coppice.bench.data.Points;
 import dev.coppice.bench.load.LoadRunner.Result;
 import dev.coppice.bench.oracle.Answer;
-import dev.coppice.bench.oracle.Oracle;
 import dev.coppice.bench.report.RunRecord.PhaseRecord;
 import dev.coppice.bench.report.RunRecord.RateSearchResult;
 import dev.coppice.bench.report.RunRecord.Trial;
@@ -15,17 +14,14 @@ import dev.coppice.bench.workload.Writes.Mutation;
 import dev.coppice.bench.workload.WrittenIds;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the phases of a workload into intervals of load, and keeps their results and writes. */
@@ -151,35 +147,13 @@ final class PhaseRunner {
     return List.copyOf(writeEvents);
   }
 
-  /**
-   * Checks all answers in one pass over the base. {@code lateAnswers} join those of the last phase.
-   */
-  List<PhaseRecord> checkAnswers(List<Answer> lateAnswers) {
-    List<Answer> answers =
-        Stream.concat(
-                results.stream().flatMap(phase -> phase.answers().stream()), lateAnswers.stream())
-            .toList();
-    log.accept(
-        String.format(
-            Locale.ROOT,
-            "Checking %,d answers against %,d points",
-            answers.size(),
-            workload.base().getCount()));
-    Map<Integer, String> defects =
-        Oracle.checkUnwrittenPoints(answers, workload.base(), writtenIds::containsId);
+  /** Returns the record of each phase. {@code lateAnswers} join those of the last one. */
+  List<PhaseRecord> createRecords(List<Answer> lateAnswers) {
     List<PhaseRecord> records = new ArrayList<>();
-    int firstIndex = 0;
     for (PhaseResult phase : results) {
-      int endIndex =
-          records.size() == results.size() - 1
-              ? answers.size()
-              : firstIndex + phase.answers().size();
-      Map<Integer, String> phaseDefects = new HashMap<>();
-      for (int index = firstIndex; index < endIndex; index++) {
-        String defect = defects.get(index);
-        if (defect != null) {
-          phaseDefects.put(index - firstIndex, defect);
-        }
+      List<Answer> answers = new ArrayList<>(phase.answers());
+      if (records.size() == results.size() - 1) {
+        answers.addAll(lateAnswers);
       }
       Result result = phase.result();
       records.add(
@@ -189,10 +163,8 @@ final class PhaseRunner {
               result.measurement(),
               result.clientCpuSeconds(),
               result.usage(),
-              answers.subList(firstIndex, endIndex),
-              phaseDefects,
+              answers,
               phase.rateSearch()));
-      firstIndex = endIndex;
     }
     return records;
   }

@@ -15,9 +15,8 @@ import java.util.function.LongPredicate;
  * id, and no absent id has all of its possible states inside the answer's ball.
  *
  * <p>The rule applies to each id separately, so the check has two independent parts: the points
- * that no write touches, and the written ids. A distributed run does the first on each load
- * generator and the second after it has merged the histories. Each method maps the index of a wrong
- * answer to a description of one defect.
+ * that no write touches, and the written ids. Each method maps the index of a wrong answer to a
+ * description of one defect.
  */
 public final class Oracle {
   private Oracle() {}
@@ -39,7 +38,7 @@ public final class Oracle {
   }
 
   /** Checks the structure of each answer, and its treatment of every id that is not written. */
-  public static Map<Integer, String> checkUnwrittenPoints(
+  private static Map<Integer, String> checkUnwrittenPoints(
       List<Answer> answers, Points base, LongPredicate isWritten) {
     Map<Integer, String> defects = findStructuralDefects(answers);
     boolean[][] isConfirmed =

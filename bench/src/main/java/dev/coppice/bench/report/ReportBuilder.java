@@ -10,6 +10,7 @@ import dev.coppice.bench.report.RunRecord.StaleClientResult;
 import dev.coppice.bench.workload.Workload;
 import dev.coppice.bench.workload.WrittenIds;
 import dev.coppice.protocol.status.ClusterStatus.Totals;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Merges the records of all generators of a run and checks their answers against all writes. */
+/** Merges the records of all generators of a run and checks their answers. */
 public final class ReportBuilder {
   private static final int MAX_LISTED_DEFECT_COUNT = 20;
 
@@ -81,8 +82,11 @@ public final class ReportBuilder {
     List<String> lostWrites =
         records.stream().flatMap(record -> record.lostWrites().stream()).toList();
     defects.addAll(lostWrites.subList(0, Math.min(lostWrites.size(), MAX_LISTED_DEFECT_COUNT / 2)));
+    int[] wrongCounts = checkAnswers();
     List<PhaseReport> phases =
-        IntStream.range(0, workload.phases().size()).mapToObj(this::mergePhase).toList();
+        IntStream.range(0, wrongCounts.length)
+            .mapToObj(index -> mergePhase(index, wrongCounts[index]))
+            .toList();
     return new Report(
         records.getFirst().workload(),
         records.getFirst().load(),
@@ -97,27 +101,39 @@ public final class ReportBuilder {
         defects.stream().limit(MAX_LISTED_DEFECT_COUNT).toList());
   }
 
-  /** Returns the number of wrong answers, and lists their defects. */
-  private int checkAnswers(String phaseName, List<PhaseRecord> parts) {
+  /**
+   * Returns the number of wrong answers in each phase, and lists their defects. All phases and
+   * generators share one pass over the base, because generating a row costs as much as comparing it
+   * with thousands of queries.
+   */
+  private int[] checkAnswers() {
     List<Answer> answers = new ArrayList<>();
-    Map<Integer, String> wrongAnswers = new TreeMap<>();
-    for (PhaseRecord part : parts) {
-      part.defects().forEach((index, defect) -> wrongAnswers.put(answers.size() + index, defect));
-      part.answers().forEach(answer -> answers.add(answer.widenInterval(clockSkewNanos)));
+    var phaseIndexes = new IntArrayList();
+    for (int phaseIndex = 0; phaseIndex < workload.phases().size(); phaseIndex++) {
+      for (RunRecord record : records) {
+        for (Answer answer : record.phases().get(phaseIndex).answers()) {
+          answers.add(answer.widenInterval(clockSkewNanos));
+          phaseIndexes.add(phaseIndex);
+        }
+      }
     }
-    Oracle.checkWrittenPoints(answers, history).forEach(wrongAnswers::putIfAbsent);
-    wrongAnswers.forEach(
-        (index, defect) ->
-            defects.add(
-                "wrong answer in phase %s at %s: %s"
-                    .formatted(
-                        phaseName,
-                        Instant.EPOCH.plusNanos(answers.get(index).startNanos() + clockSkewNanos),
-                        defect)));
-    return wrongAnswers.size();
+    int[] wrongCounts = new int[workload.phases().size()];
+    new TreeMap<>(Oracle.checkAnswers(answers, history, workload.base()))
+        .forEach(
+            (index, defect) -> {
+              int phaseIndex = phaseIndexes.getInt(index);
+              wrongCounts[phaseIndex]++;
+              defects.add(
+                  "wrong answer in phase %s at %s: %s"
+                      .formatted(
+                          workload.phases().get(phaseIndex).name(),
+                          Instant.EPOCH.plusNanos(answers.get(index).startNanos() + clockSkewNanos),
+                          defect));
+            });
+    return wrongCounts;
   }
 
-  private PhaseReport mergePhase(int phaseIndex) {
+  private PhaseReport mergePhase(int phaseIndex, int wrongCount) {
     String name = workload.phases().get(phaseIndex).name();
     List<PhaseRecord> parts =
         records.stream().map(record -> record.phases().get(phaseIndex)).toList();
@@ -161,7 +177,7 @@ public final class ReportBuilder {
         total.windows.stream().map(window -> window.errorCount).toList(),
         total.errorCounts,
         parts.stream().mapToLong(part -> part.answers().size()).sum(),
-        checkAnswers(name, parts),
+        wrongCount,
         nodeCpu.getSum(),
         parts.stream().mapToDouble(PhaseRecord::clientCpuS).sum(),
         usage.cpuSecondsByNode().size(),

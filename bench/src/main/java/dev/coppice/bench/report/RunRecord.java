@@ -3,7 +3,6 @@ package dev.coppice.bench.report;
 import dev.coppice.bench.oracle.Answer;
 import dev.coppice.bench.workload.WorkloadSource;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,6 @@ public record RunRecord(
    *
    * @param offeredQps the rate of all generators together
    * @param usage null unless this is generator 0
-   * @param defects the defects in the unwritten points, by index in {@code answers}
    * @param rateSearch null unless the highest rate was searched
    */
   public record PhaseRecord(
@@ -42,7 +40,6 @@ public record RunRecord(
       double clientCpuS,
       @Nullable ClusterUsage usage,
       List<Answer> answers,
-      Map<Integer, String> defects,
       @Nullable RateSearchResult rateSearch) {}
 
   /** The highest rate that was sustained for a whole phase, or 0, and the trials that led to it. */

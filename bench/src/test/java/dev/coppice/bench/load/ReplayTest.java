@@ -172,7 +172,7 @@ class ReplayTest {
         generator.index(),
         generator.count(),
         null,
-        runner.checkAnswers(List.of()),
+        runner.createRecords(List.of()),
         writes,
         verification.lostWrites(),
         verification.unverifiedCount(),

@@ -198,12 +198,10 @@ public final class BenchCommand implements Callable<Integer> {
       RecordFile.writeRecord(record, recordFile);
     }
     if (generatorCount > 1) {
-      logProgress("Wrote %s; bench-merge completes the check".formatted(recordFile));
-      return record.lostWrites().isEmpty()
-              && record.phases().stream().allMatch(phase -> phase.defects().isEmpty())
-          ? 0
-          : 1;
+      logProgress("Wrote %s; bench-merge checks the answers".formatted(recordFile));
+      return record.lostWrites().isEmpty() ? 0 : 1;
     }
+    logProgress("Checking the answers");
     return reportOptions.publishReport(
         ReportBuilder.buildReport(workload, List.of(record), Duration.ZERO),
         spec.commandLine().getOut());
@@ -271,10 +269,13 @@ public final class BenchCommand implements Callable<Integer> {
         checkNoForeignPoints(client, workload, isPartitionOnly ? Generator.SINGLE : generator);
       }
       var loader = new BaseLoader(client, workload.base(), this::logProgress);
-      if (!isPartitionOnly && !isOnlineLoad) {
-        loader.tryImportFiles(generator, filterPercent != null);
-      }
-      if (isPartitionOnly || (generator.count() == 1 && !isOnlineLoad)) {
+      boolean isFileImport =
+          !isPartitionOnly
+              && !isOnlineLoad
+              && loader.tryImportFiles(generator, filterPercent != null);
+      // The upserts of other generators would arrive before the cells exist.
+      boolean mayPartition = isFileImport || (generator.count() == 1 && !isOnlineLoad);
+      if (isPartitionOnly || (mayPartition && generator.index() == 0)) {
         loader.partitionCluster();
       }
       return isPartitionOnly ? null : loader.loadSlice(generator, filterPercent != null);

@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "bench-merge",
-    description = "Merge the records of a distributed benchmark and check them against all writes.",
+    description = "Merge the records of a distributed benchmark and check their answers.",
     footer = "  coppice bench-merge records/*.gz --report report.json")
 public final class BenchMergeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
