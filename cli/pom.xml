@@ -67,7 +67,7 @@
                   </excludes>
                 </filter>
                 <filter>
-                  <!-- This variant of the float parser allocates per number under the node's inlining limits (journal/http-gateway.md). -->
+                  <!-- This variant of the float parser allocates per number under the node's inlining limits. -->
                   <artifact>tools.jackson.core:jackson-core</artifact>
                   <excludes><exclude>META-INF/versions/23/**</exclude></excludes>
                 </filter>

@@ -92,7 +92,7 @@ def test_client_without_failures_discovers_added_node(
     assert client.get(1) is not None
 
 
-@pytest.mark.xfail(strict=True, raises=coppice.CoppiceError, reason="see journal/python-misses-added-nodes.md")
+@pytest.mark.xfail(strict=True, raises=coppice.CoppiceError, reason="only requests refresh the node list")
 def test_idle_client_discovers_added_node(nodes: list[ScriptedNode], monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("coppice._client._MIN_PERIODIC_DISCOVERY_INTERVAL_S", 0.05)
     monkeypatch.setattr("coppice._client._PERIODIC_DISCOVERY_INTERVAL_PER_NODE_S", 0.05)

@@ -42,7 +42,7 @@ def run_import(node: LocalCluster, path: Path) -> subprocess.CompletedProcess[st
     return subprocess.run(command, capture_output=True, text=True, timeout=120)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jhdf fails; see journal/import-edge-cases.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jhdf cannot read opaque attributes")
 def test_hdf5_file_with_an_opaque_attribute_is_imported(node: LocalCluster, tmp_path: Path) -> None:
     with h5py.File(tmp_path / "points.h5", "w") as file:
         file["train"] = np.ones((3, 2), np.float32)
@@ -68,7 +68,7 @@ def test_hdf5_ids_in_an_unreadable_group_are_not_ignored(tmp_path: Path) -> None
     assert "could hold the ids" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/valid-parquet-refused.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column chunk is limited to 2 GiB")
 def test_parquet_column_of_over_2_gibibytes_is_read(node: LocalCluster, tmp_path: Path) -> None:
     """Once the first row is read, the import ends early, because its dimension is not the cluster's."""
     dimension = 1024
@@ -82,7 +82,7 @@ def test_parquet_column_of_over_2_gibibytes_is_read(node: LocalCluster, tmp_path
     assert "Column chunk too large" not in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/csv-header-of-decimal-numbers.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a header is also a valid point")
 def test_csv_header_of_decimal_numbers_is_not_stored(node: LocalCluster, tmp_path: Path) -> None:
     (tmp_path / "points.csv").write_text("0.5,1.5\n3.25,-4.75\n")
 

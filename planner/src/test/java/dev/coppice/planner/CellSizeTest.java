@@ -24,7 +24,7 @@ final class CellSizeTest {
     checkBulkWrites(seed);
   }
 
-  /** An expected failure, of speed only; see journal/weakened-checks.md. */
+  /** An expected failure, of speed only: with this seed the largest cell exceeds its bound. */
   @Test
   void keepsUpWithBulkWritesOnAnotherSeed() {
     assertThatThrownBy(() -> checkBulkWrites(4)).hasMessageContaining("largest cell");

@@ -27,7 +27,9 @@ final class LocalityTest {
     checkImportOfSixCellsPerNode(nodeCount);
   }
 
-  /** An expected failure, of speed only; see journal/weakened-checks.md. */
+  /**
+   * An expected failure, of speed only: with stripes, adjacent cells do not always share a node.
+   */
   @ParameterizedTest
   @ValueSource(ints = {24, 25, 100})
   void stripedImportOfFewCellsPutsAdjacentCellsOnOneNodeAndFillsNodesEvenly(int nodeCount) {

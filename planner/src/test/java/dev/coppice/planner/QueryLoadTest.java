@@ -174,7 +174,10 @@ final class QueryLoadTest {
     checkRamp(seed, meanUtilization, hotCellCount, 1.3 * meanUtilization);
   }
 
-  /** An expected failure, of speed only; see journal/weakened-checks.md. */
+  /**
+   * An expected failure, of speed only: the busiest node exceeds 1.3 times the mean during the
+   * ramp.
+   */
   @ParameterizedTest
   @CsvSource({"1, 0.25, 1", "4, 0.45, 2"})
   void equalizesRampAtOtherUtilizations(long seed, double meanUtilization, int hotCellCount) {
@@ -227,7 +230,7 @@ final class QueryLoadTest {
     assertThat(result.events()).isEmpty();
   }
 
-  /** One node can stay slightly above its capacity; see journal/weakened-checks.md. */
+  /** One node can stay slightly above its capacity. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void nearlyBalancesZipfLoadAt95Percent(long seed) {
@@ -236,7 +239,7 @@ final class QueryLoadTest {
     // Some seeds meet the right behavior and some miss it, so neither result is a failure.
     assumeTrue(
         result.maxUtilization() < 1 && result.events().isEmpty(),
-        "known issue (journal/weakened-checks.md): maxUtilization=%.4f, eventCount=%d"
+        "known issue: maxUtilization=%.4f, eventCount=%d"
             .formatted(result.maxUtilization(), result.events().size()));
   }
 
@@ -304,7 +307,10 @@ final class QueryLoadTest {
         .allMatch(cell -> cell.pointCount < 1.2 * SimulatedCluster.MAX_CELL_SIZE);
   }
 
-  /** An expected failure, of speed only; see journal/weakened-checks.md. */
+  /**
+   * An expected failure, of speed only: the planner adds too few caches, so a node stays
+   * overloaded.
+   */
   @Test
   void relievesSheddingCellWhoseReportsUnderstateItsCost() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(17, 128, 40);

@@ -88,7 +88,7 @@ final class HandoffPurgeTest {
     assertThat(hasOverwrittenVector(restarted)).isFalse();
   }
 
-  /** See journal/purge-waits-for-splits.md. */
+  /** Each handoff makes its nodes purge again, so a purge must suspend splits in order to end. */
   @Test
   void purgeEndsWhileCellsKeepSplitting() {
     cluster.settings = new ClusterSettings(1, 1, 100, true);

@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The only cell has a majority, but its writes fail; see journal/lost-id-shard.md. */
+/**
+ * The only cell has a majority, but its writes fail, because only the lost ID shard knows where the
+ * id's old vector is.
+ */
 final class HealthyCellTest {
   private static final long SHARD_GROUP_ID = Ids.getShardGroupId(0);
 

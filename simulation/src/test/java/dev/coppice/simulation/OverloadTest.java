@@ -88,9 +88,7 @@ class OverloadTest {
     assertThat(maxP99Millis).isLessThanOrEqualTo(isFar ? 90 : 50);
     // Most seeds of the far case miss the bound and some meet it, so neither result is a failure.
     assumeTrue(
-        maxP99Millis <= 50,
-        "known issue (journal/far-query-overload-latency.md): maxP99Millis=%.1f exceeds 50"
-            .formatted(maxP99Millis));
+        maxP99Millis <= 50, "known issue: maxP99Millis=%.1f exceeds 50".formatted(maxP99Millis));
   }
 
   @ParameterizedTest

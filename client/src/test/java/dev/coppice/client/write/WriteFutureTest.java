@@ -83,7 +83,7 @@ class WriteFutureTest {
     write.complete(null);
   }
 
-  /** Expected to fail; see journal/derived-future-timeout.md. */
+  /** Expected to fail: {@code allOf} does not pass a timeout on to the futures that it wraps. */
   @Test
   void timedOutGetOfAllOfEndsTheWait() {
     assertThatThrownBy(() -> CompletableFuture.allOf(write).get(1, MILLISECONDS))

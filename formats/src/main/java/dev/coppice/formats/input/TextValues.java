@@ -8,7 +8,6 @@ import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import tools.jackson.core.io.NumberInput;
@@ -18,13 +17,8 @@ public final class TextValues {
   private static final int MAX_QUOTED_LENGTH = 40;
   private static final int FLOAT64_EXACT_DIGITS = 15;
   private static final int GZIP_FIRST_BYTE = 0x1F;
-  private static final Pattern ID = Pattern.compile("\\d{1,20}(\\.0)?");
 
   private TextValues() {}
-
-  static boolean isId(String text) {
-    return ID.matcher(text).matches();
-  }
 
   /** Parses an unsigned integer. A suffix ".0" is accepted where float64 cannot have rounded it. */
   public static long parseId(String text) {

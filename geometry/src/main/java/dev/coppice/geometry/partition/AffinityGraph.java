@@ -40,11 +40,7 @@ final class AffinityGraph {
    *
    * @param cost the share of probes that straddle the sides, per share of weight on the first side
    */
-  record Bipartition(List<Region> first, List<Region> second, double cost) {
-    Bipartition swapVertices() {
-      return new Bipartition(second, first, cost);
-    }
-  }
+  record Bipartition(List<Region> first, List<Region> second, double cost) {}
 
   private record Edge(int home, int visited, int probeCount, double strength) {}
 

@@ -19,8 +19,11 @@ import jdk.incubator.vector.VectorSpecies;
  *
  * <p>All float32 values are relative to an origin among the centers, in units of the largest
  * deviation from it, or of the first radius. A ball stores how far its decoded center is from the
- * true one, so the bounds hold whatever the codes are. journal/routing-by-cell.md derives the
- * margins.
+ * true one, so the bounds hold whatever the codes are.
+ *
+ * <p>Let u be 2^-24, d the dimension, and N the sum of the squared norms of the query and a decoded
+ * center. The rounding errors of a squared distance add up to less than (2 d + 15) u N, and the
+ * kernel allows (4 d + 64) u N. The rest covers the root and the differences that follow.
  */
 final class BallCodes {
   private static final VectorSpecies<Float> FLOATS = VectorRowKernel.SPECIES;

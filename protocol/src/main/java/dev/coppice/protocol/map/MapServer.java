@@ -41,7 +41,10 @@ public final class MapServer {
   private static final int MAX_SNAPSHOT_COUNT = 4;
   private static final int TYPICAL_FACT_BYTES = 64;
 
-  /** Deltas above {@link #PAGE_BYTES} leave a node at 20 MB/s at most (journal/scale.md). */
+  /**
+   * Deltas above {@link #PAGE_BYTES} leave a node at 20 MB/s at most. After a large import all
+   * nodes request one at once, and unpaced replies would time out and be sent again.
+   */
   private static final long NANOS_PER_DELTA_BYTE = 50;
 
   private record Snapshot(long id, long historyId, long createdNanos, List<MapDelta> pages) {}

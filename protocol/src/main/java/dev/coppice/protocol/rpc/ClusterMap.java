@@ -457,15 +457,7 @@ public final class ClusterMap {
         versions,
         index ->
             Math.max(UNPUBLISHED, requireNonNull(publishedVersions.get(getKey(facts.get(index))))));
-    return new MapDelta(
-        clusterId,
-        settings,
-        deltaVersion,
-        facts,
-        versions,
-        committedFeatureLevel,
-        enabledFeatureLevel,
-        history.evictions());
+    return createDelta(facts, versions, deltaVersion);
   }
 
   /** The same for facts that this map once held. An outdated one counts as unpublished. */
@@ -478,6 +470,10 @@ public final class ClusterMap {
         versions[index] = Math.max(UNPUBLISHED, publishedVersions.getOrDefault(key, UNPUBLISHED));
       }
     }
+    return createDelta(facts, versions, deltaVersion);
+  }
+
+  private MapDelta createDelta(List<Fact> facts, long[] versions, long deltaVersion) {
     return new MapDelta(
         clusterId,
         settings,

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
  * node's target. The window changes in proportion to the distance from 1, as in FAST TCP, so a
  * saturated node keeps a steady queue. Thousands of clients would overload a node even with one
  * read each, so above 1 a reply also says when the last credit becomes valid again. The node spaces
- * those times (journal/overload-control.md).
+ * those times.
  */
 final class CreditWindow {
   /** What a client may send to a node without any feedback. A smaller window is paced. */

@@ -197,7 +197,7 @@ public final class PeerState {
 
   /**
    * Returns the mean wait, unless the peer is stalled. Callers that followed each fluctuation would
-   * make every replica scan every cell (journal/shared-passes.md).
+   * make every replica scan every cell.
    */
   public double estimateSustainedWaitMicros(long nowNanos) {
     return Math.max(

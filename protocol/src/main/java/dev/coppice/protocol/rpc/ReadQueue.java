@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * overloaded node gets only the newest reads instead, so that answers stay fast. The <em>late</em>
  * ones follow, with the credits that new reads leave, once the demand falls or the group has more
  * replicas. A read that has waited for half of its timeout shows a lasting overload of its nodes,
- * during which their reads fail as soon as they are late (journal/overload-control.md).
+ * during which their reads fail as soon as they are late.
  *
  * <p>New caches end an overload soon. So all reads stay in order, and may wait longer, meanwhile.
  */

@@ -46,10 +46,6 @@ final class LeafIndex {
     slices = new RoutedSlice[(int) Math.ceilDiv(rows.getEndPosition(), sliceRowCount)];
   }
 
-  long getIndexId() {
-    return indexId;
-  }
-
   TreeSnapshot getTree() {
     return tree;
   }

@@ -104,7 +104,7 @@ final class HandoffWarmUpTest {
     assertThat(notifiedNodeIds).containsExactly(7L);
   }
 
-  /** An expected failure, of speed only; see journal/weakened-checks.md. */
+  /** An expected failure, of speed only: the donor stops waiting at 2.5 times the maximum size. */
   @Test
   void doesNotWaitIfDonorHasTwiceTheMaximumSize() {
     fixture.insertPoints(1, 2 * CellFixture.MAX_CELL_SIZE);

@@ -293,7 +293,7 @@ class QueryRoutingTest {
     var results = Stream.generate(() -> cluster.search(1)).limit(10_000).toList();
     cluster.scheduler.advanceMillis(5);
     long pendingCount = results.stream().filter(result -> !result.isDone()).count();
-    // An expected failure, of speed only; see journal/weakened-checks.md.
+    // An expected failure, of speed only: most of these queries take up to 30 ms.
     assertThatThrownBy(() -> assertThat(pendingCount).isZero())
         .hasMessageContaining("expected: 0L");
     cluster.scheduler.advanceMillis(25);

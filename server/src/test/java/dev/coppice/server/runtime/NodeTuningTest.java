@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class NodeTuningTest {
-  /** Expected to fail. The factors are those of journal/request-memory.md. */
+  /** Expected to fail. Each memory limit fits the heap, but their sum does not. */
   @Test
   void limitsThatFollowTheWriteMemoryFitTheHeapTogether() {
     long heapBytes = 512 << 20;

@@ -104,7 +104,7 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
     assertThat(((WriteReply) replies.getLast()).unknownIds()).containsExactly(1);
   }
 
-  /** Expected to fail; see journal/refused-ids-block-writes.md. */
+  /** Expected to fail: a session keeps its refused ids until it expires. */
   @Test
   void refusedIdsOfAClientThatHasEndedDoNotBlockNewOnes() {
     long[] refusedIds = new long[SESSION_LIMIT_BYTES / Long.BYTES * 11 / 8];
@@ -130,7 +130,7 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail; see journal/inherited-sessions-block-writes.md. */
+  /** Expected to fail: 0.5.0 had no byte limit for sessions, so a shard can start above it. */
   @Test
   void sessionsInheritedFromAnEarlierReleaseDoNotBlockAnEstablishedClient() {
     for (int sequence = 1; sequence <= 10; sequence++) {

@@ -66,8 +66,9 @@ public final class PartQuery {
     double factor = scale * scale;
     double offset = 0;
     if (squaredNorm > 2 * maxNorm * maxNorm) {
-      // A distant query is contracted to maxNorm, which bounds its features. The new factor and
-      // offset keep the distance bound valid; journal/scan-proof.md ("Distant queries") proves it.
+      // A distant query q is contracted to maxNorm, which bounds its features. The new factor and
+      // offset keep the distance bound valid, because for any row v and contraction a in (0, 1):
+      // |a q - v|^2 = a |q - v|^2 - a (1 - a) |q|^2 + (1 - a) |v|^2, and |v| <= partRadius.
       double fullSquaredNorm = factor * Distance.computeSquaredDistance(query, map.centroid());
       double contraction = maxNorm / Math.sqrt(fullSquaredNorm);
       FeatureMap.normalize(query, map.centroid(), contraction * scale, normalized);
