@@ -3,9 +3,8 @@ package dev.coppice.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.coppice.geometry.CenterCodes;
 import dev.coppice.geometry.Distance;
-import dev.coppice.index.kernel.ByteCodes;
-import dev.coppice.index.kernel.PartKernels;
 import dev.coppice.index.part.scoring.PartBounds;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.Segment;
@@ -174,10 +173,10 @@ class PartBoundsTest {
   }
 
   private static float[] computeBounds(Segment segment, float[] query) {
-    float[] bounds = new float[PartKernels.padCount(segment.getPartCount())];
+    float[] bounds = new float[CenterCodes.padCount(segment.getPartCount())];
     segment
         .getPartBounds()
-        .computeBounds(query, new ByteCodes.Scratch(), new float[bounds.length], bounds, 0);
+        .computeBounds(query, new CenterCodes.Scratch(), new float[bounds.length], bounds, 0);
     return bounds;
   }
 

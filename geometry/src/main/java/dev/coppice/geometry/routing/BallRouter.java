@@ -17,9 +17,6 @@ final class BallRouter implements Router {
   /** From this length on, the neighbor lists of all balls would cost a client too much. */
   private static final int MIN_GUESSED_BALL_COUNT = 8192;
 
-  /** Bounding a candidate one at a time costs as much as this many balls in a pass over codes. */
-  private static final int CANDIDATE_COST = 32;
-
   private final BallChain chain;
   private @Nullable BallSketches sketches;
   private @Nullable BallNeighbors neighbors;
@@ -101,7 +98,7 @@ final class BallRouter implements Router {
     BallCandidates candidates = traversal.getCandidates();
     return tryScanCodes(traversal, radius, anchor)
         && (anchor != BallSketches.NOT_FOUND
-            || CANDIDATE_COST * candidates.getCount() < chain.getBallCount()
+            || BallCodes.CANDIDATE_COST * candidates.getCount() < chain.getBallCount()
             || tryScanCodes(traversal, radius, candidates.findNearestBall()));
   }
 

@@ -14,7 +14,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * One byte per component for any number of rows. The codes need no training and no weights, so they
- * filter buffered rows, outliers and centroids. Immutable.
+ * filter buffered rows and outliers. Immutable.
  *
  * <p>A stage has eight consecutive components, and the stages are ordered by descending variance. A
  * block of rows is dropped after any stage, so a distant row costs about eight bytes.
@@ -211,49 +211,6 @@ public final class ByteCodes {
     }
     double radius = Math.sqrt(squaredRadius) * scale * (1 + 0x1p-20) + maxCodeError;
     return Float.floatToRawIntBits(FloatKernels.getMaxEstimate(radius * radius, dimension));
-  }
-
-  /** Returns the most that the codes can add to the distance of a row. It may be infinite. */
-  public double getMaxError() {
-    return maxCodeError / scale;
-  }
-
-  /**
-   * Writes a lower bound on the squared distance of each row to {@code target}, from {@code offset}
-   * on, and fills the last block. {@link #getMaxError} must be finite.
-   */
-  public void computeLowerBounds(float[] query, Scratch scratch, float[] target, int offset) {
-    int blockCount = findNearBlocks(query, Float.POSITIVE_INFINITY, scratch);
-    estimateLowerBounds(
-        scratch.estimates,
-        blockCount * BLOCK_SIZE,
-        (float) (1 - FloatKernels.getRelativeError(dimension) - 0x1p-20),
-        (float) (maxCodeError * (1 + 0x1p-20)),
-        (float) ((1 - 0x1p-19) / scale),
-        target,
-        offset);
-  }
-
-  /** Converts squared distances in code units to lower bounds in real units. */
-  static void estimateLowerBounds(
-      float[] estimates,
-      int count,
-      float factor,
-      float codeError,
-      float unit,
-      float[] target,
-      int offset) {
-    for (int row = 0; row < count; row += LANES) {
-      FloatVector distances =
-          FloatVector.fromArray(FLOATS, estimates, row)
-              .min(Float.MAX_VALUE)
-              .mul(factor)
-              .sqrt()
-              .sub(codeError)
-              .max(0)
-              .mul(unit);
-      distances.mul(distances).intoArray(target, offset + row);
-    }
   }
 
   /**

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.ThreadMXBean;
+import dev.coppice.geometry.CenterCodes;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -57,6 +58,9 @@ public final class KernelWarmUp {
   private final ByteCodes.Scratch byteScratch = new ByteCodes.Scratch();
   private final int[] byteCodeWords = new int[ByteCodes.BLOCK_WORD_COUNT];
   private final int[] centerBits;
+  private final CenterCodes centerCodes;
+  private final CenterCodes.Scratch centerScratch = new CenterCodes.Scratch();
+  private final float[] centerBounds = new float[2 * CenterCodes.TILE_SIZE];
   private final int[] nearParts = new int[BLOCK_COUNT * MAX_COLUMN_COUNT];
   private final float[] matrix;
   private final float[] results = new float[MAX_COLUMN_COUNT];
@@ -87,6 +91,7 @@ public final class KernelWarmUp {
     byteScratch.ensureCapacity(BLOCK_COUNT);
     byteScratch.scaledQuery = new float[dimension + ByteCodes.STAGE_COMPONENT_COUNT];
     centerBits = new int[dimension];
+    centerCodes = new CenterCodes(new float[centerBounds.length * dimension], dimension);
     matrix = new float[BLOCK_COUNT * Math.max(dimension, MAX_COLUMN_COUNT)];
     for (int index = 0; index < randomScores.length; index++) {
       randomScores[index] = (short) random.nextInt();
@@ -142,9 +147,7 @@ public final class KernelWarmUp {
                 PartKernels.estimateBounds(
                     results, 0, query.length, partRadii, supports, 0, 0, results),
             () -> PartKernels.findNearest(matrix, matrix, 0, random.nextInt(300), 0),
-            () ->
-                ByteCodes.estimateLowerBounds(
-                    byteScratch.estimates, drawCount() * ByteCodes.BLOCK_SIZE, 1, 0, 1, results, 0),
+            () -> centerCodes.tryComputeLowerBounds(query, centerScratch, centerBounds, 0),
             () ->
                 ByteCodes.estimateStage(
                     byteCodeWords,

@@ -1,5 +1,6 @@
 package dev.coppice.index.search;
 
+import dev.coppice.geometry.CenterCodes;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.part.scoring.PartQuery;
@@ -24,6 +25,7 @@ final class BallExcluder {
   private static final int CENTROID_COST = 4;
 
   private final PartQueue parts = new PartQueue();
+  private final CenterCodes.Scratch centerScratch = new CenterCodes.Scratch();
   private final PartQuery partQuery;
   private final ByteCodes.Scratch scratch;
   private long remainingCost;
@@ -59,7 +61,7 @@ final class BallExcluder {
   }
 
   private boolean arePartsExcluded(List<RowView> views, float[] query, double squaredRadius) {
-    parts.addParts(views, query, _ -> true, scratch);
+    parts.addParts(views, query, _ -> true, centerScratch);
     // An attempt that will probably exceed the limit would only repeat the work of the search.
     if ((long) parts.listParts(squaredRadius) * PART_COST > remainingCost) {
       return false;

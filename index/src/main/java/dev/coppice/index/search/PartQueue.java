@@ -1,6 +1,6 @@
 package dev.coppice.index.search;
 
-import dev.coppice.index.kernel.ByteCodes;
+import dev.coppice.geometry.CenterCodes;
 import dev.coppice.index.kernel.PartKernels;
 import dev.coppice.index.kernel.RankKernels;
 import dev.coppice.index.part.scoring.PartBounds;
@@ -56,7 +56,7 @@ final class PartQueue {
 
   /** Fills the queue with the parts of the views whose indexes pass {@code isNeeded}. */
   void addParts(
-      List<RowView> views, float[] query, IntPredicate isNeeded, ByteCodes.Scratch scratch) {
+      List<RowView> views, float[] query, IntPredicate isNeeded, CenterCodes.Scratch scratch) {
     partCount = 0;
     takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
@@ -70,10 +70,10 @@ final class PartQueue {
   }
 
   private void addParts(
-      Segment segment, float[] query, boolean areNeeded, ByteCodes.Scratch scratch) {
+      Segment segment, float[] query, boolean areNeeded, CenterCodes.Scratch scratch) {
     int end = partCount + segment.getPartCount();
     // Kernels read and write whole vectors, from the first part of the segment or of the snapshot.
-    int capacity = end + PartKernels.padCount(1);
+    int capacity = end + CenterCodes.TILE_SIZE;
     lowerBounds = FloatArrays.grow(lowerBounds, capacity);
     centroidDistances = FloatArrays.grow(centroidDistances, capacity);
     if (areNeeded) {

@@ -1,5 +1,6 @@
 package dev.coppice.index.search;
 
+import dev.coppice.geometry.CenterCodes;
 import dev.coppice.index.RowMask;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.SegmentStorage;
@@ -32,6 +33,7 @@ public final class Searcher {
   private final boolean[] startsWithBuffers = new boolean[MAX_QUERY_COUNT];
   private final QueryScan[] partScans = new QueryScan[MAX_QUERY_COUNT];
   private final ByteCodes.Scratch scratch = new ByteCodes.Scratch();
+  private final CenterCodes.Scratch centerScratch = new CenterCodes.Scratch();
   private Reranker reranker = new Reranker(0);
   private ByteCodeScanner byteCodeScanner = new ByteCodeScanner(reranker, scratch);
   private PartPass partPass = new PartPass(0, reranker, byteCodeScanner);
@@ -118,7 +120,10 @@ public final class Searcher {
         scans[index]
             .getParts()
             .addParts(
-                views, scans[index].getQuery(), scans[index].getMask().partsPredicate, scratch);
+                views,
+                scans[index].getQuery(),
+                scans[index].getMask().partsPredicate,
+                centerScratch);
         startsWithBuffers[index] = isNearestToBuffer(scans[index], views);
       }
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);

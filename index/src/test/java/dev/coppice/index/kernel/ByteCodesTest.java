@@ -19,7 +19,6 @@ final class ByteCodesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4, 7, 9, 64})
   void rowExactlyOnTheRadiusIsACandidateAtEveryMagnitude(int dimension) {
-    float[] lowerBounds = new float[PartKernels.padCount(MAX_ROW_COUNT)];
     for (int trial = 0; trial < 400; trial++) {
       double spread = drawMagnitude();
       double offset = random.nextBoolean() ? 0 : drawMagnitude();
@@ -28,16 +27,11 @@ final class ByteCodesTest {
       float[] query =
           drawComponents(dimension, offset, random.nextBoolean() ? spread : drawMagnitude());
       var codes = new ByteCodes(rows, dimension);
-      Arrays.fill(lowerBounds, 0);
-      if (Double.isFinite(codes.getMaxError())) {
-        codes.computeLowerBounds(query, scratch, lowerBounds, 0);
-      }
       for (int row = 0; row < rowCount; row++) {
         double squaredDistance = Distance.computeSquaredDistance(query, rows, row * dimension);
         assertThat(findCandidateRows(codes, query, squaredDistance))
             .as("trial=%d", trial)
             .contains(row);
-        assertThat(lowerBounds[row]).isLessThanOrEqualTo((float) squaredDistance);
       }
       assertThat(findCandidateRows(codes, query, Double.POSITIVE_INFINITY)).hasSize(rowCount);
     }
@@ -48,12 +42,9 @@ final class ByteCodesTest {
     float[] rows = drawComponents(MAX_ROW_COUNT * 64, 1000, 1);
     float[] query = drawComponents(64, 1000, 1);
     var codes = new ByteCodes(rows, 64);
-    float[] lowerBounds = new float[PartKernels.padCount(MAX_ROW_COUNT)];
-    codes.computeLowerBounds(query, scratch, lowerBounds, 0);
     for (int row = 0; row < MAX_ROW_COUNT; row++) {
       double squaredRadius = Distance.computeSquaredDistance(query, rows, row * 64) / 1.21;
       assertThat(findCandidateRows(codes, query, squaredRadius)).doesNotContain(row);
-      assertThat((double) lowerBounds[row]).isGreaterThan(squaredRadius);
     }
   }
 

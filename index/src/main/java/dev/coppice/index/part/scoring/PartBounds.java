@@ -1,6 +1,6 @@
 package dev.coppice.index.part.scoring;
 
-import dev.coppice.index.kernel.ByteCodes;
+import dev.coppice.geometry.CenterCodes;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.kernel.PartKernels;
 import dev.coppice.index.part.PartModel;
@@ -15,10 +15,7 @@ import org.jspecify.annotations.Nullable;
  * SupportTable}). Immutable.
  */
 public final class PartBounds {
-  /** The centroids of so many parts share the scale of their byte codes. */
-  private static final int GROUP_SIZE = 128;
-
-  /** For fewer centroids, the stages of byte codes cost more than the bytes that they save. */
+  /** For fewer centroids, encoding the query costs more than the bytes that codes save. */
   private static final int MIN_CODED_PART_COUNT = 24;
 
   /** Codes with more error than this fraction of the median radius would weaken the bounds. */
@@ -28,8 +25,8 @@ public final class PartBounds {
   private final float[] centroids;
   private final float[] radii;
 
-  /** By group of parts: the codes of its centroids, if they suffice. */
-  private final @Nullable ByteCodes[] centroidCodes;
+  /** Null unless codes are precise enough. */
+  private final @Nullable CenterCodes centroidCodes;
 
   /** By pivot and part, with padded rows. Without a table it has one row that bounds nothing. */
   private final int[] supports;
@@ -46,8 +43,7 @@ public final class PartBounds {
       System.arraycopy(model.featureMap().centroid(), 0, centroids, part * dimension, dimension);
       radii[part] = Math.nextUp((float) model.radius());
     }
-    centroidCodes = new ByteCodes[Math.ceilDiv(partCount, GROUP_SIZE)];
-    Arrays.setAll(centroidCodes, group -> encodeCentroids(group * GROUP_SIZE, dimension));
+    centroidCodes = encodeCentroids(dimension);
     int storedPivotCount = supportWords.length / Math.max(1, partCount);
     if (storedPivotCount > partCount || storedPivotCount * partCount != supportWords.length) {
       throw new IllegalArgumentException(
@@ -69,28 +65,26 @@ public final class PartBounds {
 
   /**
    * Writes each part's approximate squared centroid distance and its bound, from {@code offset} on.
-   * It overwrites {@link PartKernels#padCount} bounds.
+   * It overwrites {@link CenterCodes#padCount} elements of both arrays.
    *
    * @return the lowest of those distances
    */
   public float computeBounds(
       float[] query,
-      ByteCodes.Scratch scratch,
+      CenterCodes.Scratch scratch,
       float[] centroidDistances,
       float[] bounds,
       int offset) {
     if (partCount == 0) {
       return Float.POSITIVE_INFINITY;
     }
-    for (int group = 0; group < centroidCodes.length; group++) {
-      int from = group * GROUP_SIZE;
-      int to = Math.min(partCount, from + GROUP_SIZE);
-      ByteCodes codes = centroidCodes[group];
-      if (codes == null) {
-        PartKernels.estimateRowDistances(query, centroids, from, to, centroidDistances, offset);
-      } else {
-        codes.computeLowerBounds(query, scratch, centroidDistances, offset + from);
+    if (centroidCodes != null
+        && centroidCodes.tryComputeLowerBounds(query, scratch, centroidDistances, offset)) {
+      for (int index = offset; index < offset + partCount; index++) {
+        centroidDistances[index] *= centroidDistances[index];
       }
+    } else {
+      PartKernels.estimateRowDistances(query, centroids, 0, partCount, centroidDistances, offset);
     }
     int pivot = findMinimum(centroidDistances, offset, offset + pivotCount) - offset;
     float pivotDistance =
@@ -114,14 +108,12 @@ public final class PartBounds {
     return PartKernels.findNearest(values, values, from, to, Float.POSITIVE_INFINITY);
   }
 
-  private @Nullable ByteCodes encodeCentroids(int from, int dimension) {
-    int to = Math.min(partCount, from + GROUP_SIZE);
-    if (to - from < MIN_CODED_PART_COUNT) {
+  private @Nullable CenterCodes encodeCentroids(int dimension) {
+    if (partCount < MIN_CODED_PART_COUNT) {
       return null;
     }
-    var codes =
-        new ByteCodes(Arrays.copyOfRange(centroids, from * dimension, to * dimension), dimension);
-    float[] sortedRadii = Arrays.copyOfRange(radii, from, to);
+    var codes = new CenterCodes(centroids, dimension);
+    float[] sortedRadii = Arrays.copyOf(radii, partCount);
     Arrays.sort(sortedRadii);
     return codes.getMaxError() < MAX_RELATIVE_CODE_ERROR * sortedRadii[sortedRadii.length / 2]
         ? codes
