@@ -25,8 +25,6 @@ import java.util.stream.Collectors;
  * then has every row of the other whose version it has assigned.
  */
 final class HistoryConflicts {
-  private static final int MAX_SOURCE_COUNT = 16;
-
   private final RepairCaller caller;
   private final Map<RowSource.Halted, Long> lastVersionsBySurvivor = new HashMap<>();
   private final Map<Long, Set<String>> addressesByGroupId = new TreeMap<>();
@@ -51,7 +49,7 @@ final class HistoryConflicts {
                 Futures.forEach(
                     caller.scheduler,
                     filled,
-                    MAX_SOURCE_COUNT,
+                    RowReader.MAX_SOURCE_COUNT,
                     each ->
                         conflicts.compareSurvivors(
                             requireNonNull(latestByGroupId.get(each.getGroupId())), each)))

@@ -23,8 +23,6 @@ import java.util.function.Predicate;
  * old row of an upsert.
  */
 final class IntentReplay {
-  private static final int MAX_SOURCE_COUNT = 16;
-
   private final RepairCaller caller;
   private final CollectionSpec collection;
   private final Predicate<Row> hasLiveOwner;
@@ -43,7 +41,7 @@ final class IntentReplay {
                 Futures.forEach(
                     caller.scheduler,
                     LongArrayList.wrap(shardIds),
-                    MAX_SOURCE_COUNT,
+                    RowReader.MAX_SOURCE_COUNT,
                     groupId -> replayShard(groupId, survivors)));
   }
 

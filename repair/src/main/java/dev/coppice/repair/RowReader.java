@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * uses another voter. A read that finds no intact replica throws {@link DamagedSourceException}.
  */
 final class RowReader {
+  /** The number of sources that one step of a repair reads at once. */
+  static final int MAX_SOURCE_COUNT = 16;
+
   /** A row that the repair needs fails its checksum in every replica of {@code source}. */
   static final class DamagedSourceException extends CoppiceException {
     private static final long serialVersionUID = 1;

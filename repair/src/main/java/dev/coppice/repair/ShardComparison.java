@@ -33,8 +33,6 @@ final class ShardComparison {
   /** The comparison keeps the lowest ids, up to this many per shard. */
   static final int MAX_ID_COUNT = 20;
 
-  private static final int MAX_SOURCE_COUNT = 16;
-
   /** A halted replica, and the ids whose writes the cells may or may not have applied. */
   private record History(RowSource source, Set<Long> openIds) {}
 
@@ -68,7 +66,7 @@ final class ShardComparison {
     return Futures.forEach(
             caller.scheduler,
             longestLogs,
-            MAX_SOURCE_COUNT,
+            RowReader.MAX_SOURCE_COUNT,
             survivor -> comparison.compareSurvivor(survivor.toSource()))
         .thenCompose(_ -> comparison.compareCells())
         .thenApply(_ -> comparison.differingIdsByGroupId);
@@ -167,7 +165,7 @@ final class ShardComparison {
     return Futures.forEach(
         caller.scheduler,
         labels,
-        MAX_SOURCE_COUNT,
+        RowReader.MAX_SOURCE_COUNT,
         label ->
             RowReader.readRows(
                     caller,
@@ -184,7 +182,6 @@ final class ShardComparison {
 
   private CompletableFuture<?> findInSurvivors(
       CollectionSpec collection, List<Insertion> pageRows) {
-
     Map<Long, List<Insertion>> rowsByGroupId =
         pageRows.stream()
             .collect(

@@ -32,8 +32,6 @@ import java.util.concurrent.CompletableFuture;
  * <p>An interrupted move has left two versions of its id. The higher one stays.
  */
 final class ShardRebuild {
-  private static final int MAX_SOURCE_COUNT = 16;
-
   /** Only a shard whose logs have diverged can have assigned one version to two contents. */
   private static final Comparator<Row> OLDEST_FIRST =
       Comparator.comparingLong(Row::version)
@@ -60,7 +58,7 @@ final class ShardRebuild {
     return Futures.forEach(
             caller.scheduler,
             labels,
-            MAX_SOURCE_COUNT,
+            RowReader.MAX_SOURCE_COUNT,
             label ->
                 RowReader.readRows(
                     caller,

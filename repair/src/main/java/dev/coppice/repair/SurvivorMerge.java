@@ -39,7 +39,6 @@ import java.util.stream.Gatherers;
  * so its memory does not grow with the number of rows.
  */
 final class SurvivorMerge {
-  private static final int MAX_SOURCE_COUNT = 16;
   private static final PointChanges NO_CHANGES = new PointChanges(List.of(), List.of());
 
   private final RepairCaller caller;
@@ -98,7 +97,10 @@ final class SurvivorMerge {
         .thenCompose(
             _ ->
                 Futures.forEach(
-                    caller.scheduler, ranksByHolder.keySet(), MAX_SOURCE_COUNT, this::readHolder))
+                    caller.scheduler,
+                    ranksByHolder.keySet(),
+                    RowReader.MAX_SOURCE_COUNT,
+                    this::readHolder))
         .thenCompose(_ -> forEachPage(List.copyOf(openWritesById.keySet()), this::mergeOpenWrites))
         .thenApply(_ -> mergeWatermarks());
   }

@@ -8,7 +8,6 @@ import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.routing.RoutingTree;
-import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.simulation.Operator.Order;
@@ -55,16 +54,7 @@ final class MajorityOutage {
       simulation.events.runFor(simulation.events.drawNanos(ACTIVITY_INTERVAL));
     }
     simulation.convergence.waitUntilConverged();
-    tree = new RoutingTree(simulation.environment.parameters().settings().dimension());
-    tree.merge(
-        simulation
-            .cluster
-            .chooseMachine()
-            .getNode()
-            .getContext()
-            .map()
-            .getTree(CollectionSpec.DEFAULT_ID)
-            .getNodes());
+    tree = simulation.copyRoutingTree();
   }
 
   static void stopCell(Simulation simulation) {

@@ -323,16 +323,7 @@ final class PartitionedRequestTest {
       simulation.events.runFor(MILLISECONDS.toNanos(300));
     }
     simulation.convergence.waitUntilConverged();
-    tree = new RoutingTree(simulation.environment.parameters().settings().dimension());
-    tree.merge(
-        simulation
-            .cluster
-            .chooseMachine()
-            .getNode()
-            .getContext()
-            .map()
-            .getTree(CollectionSpec.DEFAULT_ID)
-            .getNodes());
+    tree = simulation.copyRoutingTree();
     addresses = new ArrayList<>(simulation.cluster.getSeeds());
     Collections.shuffle(addresses, simulation.events.getRandom());
   }

@@ -3,6 +3,8 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.geometry.routing.RoutingTree;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.server.membership.NodeAnnouncer;
 import java.util.function.Consumer;
 
@@ -185,5 +187,19 @@ final class Simulation {
     coverage.add("events", events.getEventCount());
     coverage.add("virtual_seconds", events.getNowNanos() / SECONDS.toNanos(1));
     return coverage;
+  }
+
+  /** Returns a copy of the default collection's routing tree, as a random node knows it. */
+  RoutingTree copyRoutingTree() {
+    var tree = new RoutingTree(environment.parameters().settings().dimension());
+    tree.merge(
+        cluster
+            .chooseMachine()
+            .getNode()
+            .getContext()
+            .map()
+            .getTree(CollectionSpec.DEFAULT_ID)
+            .getNodes());
+    return tree;
   }
 }
