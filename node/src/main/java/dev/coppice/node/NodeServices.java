@@ -264,12 +264,7 @@ final class NodeServices implements GroupFactory {
   void startQueryLoops(QueryLoops loops, List<String> seeds) {
     queryLoops = loops;
 
-    var publisher =
-        new CellPublisher(
-            context.scheduler(),
-            replicas,
-            label -> eviction.mayBeEvicted() || context.map().getRecovery().isUnreconciled(label),
-            loops.getLoopCount());
+    var publisher = new CellPublisher(replicas, eviction::mayBeEvicted, loops.getLoopCount());
     scanService.setScanListener(publisher::recordScan);
     loops.start(
         new OwnerServices(

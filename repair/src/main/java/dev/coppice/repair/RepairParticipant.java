@@ -184,7 +184,7 @@ final class RepairParticipant {
       return;
     }
     replicas.getRetained().removeAll();
-    for (Replica replica : replicas.getAll()) {
+    for (Replica replica : replicas.getUnsettled()) {
       Placement placement = context.map().getPlacement(replica.getGroupId());
       if (replica.isHalted()
           && placement != null

@@ -37,9 +37,14 @@ public final class ManualScheduler implements Scheduler, Workers {
     }
   }
 
+  /** Advances the time without running a task, as work does on a real thread. */
+  public void spendNanos(long durationNanos) {
+    nowNanos += durationNanos;
+  }
+
   private void runNextTask() {
     Task task = tasks.remove();
-    nowNanos = task.dueNanos();
+    nowNanos = Math.max(nowNanos, task.dueNanos());
     task.action().run();
   }
 

@@ -3,6 +3,8 @@ package dev.coppice.server.cell;
 import dev.coppice.geometry.partition.CellSample;
 import dev.coppice.geometry.partition.QueryBall;
 import dev.coppice.server.runtime.CacheBudget;
+import dev.coppice.server.runtime.Counters;
+import dev.coppice.server.runtime.Counters.Counter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -50,9 +52,12 @@ public final class CellLoad {
     return rescanRate;
   }
 
-  /** Counts a scan that was asked for, whether or not it is then shed. */
-  public synchronized void recordOfferedScans(int scanCount) {
+  /**
+   * Counts scans that were asked for, even if they are shed, here and in the calling loop's total.
+   */
+  public synchronized void recordOfferedScans(int scanCount, Counters loopCounters) {
     offeredScanCount += scanCount;
+    loopCounters.add(Counter.SCANS_OFFERED, scanCount);
   }
 
   public void recordCompletedScan(

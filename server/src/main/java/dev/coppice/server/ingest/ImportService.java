@@ -93,7 +93,7 @@ public final class ImportService {
   /** Call it about twice a second. */
   public void tick() {
     // All shards route at once, and not only those that the first cells ask.
-    for (Replica replica : replicas.getAll()) {
+    for (Replica replica : replicas.getShards()) {
       LeaderRole role = replica.getLeaderRole();
       if (role != null
           && replica.getMachine() instanceof IdShard shard

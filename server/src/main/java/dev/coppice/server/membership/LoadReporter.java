@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
@@ -46,7 +47,10 @@ public final class LoadReporter {
   private final HealthMonitor health;
   private final DirectoryProbe directoryProbe;
   private boolean isScheduled;
-  private boolean isInFlight;
+
+  /** A report is being prepared, or is in flight. */
+  private boolean isReporting;
+
   private boolean hasReported;
   private long lastReportMachineNanos = Long.MIN_VALUE;
   private boolean isReportWaiting;
@@ -114,41 +118,63 @@ public final class LoadReporter {
             SURGE_CHECK_INTERVAL_NANOS,
             () -> {
               boolean isSurge = sampler.checkSurge();
+              Runnable continueChecks =
+                  () -> {
+                    if (wasSurge) {
+                      prepareReport();
+                    }
+                    scheduleSurgeCheck(isSurge);
+                  };
               // A sample of a moment, after one of the node's tick, would have random rates.
               if ((isSurge || wasSurge) && sampler.getIntervalNanos() >= MIN_INTERVAL_NANOS) {
-                sampler.takeSample(wasSurge);
+                sampler.takeSample(wasSurge, continueChecks);
+              } else {
+                continueChecks.run();
               }
-              if (wasSurge) {
-                sendReport();
-              }
-              scheduleSurgeCheck(isSurge);
             });
   }
 
   private void runReportRound() {
     isScheduled = false;
     if (sampler.getIntervalNanos() >= MIN_SAMPLE_NANOS) {
-      sampler.takeSample(false);
+      sampler.takeSample(false, this::finishReportRound);
+    } else {
+      finishReportRound();
     }
+  }
+
+  private void finishReportRound() {
     if (!isCheckingSurges) {
       sampler.checkSurge();
       scheduleSurgeCheck(false);
     }
-    sendReport();
+    prepareReport();
   }
 
-  private void sendReport() {
-    isReportWaiting = isInFlight;
-    if (isInFlight) {
-      return;
+  private void prepareReport() {
+    isReportWaiting = isReporting;
+    if (!isReporting) {
+      isReporting = true;
+      sampler.describeReplicas(this::sendReport);
     }
+  }
+
+  private void endReport() {
+    isReporting = false;
+    if (isReportWaiting) {
+      scheduleReport();
+    }
+  }
+
+  private void sendReport(List<ReplicaReport> replicaReports) {
     ClusterMap map = context.map();
     List<Fact> facts = map.getUnpublishedFacts();
     boolean isLarge = MapServer.isLarge(facts.stream());
     ReportFilter.Selection selection =
         filter.selectReport(
-            sampler.getLoad(), sampler.describeReplicas(), !facts.isEmpty(), context.nanoTime());
+            sampler.getLoad(), replicaReports, !facts.isEmpty(), context.nanoTime());
     if (selection == null) {
+      endReport();
       return;
     }
     var message =
@@ -163,7 +189,7 @@ public final class LoadReporter {
             map.getRecovery().version(),
             /* legacyFeatureLevel= */ 0,
             store.getDurableFeatureLevel());
-    isInFlight = true;
+
     sampler.onReportSent();
     long confirmedMachineNanos = directoryProbe.getConfirmedMachineNanos();
     DepartureCounter departureCounter = context.caches().departureCounter();
@@ -176,7 +202,6 @@ public final class LoadReporter {
             context.nanoTime()
                 + (isLarge && isMapCurrent ? LARGE_REPORT_TIMEOUT_NANOS : TIMEOUT_NANOS),
             outcome -> {
-              isInFlight = false;
               isMapCurrent = false;
               if (outcome.reply() instanceof ReportReply reply) {
                 if (reply.delta() == null) {
@@ -197,9 +222,7 @@ public final class LoadReporter {
               if (!(outcome.reply() instanceof ReportReply reply) || reply.needsCompleteReport()) {
                 filter.requireCompleteReport();
               }
-              if (isReportWaiting) {
-                scheduleReport();
-              }
+              endReport();
             });
   }
 }

@@ -19,14 +19,19 @@ import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.TimeSlices;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +93,22 @@ final class LoadSampler {
     static final Rates ZERO = new Rates(0, 0, 0, 0, 0);
   }
 
+  /**
+   * What a sample has read from one replica or cache.
+   *
+   * @param scanCount the offered scans so far
+   * @param writeCount the written points so far
+   */
+  private record Reading(
+      StateMachine machine,
+      long timeNanos,
+      long scanCount,
+      long writeCount,
+      long pointCount,
+      int unexaminedQueryCount,
+      boolean isServing,
+      Rates rates) {}
+
   private final NodeContext context;
   private final NodeStore store;
   private final ReplicaSet replicas;
@@ -95,7 +116,11 @@ final class LoadSampler {
   private final double capacityCores;
   private final CoVisitSampler coVisitSampler;
   private final RateTable rates = new RateTable();
-  private Long2ObjectMap<Rates> ratesByGroupId = new Long2ObjectOpenHashMap<>();
+
+  /** Those who wait for the sample that is being taken; empty if there is none. */
+  private final List<Runnable> sampleListeners = new ArrayList<>();
+
+  private Long2ObjectMap<Reading> readingsByGroupId = new Long2ObjectLinkedOpenHashMap<>();
   private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0);
   private final MovingAverage steadyWeight = new MovingAverage(0, STEADY_WINDOW_NANOS);
   private final MovingAverage weightedMessageNanos = new MovingAverage(0, STEADY_WINDOW_NANOS);
@@ -119,7 +144,7 @@ final class LoadSampler {
     this.replicas = replicas;
     this.coordinator = coordinator;
     capacityCores = Math.min(cpuCapacity, context.workers().getCoreCount());
-    coVisitSampler = new CoVisitSampler(context.map());
+    coVisitSampler = new CoVisitSampler(context.map(), context.scheduler());
     lastSampleNanos = context.nanoTime();
   }
 
@@ -135,15 +160,32 @@ final class LoadSampler {
     return scanRate > 0;
   }
 
-  /** Returns the current state of each replica, with the rates of the last interval. */
-  List<ReplicaReport> describeReplicas() {
-    return Stream.concat(
-            replicas.getCopies().stream().map(this::describeReplica),
-            streamPendingCacheLabels()
-                .mapToObj(
-                    label ->
-                        new ReplicaReport(label, 0, 0, 0, 0, 0, 0, false, null, null, true, 0)))
-        .toList();
+  /** Passes the state of each replica, with the rates of the last interval, to {@code onDone}. */
+  void describeReplicas(Consumer<List<ReplicaReport>> onDone) {
+    var reports = new ArrayList<ReplicaReport>();
+    long[] pendingLabels = streamPendingCacheLabels().toArray();
+    forEachOpenCopy(
+        copy -> reports.add(describeReplica(copy)),
+        () -> {
+          for (long label : pendingLabels) {
+            reports.add(new ReplicaReport(label, 0, 0, 0, 0, 0, 0, false, null, null, true, 0));
+          }
+          onDone.accept(reports);
+        });
+  }
+
+  private void forEachOpenCopy(Consumer<GroupCopy> action, Runnable onDone) {
+    TimeSlices.forEach(
+        context.scheduler(),
+        replicas.getCopies(),
+        listed -> {
+          // The copy may have been removed or replaced since the first slice.
+          GroupCopy copy = listed.isClosed() ? replicas.findCopy(listed.getGroupId()) : listed;
+          if (copy != null) {
+            action.accept(copy);
+          }
+        },
+        onDone);
   }
 
   /** Returns the cells of which this node should have a cache, and has no copy yet. */
@@ -163,7 +205,7 @@ final class LoadSampler {
    * saturated node has no surges: its clients report their waiting queries in bursts.
    */
   boolean checkSurge() {
-    long scanCount = streamCells().mapToLong(cell -> cell.getLoad().getOfferedScanCount()).sum();
+    long scanCount = context.counters().get(Counter.SCANS_OFFERED);
     double expectedCount = scanRate * (context.nanoTime() - lastCheckNanos) / 1e9;
     boolean isSurge =
         scanCount - scanCountAtCheck > SURGE_RATIO * expectedCount + MIN_SURGE_SCAN_COUNT;
@@ -172,19 +214,54 @@ final class LoadSampler {
     return isSurge && scanCores <= capacityCores;
   }
 
-  /** Ends the interval. The planner needs the co-visits of a surge with its first report. */
-  void takeSample(boolean isSurge) {
-    long intervalNanos = Math.max(1, getIntervalNanos());
-    rates.startInterval(intervalNanos / 1e9);
-    lastSampleNanos = context.nanoTime();
-    double intervalSeconds = intervalNanos / 1e9;
-    double intervalWeight = intervalSeconds / (saturatedSeconds + intervalSeconds);
-    var measured = new Long2ObjectOpenHashMap<Rates>();
-    for (GroupCopy copy : replicas.getCopies()) {
-      measured.put(copy.getGroupId(), measureReplica(copy, intervalWeight));
+  /**
+   * Ends the interval, unless a sample is already being taken, and runs {@code onDone} when the
+   * sample is complete. The planner needs the co-visits of a surge with its first report.
+   */
+  void takeSample(boolean isSurge, Runnable onDone) {
+    sampleListeners.add(onDone);
+    if (sampleListeners.size() > 1) {
+      return;
     }
-    ratesByGroupId = measured;
-    scanRate = ratesByGroupId.values().stream().mapToDouble(Rates::scanRate).sum();
+    double intervalSeconds = Math.max(1, getIntervalNanos()) / 1e9;
+    double intervalWeight = intervalSeconds / (saturatedSeconds + intervalSeconds);
+    var readings = new Long2ObjectLinkedOpenHashMap<Reading>(readingsByGroupId.size());
+    forEachOpenCopy(
+        copy -> readings.put(copy.getGroupId(), readCopy(copy, intervalWeight)),
+        () -> {
+          readingsByGroupId = readings;
+          measureNode();
+          coVisitSampler.examineCells(chooseExaminedCells(isSurge), this::notifySampleListeners);
+        });
+  }
+
+  private void notifySampleListeners() {
+    List<Runnable> listeners = List.copyOf(sampleListeners);
+    sampleListeners.clear();
+    listeners.forEach(Runnable::run);
+  }
+
+  /** Outside a surge, that is the cell that has gathered the most queries since its last turn. */
+  private List<Cell> chooseExaminedCells(boolean isSurge) {
+    Stream<Reading> cells = streamReadings().filter(reading -> reading.machine() instanceof Cell);
+    Stream<Reading> chosen =
+        isSurge
+            ? cells
+                .sorted(Comparator.comparingDouble(reading -> -reading.rates().scanRate()))
+                .limit(SURGE_CELL_COUNT)
+            : cells
+                .max(Comparator.comparingInt(Reading::unexaminedQueryCount))
+                .filter(reading -> reading.unexaminedQueryCount() >= CoVisitSampler.QUERY_COUNT)
+                .stream();
+    return chosen.map(reading -> (Cell) reading.machine()).toList();
+  }
+
+  private void measureNode() {
+    long intervalNanos = Math.max(1, getIntervalNanos());
+    double intervalSeconds = intervalNanos / 1e9;
+    rates.startInterval(intervalSeconds);
+    lastSampleNanos = context.nanoTime();
+    scanRate = sumRates(Rates::scanRate);
     Counters counters = context.counters();
     double refusalRate =
         rates.update(
@@ -195,21 +272,13 @@ final class LoadSampler {
     steadyWeight.addSample(weight, (double) intervalNanos);
     weightedMessageNanos.addSample(
         weight * (messageNanos + queryLoopMessageNanos), (double) intervalNanos);
-    scanCores = ratesByGroupId.values().stream().mapToDouble(this::computeScanCores).sum();
+    scanCores = sumRates(this::computeScanCores);
     // An interval in which few clients report does not end the saturation.
-    double meanScanRate = measured.values().stream().mapToDouble(Rates::meanScanRate).sum();
+    double meanScanRate = sumRates(Rates::meanScanRate);
     saturatedSeconds =
         scanCores * meanScanRate > capacityCores * scanRate
             ? Math.min(saturatedSeconds + intervalSeconds, SATURATED_WINDOW_SECONDS)
             : 0;
-    if (isSurge) {
-      streamCells()
-          .sorted(Comparator.comparingDouble(cell -> -getRates(cell.getLabel()).scanRate()))
-          .limit(SURGE_CELL_COUNT)
-          .forEach(coVisitSampler::sampleCell);
-    } else {
-      coVisitSampler.examineNext(streamCells().toList());
-    }
     int coreCount = context.workers().getCoreCount();
     double[] latencies = coordinator.takeLatencyPercentiles();
     load =
@@ -223,43 +292,59 @@ final class LoadSampler {
             measureRate(Counter.POINTS_WRITTEN),
             latencies[0],
             latencies[1],
-            streamCells().mapToLong(cell -> cell.getPoints().getRowCount()).sum(),
+            streamReadings().mapToLong(Reading::pointCount).sum(),
             store.getSegments().getTotalBytes(),
             capacityCores,
             context.tuning().getAdmittedCacheBytes(),
             replicas.getCacheRegistry().getCaches().size());
   }
 
-  private Stream<Cell> streamCells() {
-    return replicas.getCopies().stream()
-        .map(GroupCopy::getMachine)
-        .filter(Cell.class::isInstance)
-        .map(Cell.class::cast);
+  private Stream<Reading> streamReadings() {
+    return readingsByGroupId.values().stream();
+  }
+
+  private double sumRates(ToDoubleFunction<Rates> getValue) {
+    return streamReadings().map(Reading::rates).mapToDouble(getValue).sum();
   }
 
   private Rates getRates(long groupId) {
-    return ratesByGroupId.getOrDefault(groupId, Rates.ZERO);
+    Reading reading = readingsByGroupId.get(groupId);
+    return reading == null ? Rates.ZERO : reading.rates();
   }
 
   private double measureRate(Counter counter) {
     return rates.update(counter, context.counters().get(counter));
   }
 
-  private Rates measureReplica(GroupCopy copy, double intervalWeight) {
-    double offeredRate = 0;
+  private Reading readCopy(GroupCopy copy, double intervalWeight) {
+    StateMachine machine = copy.getMachine();
+    long scanCount = 0;
+    long writeCount = 0;
+    long pointCount = 0;
+    int unexaminedQueryCount = 0;
     double meanScanNanos = 0;
-    double writeRate = 0;
-    if (copy.getMachine() instanceof Cell cell) {
-      offeredRate = rates.update(cell.getLoad(), cell.getLoad().getOfferedScanCount());
+    if (machine instanceof Cell cell) {
+      scanCount = cell.getLoad().getOfferedScanCount();
+      writeCount = cell.getLoad().getWriteCount();
+      pointCount = cell.getPoints().getRowCount();
+      unexaminedQueryCount = cell.getLoad().getUnexaminedQueryCount();
       meanScanNanos = cell.getLoad().takeIntervalMeanScanNanos();
-      writeRate = rates.update(cell, cell.getLoad().getWriteCount());
       if (copy instanceof Replica replica
           && replica.getLeaderRole() == null
           && cell.getLoad().tryReportSample(replica.getTerm())) {
         sendQuerySample(cell);
       }
-    } else if (copy.getMachine() instanceof IdShard shard) {
-      writeRate = rates.update(shard, ShardRepair.getWriteCount(shard));
+    } else if (machine instanceof IdShard shard) {
+      writeCount = ShardRepair.getWriteCount(shard);
+    }
+    long nowNanos = context.nanoTime();
+    double offeredRate = 0;
+    double writeRate = 0;
+    Reading previous = readingsByGroupId.get(copy.getGroupId());
+    if (previous != null && previous.machine().equals(machine)) {
+      double intervalSeconds = Math.max(1, nowNanos - previous.timeNanos()) / 1e9;
+      offeredRate = (scanCount - previous.scanCount()) / intervalSeconds;
+      writeRate = Math.max(0, writeCount - previous.writeCount()) / intervalSeconds;
     }
     Placement placement = context.map().getPlacement(copy.getGroupId());
     int recipientCount =
@@ -270,18 +355,24 @@ final class LoadSampler {
     double writeCores =
         Math.min(1, writeRate * (WRITE_NANOS + recipientCount * REPLICATION_NANOS) / 1e9);
     // A paused client reports the queries of its whole pause at once, so one interval of a
-    // saturated
-    // node can show several times the demand. The mean since the saturation began cannot.
+    // saturated node can show several times the demand. The mean since the saturation began cannot.
     double meanRate = getRates(copy.getGroupId()).meanScanRate();
     meanRate += intervalWeight * (offeredRate - meanRate);
-    return new Rates(
-        Math.min(offeredRate, meanRate), meanRate, meanScanNanos, writeRate, writeCores);
+    return new Reading(
+        machine,
+        nowNanos,
+        scanCount,
+        writeCount,
+        pointCount,
+        unexaminedQueryCount,
+        copy.isServing(),
+        new Rates(Math.min(offeredRate, meanRate), meanRate, meanScanNanos, writeRate, writeCores));
   }
 
   private void measureMessageCost(double refusalRate) {
     double loopNanos = rates.update(context.scheduler(), context.workers().getLoopBusyNanos());
     double scanNanos = measureRate(Counter.SCAN_NANOS);
-    double writeNanos = 1e9 * ratesByGroupId.values().stream().mapToDouble(Rates::writeCores).sum();
+    double writeNanos = 1e9 * sumRates(Rates::writeCores);
     double otherNanos =
         loopNanos - writeNanos - (context.workers().getCoreCount() == 1 ? scanNanos : 0);
     double scansPerSecond = Math.max(1, measureRate(Counter.SCANS));
@@ -297,7 +388,7 @@ final class LoadSampler {
     boolean isCopying =
         measureRate(Counter.COPIED_BYTES) + measureRate(Counter.SNAPSHOTS_INSTALLED) > 0
             || streamPendingCacheLabels().findAny().isPresent()
-            || !replicas.getCopies().stream().allMatch(GroupCopy::isServing);
+            || !streamReadings().allMatch(Reading::isServing);
     messageNanos = isCopying ? Math.min(messageNanos, measuredNanos) : measuredNanos;
     queryLoopMessageNanos =
         isCopying

@@ -5,12 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.protocol.status.NodeLoad;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a node reports and what it omits. Each report costs the directory's leader CPU. */
@@ -30,7 +29,7 @@ final class ReportFilter {
   record Selection(List<ReplicaReport> replicas, boolean isComplete) {}
 
   private final int maxCellSize;
-  private final Map<Long, ReplicaReport> lastReports = new HashMap<>();
+  private final Long2ObjectMap<ReplicaReport> lastReports = new Long2ObjectOpenHashMap<>();
   private double lastCpuUtilization;
   private long lastSendNanos;
   private long nextCompleteNanos = Long.MIN_VALUE;
@@ -47,7 +46,8 @@ final class ReportFilter {
   /** Returns what to send now, and records it as sent; or null if the planner needs no report. */
   @Nullable Selection selectReport(
       NodeLoad load, List<ReplicaReport> replicas, boolean hasUnpublishedFacts, long nowNanos) {
-    Set<Long> groupIds = replicas.stream().map(ReplicaReport::groupId).collect(Collectors.toSet());
+    var groupIds = new LongOpenHashSet(replicas.size());
+    replicas.forEach(report -> groupIds.add(report.groupId()));
     // Only a complete report shows that a replica has gone.
     boolean isComplete =
         nowNanos >= nextCompleteNanos || !groupIds.containsAll(lastReports.keySet());
@@ -61,7 +61,9 @@ final class ReportFilter {
         replicas.stream()
             .filter(report -> isComplete || hasChanged(lastReports.get(report.groupId()), report))
             .toList();
-    lastReports.keySet().retainAll(groupIds);
+    if (isComplete) {
+      lastReports.clear();
+    }
     selected.forEach(report -> lastReports.put(report.groupId(), report));
     lastCpuUtilization = load.cpuUtilization();
     lastSendNanos = nowNanos;

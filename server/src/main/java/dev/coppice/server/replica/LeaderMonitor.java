@@ -2,6 +2,7 @@ package dev.coppice.server.replica;
 
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.TimeSlices;
 
 /**
  * Starts elections in all groups that a failed node led, as soon as any group or request finds the
@@ -31,13 +32,17 @@ final class LeaderMonitor {
   /** A node that still sends Raft messages may only have a congested link from this one. */
   private void onPeerLost(String address) {
     boolean isDisconnected = context.rpc().getPeer(address).isDisconnected();
-    for (Replica replica : replicas.getAll()) {
-      long nodeId = replica.getLeaderNodeId();
-      if (address.equals(context.map().getAddress(nodeId))
-          && (isDisconnected || !isActive(nodeId))) {
-        replica.updateRaft(RaftNode::suspectLeader);
-      }
-    }
+    TimeSlices.forEach(
+        context.scheduler(),
+        replicas.getAll(),
+        replica -> {
+          long nodeId = replica.getLeaderNodeId();
+          if (address.equals(context.map().getAddress(nodeId))
+              && (isDisconnected || !isActive(nodeId))) {
+            replica.updateRaft(RaftNode::suspectLeader);
+          }
+        },
+        () -> {});
   }
 
   private boolean isActive(long nodeId) {

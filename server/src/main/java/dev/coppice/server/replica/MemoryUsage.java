@@ -1,9 +1,13 @@
 package dev.coppice.server.replica;
 
 import dev.coppice.index.PointStore;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * The heap that a node's state machines hold for recent writes, and its limits, which are fractions
@@ -25,6 +29,10 @@ public final class MemoryUsage {
 
   private final long limitBytes;
   private final Map<GroupCopy, Usage> usageByCopy = new LinkedHashMap<>();
+
+  /** The copies whose buffers exceed half of the limit of one replica. */
+  private final Set<GroupCopy> largeCopies = new LinkedHashSet<>();
+
   private long totalBufferedBytes;
   private long totalIntentBytes;
   private boolean refusesUpserts;
@@ -40,6 +48,7 @@ public final class MemoryUsage {
     totalIntentBytes -= usage.intentBytes;
     if (copy.isClosed()) {
       usageByCopy.remove(copy);
+      largeCopies.remove(copy);
       return;
     }
     usage.bufferedBytes = 0;
@@ -49,6 +58,20 @@ public final class MemoryUsage {
     usage.intentBytes = copy.getMachine().getIntentBytes();
     totalBufferedBytes += usage.bufferedBytes;
     totalIntentBytes += usage.intentBytes;
+    if (isLarge(usage.bufferedBytes)) {
+      largeCopies.add(copy);
+    } else {
+      largeCopies.remove(copy);
+    }
+  }
+
+  private boolean isLarge(long bufferedBytes) {
+    return 2 * bufferedBytes > limitBytes / REPLICA_LIMIT_DIVISOR;
+  }
+
+  /** Returns the copies for whose stores {@link #isFlushUrgent} may hold. */
+  public List<GroupCopy> getFlushCandidates() {
+    return List.copyOf(isAboveFlushThreshold() ? usageByCopy.keySet() : largeCopies);
   }
 
   /**
@@ -58,34 +81,31 @@ public final class MemoryUsage {
   public boolean isFlushUrgent(PointStore store) {
     long bufferedBytes = store.getBufferedBytes();
     // While the total is above half of the limit, some replica has at least the mean.
-    return 2 * bufferedBytes > limitBytes / REPLICA_LIMIT_DIVISOR
+    return isLarge(bufferedBytes)
         || (isAboveFlushThreshold()
             && 2 * bufferedBytes * usageByCopy.size() >= totalBufferedBytes);
   }
 
   /**
-   * Bounds the applied entries that all Raft logs keep for lagging members. The longest logs are
-   * trimmed to one length, so their lagging members will need snapshots.
+   * Returns the size to which the Raft logs must be trimmed, if they keep too many applied entries
+   * for lagging members. Those of the longest logs will then need snapshots.
+   *
+   * @param logBytes the size of each log, which this method sorts
    */
-  void trimLogs() {
-    getReplicas().stream().filter(Replica::isClosed).forEach(this::updateCopy);
-    long[] logBytes =
-        getReplicas().stream()
-            .mapToLong(replica -> replica.getRaft().getLogBytes())
-            .sorted()
-            .toArray();
+  OptionalLong computeMaxLogBytes(long[] logBytes) {
+    Arrays.sort(logBytes);
     long remainingBytes = limitBytes;
     for (int index = 0; index < logBytes.length; index++) {
       long shareBytes = remainingBytes / (logBytes.length - index);
       if (logBytes[index] > shareBytes) {
-        getReplicas().forEach(replica -> replica.updateRaft(raft -> raft.trimLog(shareBytes)));
-        return;
+        return OptionalLong.of(shareBytes);
       }
       remainingBytes -= logBytes[index];
     }
+    return OptionalLong.empty();
   }
 
-  public boolean isAboveFlushThreshold() {
+  private boolean isAboveFlushThreshold() {
     return 2 * totalBufferedBytes > limitBytes;
   }
 
@@ -94,10 +114,6 @@ public final class MemoryUsage {
         .filter(Replica.class::isInstance)
         .map(Replica.class::cast)
         .toList();
-  }
-
-  public List<GroupCopy> getCopies() {
-    return List.copyOf(usageByCopy.keySet());
   }
 
   /** Returns whether {@code copy} has grown although the node is far beyond its limit. */
@@ -124,7 +140,7 @@ public final class MemoryUsage {
   }
 
   public boolean isAnyBufferFull() {
-    return usageByCopy.keySet().stream().anyMatch(this::isBufferFull);
+    return areAllBuffersFull() || largeCopies.stream().anyMatch(this::hasOversizedBuffer);
   }
 
   public long getTotalBufferedBytes() {

@@ -170,6 +170,17 @@ public final class Replica implements GroupCopy {
     return raft.isRecovering() || raft.lacksEarlierCommit();
   }
 
+  /**
+   * Returns whether the replica is a recovered voter that knows a leader. Most are, and the checks
+   * for recoveries and outages skip them.
+   */
+  boolean isSettled() {
+    return !isRecovering()
+        && !isHalted()
+        && raft.getLeaderId() != 0
+        && raft.getAppliedConfiguration().isVoter(raft.getMemberId());
+  }
+
   /** Returns whether the replica started without state, and has not recovered since. */
   public boolean isEmpty() {
     return raft.getRecoveryState() == RecoveryState.EMPTY;
@@ -434,7 +445,7 @@ public final class Replica implements GroupCopy {
     owner.getCacheRegistry().dropBuffer(groupId);
     machine.close();
     attachments.close();
-    owner.onCopyChanged(this);
+    owner.onReplicaChanged(this);
   }
 
   private void scheduleFlush() {
@@ -466,7 +477,7 @@ public final class Replica implements GroupCopy {
     if (Ids.isCell(groupId) && !isClosed) {
       owner.getProbeStates().storeState(groupId, raft.getProbeState());
     }
-    owner.onCopyChanged(this);
+    owner.onReplicaChanged(this);
     readBarrier.completeAppliedIndexes();
     reportHalt();
     leadership.updateRole();

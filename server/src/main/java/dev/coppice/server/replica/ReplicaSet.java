@@ -52,15 +52,19 @@ import dev.coppice.server.replica.snapshot.SnapshotBudget;
 import dev.coppice.server.replica.snapshot.SnapshotFetch;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.TimeSlices;
 import dev.coppice.server.write.admission.LogBackpressure;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -106,6 +110,9 @@ public final class ReplicaSet {
   private final MembershipLease membershipLease;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
 
+  private final Set<Replica> unsettledReplicas = new LinkedHashSet<>();
+  private final Set<Replica> shardReplicas = new LinkedHashSet<>();
+
   /** New groups of this node. The donor's leader may crash before it sends CreateGroup. */
   private final LongSet uncreatedGroupIds = new LongLinkedOpenHashSet();
 
@@ -114,6 +121,7 @@ public final class ReplicaSet {
   private long nextTransferNanos;
   private boolean isReserveCheckScheduled;
   private boolean isStopping;
+  private boolean isTickRunning;
 
   public ReplicaSet(
       NodeContext context, NodeStore store, GroupFactory factory, NodeCondition condition) {
@@ -201,6 +209,18 @@ public final class ReplicaSet {
     return List.copyOf(replicas.values());
   }
 
+  /**
+   * Returns the replicas that were not {@linkplain Replica#isSettled settled} at their last flush.
+   */
+  public List<Replica> getUnsettled() {
+    return List.copyOf(unsettledReplicas);
+  }
+
+  /** Returns the replicas of ID shards. */
+  public List<Replica> getShards() {
+    return List.copyOf(shardReplicas);
+  }
+
   public boolean contains(long groupId) {
     return replicas.containsKey(groupId);
   }
@@ -233,8 +253,12 @@ public final class ReplicaSet {
       return null;
     }
     // A follower that cannot write its log falls behind, and each read would wait for its timeout.
-    boolean isFallingBehind = store.getWal().isStalled() || isDiskStalled();
-    return isFallingBehind && replica.getLeaderRole() == null ? null : replica;
+    return isFallingBehind() && replica.getLeaderRole() == null ? null : replica;
+  }
+
+  /** Returns whether the node cannot write its log. */
+  public boolean isFallingBehind() {
+    return store.getWal().isStalled() || isDiskStalled();
   }
 
   /** Returns the replicas and the caches. */
@@ -503,13 +527,7 @@ public final class ReplicaSet {
         .mapToObj(context.map()::getPlacement)
         .filter(Objects::nonNull)
         .forEach(this::bootstrapGroup);
-    for (Replica replica : getAll()) {
-      replica.tick();
-      Placement placement = context.map().getPlacement(replica.getGroupId());
-      if (placement != null) {
-        onPlacementChanged(placement);
-      }
-    }
+    tickReplicas();
     diskMonitor.tick();
     if (isDiskStalled() && !diskMonitor.isLogSlow()) {
       store.releaseReserveIfSpaceIsLow();
@@ -525,8 +543,43 @@ public final class ReplicaSet {
       transferToFasterVoters();
     }
     truncator.truncateLog();
-    memory.trimLogs();
     spools.tick();
+  }
+
+  private void tickReplicas() {
+    if (isTickRunning) {
+      return;
+    }
+    isTickRunning = true;
+    var logSizes = new LongArrayList();
+    TimeSlices.forEach(
+        context.scheduler(),
+        getAll(),
+        replica -> {
+          if (!replica.isClosed()) {
+            tickReplica(replica);
+            logSizes.add(replica.getRaft().getLogBytes());
+          }
+        },
+        () -> {
+          isTickRunning = false;
+          memory
+              .computeMaxLogBytes(logSizes.toLongArray())
+              .ifPresent(maxBytes -> updateAllRafts(raft -> raft.trimLog(maxBytes)));
+        });
+  }
+
+  private void tickReplica(Replica replica) {
+    replica.tick();
+    Placement placement = context.map().getPlacement(replica.getGroupId());
+    if (placement != null) {
+      onPlacementChanged(placement);
+    }
+  }
+
+  private void updateAllRafts(Consumer<RaftNode> action) {
+    TimeSlices.forEach(
+        context.scheduler(), getAll(), replica -> replica.updateRaft(action), () -> {});
   }
 
   private WriteRestriction getRestriction() {
@@ -638,8 +691,23 @@ public final class ReplicaSet {
 
   void onStoresChanged(Replica replica) {
     maintainer.recordWrite(replica);
+    writeAdmission.recordWrite(replica);
     truncator.truncateLogIfGrown();
     scheduleReserveCheck();
+  }
+
+  /** Call it after each flush of {@code replica}, and when it has closed. */
+  void onReplicaChanged(Replica replica) {
+    if (replica.isClosed()) {
+      unsettledReplicas.remove(replica);
+      shardReplicas.remove(replica);
+      memory.updateCopy(replica);
+    } else if (replica.isSettled()) {
+      unsettledReplicas.remove(replica);
+    } else {
+      unsettledReplicas.add(replica);
+    }
+    onCopyChanged(replica);
   }
 
   void onCopyChanged(GroupCopy copy) {
@@ -659,7 +727,6 @@ public final class ReplicaSet {
       replicas.remove(replica.getGroupId());
       store.removeReplica(replica.getGroupId(), replica.getRaft().getMemberId());
       replica.close();
-      memory.updateCopy(replica);
       context.counters().increment(Counter.REPLICAS_REMOVED);
       onStructureChanged();
     }
@@ -787,6 +854,10 @@ public final class ReplicaSet {
             factory.createMachine(groupId, metadata, stores),
             attachments);
     replicas.put(groupId, replica);
+    unsettledReplicas.add(replica);
+    if (Ids.isShard(groupId)) {
+      shardReplicas.add(replica);
+    }
     replica.updateRaft(_ -> {});
     onStoresChanged(replica);
     return replica;

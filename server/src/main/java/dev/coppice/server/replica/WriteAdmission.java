@@ -12,6 +12,8 @@ import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.write.admission.WritePacer;
 import dev.coppice.server.write.admission.WriteQueue;
 import dev.coppice.server.write.admission.WriteThrottle;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
@@ -51,6 +53,9 @@ public final class WriteAdmission {
   private final WriteThrottle largeThrottle;
   private final WriteThrottle smallCellThrottle;
   private final WriteThrottle largeCellThrottle;
+
+  /** The cells whose indexing was behind after a write, and at each sample since. */
+  private final Set<Replica> laggingCells = new LinkedHashSet<>();
 
   private IntSupplier queryDelayMicros = () -> 0;
   private long nextSampleNanos;
@@ -138,6 +143,13 @@ public final class WriteAdmission {
         rowCount * getRowCost(write.groupId()));
   }
 
+  /** Call it whenever {@code replica} may have gained rows. */
+  void recordWrite(Replica replica) {
+    if (isIndexingBehind(replica)) {
+      laggingCells.add(replica);
+    }
+  }
+
   /** See {@link WritePacer#scheduleCommit}. */
   void scheduleCommit(Runnable commit) {
     pacer.scheduleCommit(commit);
@@ -156,7 +168,8 @@ public final class WriteAdmission {
         queriedUntilNanos = nowNanos + QUERY_MEMORY_NANOS;
       }
       sampledScanNanos = scanNanos;
-      isIndexingBehind = memory.getReplicas().stream().anyMatch(this::isIndexingBehind);
+      laggingCells.removeIf(cell -> cell.isClosed() || !isIndexingBehind(cell));
+      isIndexingBehind = !laggingCells.isEmpty();
     }
     boolean isQueried = nowNanos < queriedUntilNanos;
     if (isQueried && queryDelayMicros.getAsInt() > MAX_QUERY_DELAY_MICROS) {

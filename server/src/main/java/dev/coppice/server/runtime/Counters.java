@@ -26,6 +26,7 @@ public final class Counters {
     QUERY_STALE_ROUTES("Scans whose cell no longer owned the expected leaves."),
     DEPARTURES_FOLLOWED("Cells scanned again because a point moved into them during a search."),
     SCANS("Searches of one cell for one query."),
+    SCANS_OFFERED("Scans that callers had for this node, including those held back or shed."),
     SCANS_PRUNED("Scans that the bounds of a cell's parts answered without a pass."),
     SCAN_PASSES("Passes over a cell, each for a batch of scans."),
     SCAN_NANOS("Nanoseconds spent in scans."),

@@ -1,18 +1,19 @@
 package dev.coppice.server.query.scan;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.ReplicaSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.List;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica is published again in each turn in which it applies an entry, and no callback leaves
  * the owner thread before the end of a turn. So a view has all that a read barrier has waited for.
+ * Maintenance replaces files without a log entry, so a sweep also visits the cells in rotation.
  */
 public final class CellPublisher {
-  /** A cell without a scan for this long is withdrawn, which saves the views of its writes. */
-  private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+  /** A write withdraws a cell without a scan for this long, which saves the views of later ones. */
+  private static final long WRITTEN_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  /** Other cells stay longer, since one unpublished cell sends a whole request to the owner. */
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
   private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final int CELL_COUNT_PER_SWEEP = 64;
 
   /** Longer scans gain more by sharing passes in the owner thread's queue than the detour costs. */
   private static final long MIN_SHARED_SCAN_NANOS = 160_000;
@@ -34,28 +40,29 @@ public final class CellPublisher {
   /** The owner thread's time per scan, which limits the cores that its queue can keep busy. */
   private static final long OWNER_SCAN_NANOS = 20_000;
 
-  private final Scheduler scheduler;
+  private final NodeContext context;
   private final ReplicaSet replicas;
-  private final LongPredicate isBlocked;
+  private final BooleanSupplier mayBeEvicted;
   private final long maxCheapScanNanos;
   private final Map<Long, PublishedCell> cellsByLabel = new ConcurrentHashMap<>();
 
-  /** Cells whose last views are still being scanned. */
-  private final List<PublishedCell> withdrawnCells = new ArrayList<>();
+  /** The published cells, in the order of their next visits. */
+  private final LongLinkedOpenHashSet sweepOrder = new LongLinkedOpenHashSet();
 
-  private volatile LongSet servingGroupIds = LongSet.of();
+  /** The cells with replaced views that are still being scanned. */
+  private final Set<PublishedCell> unreleasedCells = new LinkedHashSet<>();
+
   private boolean isSweepScheduled;
 
   /**
    * Takes over the change listener of {@code replicas}.
    *
-   * @param isBlocked tests whether a repair forbids the scans of a label
+   * @param mayBeEvicted tests whether the node must answer no query
    */
-  public CellPublisher(
-      Scheduler scheduler, ReplicaSet replicas, LongPredicate isBlocked, int loopCount) {
-    this.scheduler = scheduler;
+  public CellPublisher(ReplicaSet replicas, BooleanSupplier mayBeEvicted, int loopCount) {
+    context = replicas.context;
     this.replicas = replicas;
-    this.isBlocked = isBlocked;
+    this.mayBeEvicted = mayBeEvicted;
     maxCheapScanNanos = Math.max(MIN_SHARED_SCAN_NANOS, OWNER_SCAN_NANOS * loopCount);
     replicas.setChangeListener(this::updateCell);
   }
@@ -66,7 +73,7 @@ public final class CellPublisher {
     if (published == null) {
       publishCell(label);
     } else {
-      published.lastScanNanos = scheduler.nanoTime();
+      published.lastScanNanos = context.nanoTime();
     }
   }
 
@@ -75,16 +82,26 @@ public final class CellPublisher {
     return cellsByLabel.get(label);
   }
 
-  /** Returns whether the node had a serving replica of the cell at the last sweep. Thread-safe. */
-  boolean isServing(long label) {
-    return servingGroupIds.contains(label);
-  }
-
   private void updateCell(GroupCopy replica) {
     PublishedCell published = cellsByLabel.get(replica.getGroupId());
     if (published != null
         && (published.getAppliedIndex() != replica.getAppliedIndex() || !replica.isServing())) {
-      publishCell(replica.getGroupId());
+      refreshCell(replica.getGroupId(), WRITTEN_IDLE_TIMEOUT_NANOS);
+    }
+  }
+
+  private void refreshCell(long label, long idleTimeoutNanos) {
+    PublishedCell published = requireNonNull(cellsByLabel.get(label));
+    long nowNanos = context.nanoTime();
+    int passCount = published.takePassCount();
+    if (passCount > 0) {
+      published.getCell().getPoints().recordScans(passCount);
+      published.lastScanNanos = nowNanos;
+    }
+    if (nowNanos - published.lastScanNanos < idleTimeoutNanos) {
+      publishCell(label);
+    } else {
+      withdrawCell(label);
     }
   }
 
@@ -95,65 +112,66 @@ public final class CellPublisher {
     if (replica == null
         || !(replica.getMachine() instanceof Cell cell)
         || cell.getRegions().leafIds().length == 0
-        || isBlocked.test(groupId)) {
+        || mayBeEvicted.getAsBoolean()
+        || context.map().getRecovery().isUnreconciled(groupId)) {
       withdrawCell(groupId);
       return;
     }
     if (published == null || !published.getCell().equals(cell)) {
       withdrawCell(groupId);
       published = new PublishedCell(cell);
-      published.lastScanNanos = scheduler.nanoTime();
+      published.lastScanNanos = context.nanoTime();
+      sweepOrder.add(groupId);
       scheduleSweep();
     }
     published.updateView(
         replica.getAppliedIndex(), cell.getLoad().getMeanScanNanos() < maxCheapScanNanos);
     cellsByLabel.putIfAbsent(groupId, published);
-    published.releaseReplacedViews();
+    releaseReplacedViews(published);
   }
 
   private void withdrawCell(long label) {
     PublishedCell published = cellsByLabel.remove(label);
     if (published != null) {
+      sweepOrder.remove(label);
       published.withdraw();
-      if (!published.releaseReplacedViews()) {
-        withdrawnCells.add(published);
-      }
+      releaseReplacedViews(published);
+    }
+  }
+
+  private void releaseReplacedViews(PublishedCell published) {
+    if (!published.releaseReplacedViews()) {
+      unreleasedCells.add(published);
     }
   }
 
   private void scheduleSweep() {
     if (!isSweepScheduled) {
       isSweepScheduled = true;
-      scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweepCells);
-      servingGroupIds =
-          LongOpenHashSet.toSet(
-              replicas.getCopies().stream()
-                  .mapToLong(GroupCopy::getGroupId)
-                  .filter(groupId -> replicas.getServingCopy(groupId) != null));
+      context.scheduler().schedule(SWEEP_INTERVAL_NANOS, this::sweepCells);
     }
   }
 
-  /** Also publishes the results of maintenance, which replace files without a log entry. */
   private void sweepCells() {
-    long nowNanos = scheduler.nanoTime();
-    cellsByLabel.forEach(
-        (label, published) -> {
-          int passCount = published.takePassCount();
-          GroupCopy replica = replicas.getServingCopy(label);
-          if (passCount > 0 && replica != null) {
-            published.getCell().getPoints().recordScans(passCount);
-            published.lastScanNanos = nowNanos;
-          }
-          if (nowNanos - published.lastScanNanos < IDLE_TIMEOUT_NANOS) {
-            publishCell(label);
-          } else {
-            withdrawCell(label);
-          }
-        });
-    withdrawnCells.removeIf(PublishedCell::releaseReplacedViews);
+    int count =
+        Math.min(sweepOrder.size(), mayWithdrawAll() ? Integer.MAX_VALUE : CELL_COUNT_PER_SWEEP);
+    for (int index = 0; index < count; index++) {
+      long label = sweepOrder.firstLong();
+      sweepOrder.addAndMoveToLast(label);
+      refreshCell(label, IDLE_TIMEOUT_NANOS);
+    }
+    unreleasedCells.removeIf(PublishedCell::releaseReplacedViews);
     isSweepScheduled = false;
-    if (!cellsByLabel.isEmpty() || !withdrawnCells.isEmpty()) {
+    if (!cellsByLabel.isEmpty() || !unreleasedCells.isEmpty()) {
       scheduleSweep();
     }
+  }
+
+  /** Returns whether the node's state can end the scans of cells that have not changed. */
+  private boolean mayWithdrawAll() {
+    return mayBeEvicted.getAsBoolean()
+        || context.map().getRecovery().unreconciledLabels().length > 0
+        || replicas.isStopping()
+        || replicas.isFallingBehind();
   }
 }

@@ -34,6 +34,13 @@ record CellView(
         snapshot::release);
   }
 
+  /** Returns whether {@code other}, a view of the same cell, shows the same state. */
+  boolean hasSameState(CellView other) {
+    return snapshot.equals(other.snapshot)
+        && leaves.equals(other.leaves)
+        && laterChanges.equals(other.laterChanges);
+  }
+
   CellView withReleaser(Runnable newReleaser) {
     return new CellView(label, leaves, snapshot, load, departures, laterChanges, newReleaser);
   }

@@ -94,7 +94,12 @@ final class PublishedCell implements ScanTarget {
 
   /** Publishes the cell's current state. */
   void updateView(long newAppliedIndex, boolean newIsCheap) {
-    replaceView(CellView.create(cell, cell.getPoints().acquireSharedSnapshot()));
+    CellView view = CellView.create(cell, cell.getPoints().acquireSharedSnapshot());
+    if (current != null && current.ownerView.hasSameState(view)) {
+      view.release();
+    } else {
+      replaceView(view);
+    }
     isCheap = newIsCheap;
     appliedIndex = newAppliedIndex;
   }
@@ -114,8 +119,10 @@ final class PublishedCell implements ScanTarget {
 
   /** Releases the replaced views that no pass reads, and returns whether that was all of them. */
   boolean releaseReplacedViews() {
-    // Releasing can delete files, so it happens outside the lock.
-    takeUnreadVersions().forEach(version -> version.ownerView.release());
+    if (!replacedVersions.isEmpty()) {
+      // Releasing can delete files, so it happens outside the lock.
+      takeUnreadVersions().forEach(version -> version.ownerView.release());
+    }
     return replacedVersions.isEmpty();
   }
 

@@ -53,10 +53,10 @@ public final class PublishedScanner implements LocalScanner {
 
   @Override
   public Readiness getReadiness(long label) {
-    if (publisher.findCell(label) != null) {
-      return scheduler.getConfirmer().isStalled(label) ? Readiness.NOT_READY : Readiness.READY;
+    if (scheduler.getConfirmer().isStalled(label)) {
+      return Readiness.NOT_READY;
     }
-    return publisher.isServing(label) ? Readiness.UNPUBLISHED : Readiness.NOT_READY;
+    return publisher.findCell(label) == null ? Readiness.UNPUBLISHED : Readiness.READY;
   }
 
   @Override
@@ -69,7 +69,7 @@ public final class PublishedScanner implements LocalScanner {
   public void recordDemand(long label, int demandCount) {
     PublishedCell cell = publisher.findCell(label);
     if (cell != null) {
-      cell.getLoad().recordOfferedScans(demandCount);
+      cell.getLoad().recordOfferedScans(demandCount, context.counters());
     }
   }
 
@@ -93,7 +93,7 @@ public final class PublishedScanner implements LocalScanner {
     }
     var scan = new NodeScan(message, scheduler, nowNanos, provisionalReply, onReply);
     for (PublishedCell cell : cells) {
-      cell.getLoad().recordOfferedScans(message.demandCount());
+      cell.getLoad().recordOfferedScans(message.demandCount(), context.counters());
     }
     if (admission.shouldRefuseScan(message, nowNanos)) {
       context.counters().increment(Counter.SCANS_SHED);

@@ -109,7 +109,7 @@ public final class ScanService implements LocalScanner {
   public void recordDemand(long label, int demandCount) {
     GroupCopy replica = replicas.findCopy(label);
     if (replica != null && replica.getMachine() instanceof Cell cell) {
-      cell.getLoad().recordOfferedScans(demandCount);
+      cell.getLoad().recordOfferedScans(demandCount, context.counters());
     }
   }
 
@@ -145,7 +145,7 @@ public final class ScanService implements LocalScanner {
         scan.refuseCell(cellIndex, new ErrorReply(ErrorCode.UNAVAILABLE, reason));
         continue;
       }
-      getCell(replica).getLoad().recordOfferedScans(message.demandCount());
+      getCell(replica).getLoad().recordOfferedScans(message.demandCount(), context.counters());
       if (isRefused) {
         scan.refuseCell(cellIndex, createRefusal(label));
       } else {

@@ -1,6 +1,5 @@
 package dev.coppice.server.replica.maintenance;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -36,17 +35,32 @@ public final class StoreMaintainer {
   private static final long CHECKPOINT_DELAY_NANOS = SECONDS.toNanos(2);
   private static final long FAILURE_BACKOFF_NANOS = SECONDS.toNanos(1);
 
+  /** What a poll needs to skip a copy, because reading the copy itself takes many cache misses. */
+  private static final class Candidate {
+    final GroupCopy copy;
+    long writeNanos;
+    boolean isStaging;
+
+    /** The copy has changed, or finished a task, since it was last examined. */
+    boolean isChanged;
+
+    Candidate(GroupCopy copy, long writeNanos) {
+      this.copy = copy;
+      this.writeNanos = writeNanos;
+    }
+
+    boolean isIdle(long nowNanos) {
+      return nowNanos - writeNanos > IDLE_NANOS;
+    }
+  }
+
   private final NodeContext context;
   private final Scrubber scrubber;
   private final MemoryUsage memory;
+  private final int parallelism;
 
-  /**
-   * The copies that may need work, in the order of their turns, with the time of their last write.
-   */
-  private final Map<GroupCopy, Long> lastWriteNanos = new LinkedHashMap<>();
-
-  /** The copies that have changed, or finished a task, since they were last examined. */
-  private final Set<GroupCopy> changedCopies = new HashSet<>();
+  /** The copies that may need work, in the order of their turns. */
+  private final Map<GroupCopy, Candidate> candidates = new LinkedHashMap<>();
 
   private final Set<Replica> checkpointsDue = new HashSet<>();
   private int runningCount;
@@ -58,28 +72,36 @@ public final class StoreMaintainer {
     this.memory = memory;
     this.scrubber = scrubber;
     this.context = context;
+    parallelism = context.workers().getParallelism(Workers.Lane.BACKGROUND);
   }
 
   /** Examines the idle groups of a collection again, since a new field needs a column. */
   public void checkFields(CollectionRecord collection, Iterable<? extends GroupCopy> copies) {
     for (GroupCopy copy : copies) {
       if (collection.spec().hasGroup(copy.getGroupId())) {
-        changedCopies.add(copy);
-        lastWriteNanos.putIfAbsent(copy, context.nanoTime());
+        markChanged(copy, context.nanoTime());
         schedulePoll();
       }
     }
   }
 
   public void recordWrite(GroupCopy copy) {
-    changedCopies.add(copy);
-    lastWriteNanos.put(copy, context.nanoTime());
+    long nowNanos = context.nanoTime();
+    markChanged(copy, nowNanos).writeNanos = nowNanos;
     memory.updateCopy(copy);
     if (memory.isExhaustedBy(copy)) {
       flushOnOwnerThread(copy);
     }
     startUrgentFlushes(copy);
     schedulePoll();
+  }
+
+  /** {@code writeNanos} applies only if {@code copy} is no candidate yet. */
+  private Candidate markChanged(GroupCopy copy, long writeNanos) {
+    Candidate candidate = candidates.computeIfAbsent(copy, _ -> new Candidate(copy, writeNanos));
+    candidate.isChanged = true;
+    candidate.isStaging = copy.getMachine().isStaging();
+    return candidate;
   }
 
   /**
@@ -117,7 +139,7 @@ public final class StoreMaintainer {
   }
 
   private void schedulePoll() {
-    if (!isPollScheduled && !lastWriteNanos.isEmpty()) {
+    if (!isPollScheduled && !candidates.isEmpty()) {
       isPollScheduled = true;
       context
           .scheduler()
@@ -132,45 +154,43 @@ public final class StoreMaintainer {
 
   private void startTasks() {
     long nowNanos = context.nanoTime();
-    int parallelism = context.workers().getParallelism(Workers.Lane.BACKGROUND);
-    if (memory.isAboveFlushThreshold()) {
-      memory.getCopies().forEach(this::startUrgentFlushes);
-    }
-    for (GroupCopy copy : List.copyOf(lastWriteNanos.keySet())) {
-      startUrgentFlushes(copy);
-      if ((runningCount >= parallelism && !copy.getMachine().isStaging())
-          || nowNanos < pausedUntilNanos) {
-        continue;
-      }
-      long writeNanos = requireNonNull(lastWriteNanos.get(copy));
-      boolean isIdle = nowNanos - writeNanos > IDLE_NANOS;
-      if (!changedCopies.remove(copy) && !isIdle) {
-        continue;
-      }
-      lastWriteNanos.remove(copy);
-      if (copy.isClosed()) {
-        continue;
-      }
-      // One thread stays free for flushes, since unflushed rows slow every scan of their cell.
-      boolean isDeferring =
-          copy.getMachine().defersLargeRewrites()
-              || largeRewriteCount >= Math.max(1, parallelism - 1);
-      for (PointStore store : copy.getMachine().getStores()) {
-        store.setDefersLargeRewrites(isDeferring);
-        store.setFields(copy.getMachine().getColumnFields());
-        boolean wasLargeRewriteRunning = store.isLargeRewriteRunning();
-        MaintenanceTask task = store.startMaintenance(isIdle);
-        if (task != null) {
-          boolean isLarge = !wasLargeRewriteRunning && store.isLargeRewriteRunning();
-          runTask(copy, store, task, isLarge, writeNanos);
+    memory.getFlushCandidates().forEach(this::startUrgentFlushes);
+    if (nowNanos >= pausedUntilNanos) {
+      for (Candidate candidate : List.copyOf(candidates.values())) {
+        if ((candidate.isChanged || candidate.isIdle(nowNanos))
+            && (runningCount < parallelism || candidate.isStaging)) {
+          examineCandidate(candidate, candidate.isIdle(nowNanos));
         }
-      }
-      memory.updateCopy(copy);
-      if (!isIdle || isDeferring) {
-        lastWriteNanos.put(copy, writeNanos);
       }
     }
     schedulePoll();
+  }
+
+  private void examineCandidate(Candidate candidate, boolean isIdle) {
+    GroupCopy copy = candidate.copy;
+    candidate.isChanged = false;
+    candidates.remove(copy);
+    if (copy.isClosed()) {
+      return;
+    }
+    // One thread stays free for flushes, since unflushed rows slow every scan of their cell.
+    boolean isDeferring =
+        copy.getMachine().defersLargeRewrites()
+            || largeRewriteCount >= Math.max(1, parallelism - 1);
+    for (PointStore store : copy.getMachine().getStores()) {
+      store.setDefersLargeRewrites(isDeferring);
+      store.setFields(copy.getMachine().getColumnFields());
+      boolean wasLargeRewriteRunning = store.isLargeRewriteRunning();
+      MaintenanceTask task = store.startMaintenance(isIdle);
+      if (task != null) {
+        boolean isLarge = !wasLargeRewriteRunning && store.isLargeRewriteRunning();
+        runTask(copy, store, task, isLarge, candidate.writeNanos);
+      }
+    }
+    memory.updateCopy(copy);
+    if (!isIdle || isDeferring) {
+      candidates.put(copy, candidate);
+    }
   }
 
   private void runTask(
@@ -187,7 +207,7 @@ public final class StoreMaintainer {
             failure -> {
               runningCount -= isStaging ? 0 : 1;
               largeRewriteCount -= isLarge ? 1 : 0;
-              lastWriteNanos.putIfAbsent(copy, writeNanos);
+              markChanged(copy, writeNanos);
               finishTask(copy, store, task, failure);
               startTasks();
             });
@@ -215,8 +235,7 @@ public final class StoreMaintainer {
           }
         });
     memory.updateCopy(copy);
-    changedCopies.add(copy);
-    lastWriteNanos.putIfAbsent(copy, context.nanoTime());
+    markChanged(copy, context.nanoTime());
   }
 
   private void handleFailure(GroupCopy copy, RuntimeException cause) {

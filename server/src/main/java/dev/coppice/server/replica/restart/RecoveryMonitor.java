@@ -61,14 +61,14 @@ public final class RecoveryMonitor {
 
   /** {@code isMapCurrent} tells whether the directory has updated the map since the start. */
   public void tick(boolean isMapCurrent) {
-    List<Replica> all = replicas.getAll();
-    for (Replica replica : all) {
+    List<Replica> unsettled = replicas.getUnsettled();
+    for (Replica replica : unsettled) {
       // Its own configuration may be missing, or too old to name the leader.
       if (replica.isRecovering() && replica.getLeaderNodeId() == 0) {
         announceRecovery(replica.getGroupId());
       }
     }
-    boolean isImpaired = all.stream().anyMatch(this::isImpaired);
+    boolean isImpaired = unsettled.stream().anyMatch(this::isImpaired);
     // A recovering replica may yet learn that its group has removed it.
     isMapChecked = isMapChecked || (checkMap() && isMapCurrent && !isImpaired);
     isRecovered = isMapChecked && !replicas.isDiskStalled() && !isImpaired && !isReplaced();
@@ -83,7 +83,7 @@ public final class RecoveryMonitor {
 
   /** Describes the local replicas that wait for another node. */
   public List<Outage> describeOutages() {
-    return replicas.getAll().stream()
+    return replicas.getUnsettled().stream()
         .filter(replica -> replica.getAwaitedNodeIds().length > 0)
         .map(replica -> new Outage(replica.getGroupId(), replica.getAwaitedNodeIds()))
         .toList();
