@@ -86,4 +86,4 @@ Commit ff6e8241 scheduled the write queue's poll after the start of writes inste
 - `FullDiskTest.logIsTruncatedAlthoughBufferedRowsExceedTheReserve`: two of three logs stalled, and a lookup failed after the third node's restart.
 - `FullFollowerTest.deletesLeaveSpaceToTruncateTheLog[5]`: an upsert ended with unknown outcomes instead of a refusal for lack of space.
 
-Commit 55706595 restored the order, and both pass. **The failures are not analyzed.** Both orders should be valid, so they probably show existing defects on full disks. They reproduce on ff6e8241.
+Commit 55706595 restored the order, and both pass. Each failure showed a [defect on full disks](two-full-disk-failures.md), which was fixed later.

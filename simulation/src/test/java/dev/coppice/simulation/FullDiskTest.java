@@ -11,6 +11,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Workers.Lane;
 import dev.coppice.server.message.WriteRestriction;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -279,6 +280,17 @@ final class FullDiskTest {
         () -> assertThatCode(this::deleteAbsentIds).doesNotThrowAnyException());
     restartServer(0);
     assertReadsSucceed();
+  }
+
+  @Test
+  void deletesInManyShardsLeaveSpaceForARestart() {
+    fillDisksWithSmallReserves(50);
+    assertThatCode(this::deleteAbsentIds).isInstanceOf(CompletionException.class);
+
+    restartServer(0);
+
+    assertThat(servers).allMatch(server -> server.disk.getFreeBytes() > 0);
+    assertThat(servers.getFirst().node.getReplicas()).noneMatch(Replica::isRecovering);
   }
 
   private void proposeInsertionsAndLimitFreeSpace(long freeBytes) {

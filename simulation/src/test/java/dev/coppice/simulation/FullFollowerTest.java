@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,14 +39,7 @@ final class FullFollowerTest {
       int seed, int intervalMillis, int shardCount, long writeMemoryMebibytes) {
     List<Server> servers = startCluster(seed, shardCount, writeMemoryMebibytes << 20);
     List<Server> fullServers = servers.subList(0, 2);
-    for (Server server : fullServers) {
-      server.disk.setCapacityBytes(
-          server.disk.list().stream().mapToLong(server.disk::getSize).sum());
-    }
-    for (int round = 0; round < 3; round++) {
-      assertThatCode(() -> upsertBatches(1000)).hasMessageContaining("free disk space");
-      cluster.runSeconds(15);
-    }
+    fillDisksAndAssertRefusals(fullServers);
 
     for (int round = 0; round < 200; round++) {
       long[] absentIds = random.longs(3000, nextId, Long.MAX_VALUE).toArray();
@@ -59,6 +53,23 @@ final class FullFollowerTest {
     cluster.await(() -> client.delete(new long[] {1}, null));
     assertThat(cluster.await(() -> client.get(0))).isPresent();
     assertThat(cluster.await(() -> client.get(1))).isEmpty();
+  }
+
+  /** No single buffer is full, but an ID shard's entry takes all together beyond their limit. */
+  @Test
+  void upsertThatFillsTheWriteMemoryIsCompleted() {
+    fillDisksAndAssertRefusals(startCluster(2, 16, 2 << 20).subList(0, 2));
+  }
+
+  private void fillDisksAndAssertRefusals(List<Server> fullServers) {
+    for (Server server : fullServers) {
+      server.disk.setCapacityBytes(
+          server.disk.list().stream().mapToLong(server.disk::getSize).sum());
+    }
+    for (int round = 0; round < 3; round++) {
+      assertThatCode(() -> upsertBatches(1000)).hasMessageContaining("free disk space");
+      cluster.runSeconds(15);
+    }
   }
 
   private List<Server> startCluster(int seed, int shardCount, long writeMemoryBytes) {

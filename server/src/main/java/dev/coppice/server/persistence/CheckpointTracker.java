@@ -154,6 +154,10 @@ final class CheckpointTracker {
     return minBoundary;
   }
 
+  int getSubjectCount() {
+    return newest.size();
+  }
+
   /** Returns the size of the newest checkpoints of all subjects. */
   long getCheckpointBytes() {
     return checkpointBytes;

@@ -50,6 +50,9 @@ public final class NodeStore {
   /** Leaves the owner thread to other work between two pages of the map. */
   private static final long PAGE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
+  /** The records of an election, and of the entry that ends a voter's recovery. */
+  private static final long RESTART_BYTES_PER_GROUP = 320;
+
   private final Scheduler scheduler;
   private final WriteAheadLog wal;
   private final DiskSegmentStorage segments;
@@ -263,9 +266,16 @@ public final class NodeStore {
     return reserve.isInUse();
   }
 
-  /** Returns the space that the WAL can still fill, as a fraction of the reserve's size. */
+  /**
+   * Returns the space that the WAL can still fill, as a fraction of the reserve's size. It omits
+   * what a restart needs, which grows with the map and the number of groups.
+   */
   public double getUsableReserveFraction() {
-    return (double) (reserve.getUsableBytes(0) - wal.getPendingBytes()) / reserveBytes;
+    long restartBytes =
+        checkpoints.getMetadataBytes(NODE_SUBJECT)
+            + RESTART_BYTES_PER_GROUP * checkpoints.getSubjectCount();
+    return (double) (reserve.getUsableBytes(0) - wal.getPendingBytes() - restartBytes)
+        / reserveBytes;
   }
 
   /**

@@ -19,9 +19,6 @@ public final class MemoryUsage {
   /** The ID shards use the part beyond the limit only for the leaves that keep up. */
   private static final int INTENT_LIMIT_FACTOR = 2;
 
-  /** The part of the limit by which a full disk lets proposed insertions exceed it. */
-  private static final int HEADROOM_DIVISOR = 4;
-
   private static final class Usage {
     long bufferedBytes;
     long intentBytes;
@@ -126,12 +123,13 @@ public final class MemoryUsage {
     return areAllBuffersFull() || hasOversizedBuffer(copy);
   }
 
-  public boolean areAllBuffersFull() {
+  private boolean areAllBuffersFull() {
     return totalBufferedBytes > limitBytes;
   }
 
-  public boolean hasBufferHeadroom() {
-    return totalBufferedBytes - limitBytes <= limitBytes / HEADROOM_DIVISOR;
+  /** Returns the size of all buffers as a fraction of their limit, which it can exceed. */
+  public double getBufferUtilization() {
+    return (double) totalBufferedBytes / limitBytes;
   }
 
   /** Sets whether the node starts only deletes, which need no flush. */

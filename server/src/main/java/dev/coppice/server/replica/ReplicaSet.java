@@ -903,6 +903,16 @@ public final class ReplicaSet {
     }
 
     @Override
+    public boolean canStartDeletes() {
+      return reserveMonitor.canStartDeletes();
+    }
+
+    @Override
+    public boolean canAppendDeletes() {
+      return reserveMonitor.canAppendDeletes();
+    }
+
+    @Override
     public boolean isGroupRestricted(WriteRestriction restriction) {
       return replica.isRestricted(restriction);
     }

@@ -19,7 +19,11 @@ public final class ReserveMonitor {
   private static final double INSERTION_FRACTION = 2.0 / 8;
   private static final double PROPOSED_INSERTION_FRACTION = 1.0 / 8;
   private static final double DELETE_FRACTION = 1.0 / 16;
-  private static final double BLOCKING_INSERTION_FRACTION = 1.0 / 32;
+  private static final double BLOCKING_ENTRY_FRACTION = 1.0 / 32;
+
+  // Upserts stop at the buffers' limit. Those that have begun need these multiples of it to end.
+  private static final double INSERTION_UTILIZATION = 9.0 / 8;
+  private static final double PROPOSED_INSERTION_UTILIZATION = 10.0 / 8;
 
   private final NodeStore store;
   private final MemoryUsage memory;
@@ -52,8 +56,18 @@ public final class ReserveMonitor {
    */
   public boolean canAppendInsertions(boolean isNeededForQuorum) {
     return store.getUsableReserveFraction()
-            > (isNeededForQuorum ? BLOCKING_INSERTION_FRACTION : PROPOSED_INSERTION_FRACTION)
-        && memory.hasBufferHeadroom();
+            > (isNeededForQuorum ? BLOCKING_ENTRY_FRACTION : PROPOSED_INSERTION_FRACTION)
+        && memory.getBufferUtilization() <= PROPOSED_INSERTION_UTILIZATION;
+  }
+
+  /** Returns whether a leader may start a delete. The restriction lags by the entries in flight. */
+  public boolean canStartDeletes() {
+    return store.getUsableReserveFraction() > DELETE_FRACTION;
+  }
+
+  /** Returns whether deletes fit that a leader proposed before it knew the restriction. */
+  public boolean canAppendDeletes() {
+    return store.getUsableReserveFraction() > BLOCKING_ENTRY_FRACTION;
   }
 
   private WriteRestriction computeRestriction() {
@@ -61,7 +75,8 @@ public final class ReserveMonitor {
     if (usableFraction <= DELETE_FRACTION) {
       return WriteRestriction.ALL_WRITES;
     }
-    if (usableFraction <= INSERTION_FRACTION || memory.areAllBuffersFull()) {
+    if (usableFraction <= INSERTION_FRACTION
+        || memory.getBufferUtilization() > INSERTION_UTILIZATION) {
       return WriteRestriction.INSERTIONS;
     }
     return usableFraction <= UPSERT_FRACTION || memory.isAnyBufferFull()

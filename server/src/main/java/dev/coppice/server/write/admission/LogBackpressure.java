@@ -33,6 +33,12 @@ public final class LogBackpressure {
     /** See {@link ReserveMonitor#canAppendInsertions}. */
     boolean canAppendInsertions();
 
+    /** See {@link ReserveMonitor#canStartDeletes}. */
+    boolean canStartDeletes();
+
+    /** See {@link ReserveMonitor#canAppendDeletes}. */
+    boolean canAppendDeletes();
+
     /** See {@link VoterMonitor#isRestricted}. */
     boolean isGroupRestricted(WriteRestriction restriction);
 
@@ -64,7 +70,7 @@ public final class LogBackpressure {
     boolean mustWait =
         isLogFull
             || replica.isTruncationUrgent()
-            || (replica.isBufferFull() && !isDiskFull.getAsBoolean());
+            || (isDiskFull.getAsBoolean() ? !replica.canStartDeletes() : replica.isBufferFull());
     return switch (request) {
       case WriteRequest write -> mustWait || (!write.isDelete() && isDiskFull.getAsBoolean());
       case HandoffChunk _ ->
@@ -128,7 +134,7 @@ public final class LogBackpressure {
     if (command.length == 0) {
       return true;
     }
-    if (!isDiskFull.getAsBoolean() || replica.isTruncationUrgent()) {
+    if (!isDiskFull.getAsBoolean() || replica.isTruncationUrgent() || !replica.canAppendDeletes()) {
       return false;
     }
     return replica.isActiveVoter()

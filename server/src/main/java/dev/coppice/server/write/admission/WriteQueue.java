@@ -110,10 +110,10 @@ public final class WriteQueue {
     while (getWaitingBytes() > 2 * CLIENT_WINDOW_COUNT * clientWindowBytes + write.byteCount) {
       refuseWrite(findLargestClient().waitingWrites.removeLast());
     }
-    schedulePoll();
     if (!waitsForTick) {
       startWrites(lane);
     }
+    schedulePoll();
   }
 
   private long getWaitingBytes() {

@@ -84,6 +84,22 @@ final class LogBackpressureTest {
   }
 
   @Test
+  void deletesStopBeforeTheSpaceForElections() {
+    var removal = new CellWrite(1, List.of(), PointChanges.createMutable(), 0);
+    isDiskFull = true;
+    replica.nodeRestriction = WriteRestriction.INSERTIONS;
+    assertThat(backpressure.shouldRefuse(removal, replica)).isFalse();
+
+    replica.canStartDeletes = false;
+    assertThat(backpressure.shouldRefuse(removal, replica)).isTrue();
+    assertThat(shouldDropCommand(REMOVAL)).isFalse();
+
+    replica.canAppendDeletes = false;
+    assertThat(shouldDropCommand(REMOVAL)).isTrue();
+    assertThat(shouldDropCommand(new byte[0])).isFalse();
+  }
+
+  @Test
   void demotedVoterKeepsItsReserve() {
     isDiskFull = true;
     replica.isActiveVoter = false;
@@ -107,6 +123,8 @@ final class LogBackpressureTest {
     boolean isBufferFull;
     WriteRestriction nodeRestriction = WriteRestriction.NONE;
     boolean canAppendInsertions = true;
+    boolean canStartDeletes = true;
+    boolean canAppendDeletes = true;
     boolean isActiveVoter = true;
     boolean matchesLog = true;
 
@@ -128,6 +146,16 @@ final class LogBackpressureTest {
     @Override
     public boolean canAppendInsertions() {
       return canAppendInsertions;
+    }
+
+    @Override
+    public boolean canStartDeletes() {
+      return canStartDeletes;
+    }
+
+    @Override
+    public boolean canAppendDeletes() {
+      return canAppendDeletes;
     }
 
     @Override
