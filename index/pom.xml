@@ -48,7 +48,10 @@
             <goals><goal>test</goal></goals>
             <configuration>
               <argLine>${jvm.options} -XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2</argLine>
-              <includes><include>SearcherTest</include><include>PartBoundsTest</include></includes>
+              <includes>
+                <include>SearcherTest</include><include>PartBoundsTest</include>
+                <include>LowerBoundTest</include><include>OpenFileDamageTest</include>
+              </includes>
               <reportNameSuffix>256</reportNameSuffix>
               <excludedGroups>large</excludedGroups>
               <systemPropertyVariables><seed>2</seed></systemPropertyVariables>

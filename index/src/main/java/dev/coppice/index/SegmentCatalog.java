@@ -1,6 +1,5 @@
 package dev.coppice.index;
 
-import dev.coppice.index.kernel.LookupKernels;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -28,18 +27,16 @@ public final class SegmentCatalog {
   }
 
   /**
-   * Lookup codes take at most this share of the heap. Further segments use the codes in their
+   * Loaded codes take at most this share of the heap. Further segments use the codes in their
    * files.
    */
-  private static final double MAX_LOOKUP_HEAP_SHARE = 0.125;
+  private static final double MAX_CODE_HEAP_SHARE = 0.125;
 
   private final SegmentStorage storage;
   private final BooleanSupplier allowsSectionTable;
   private final Map<Long, Entry> entries = new HashMap<>();
-  private long freeLookupBytes =
-      LookupKernels.IS_SUPPORTED
-          ? (long) (MAX_LOOKUP_HEAP_SHARE * (double) Runtime.getRuntime().maxMemory())
-          : 0;
+  private long freeCodeBytes =
+      (long) (MAX_CODE_HEAP_SHARE * (double) Runtime.getRuntime().maxMemory());
 
   /** Creates a catalog that writes the current format. */
   public SegmentCatalog(SegmentStorage storage) {
@@ -94,7 +91,7 @@ public final class SegmentCatalog {
   Segment createSegment(MemorySegment contents) {
     long fileId = storage.write(contents);
     try {
-      return registerSegment(new Segment(fileId, storage.map(fileId), getFreeLookupBytes()));
+      return registerSegment(new Segment(fileId, storage.map(fileId), getFreeCodeBytes()));
     } catch (RuntimeException exception) {
       storage.delete(fileId);
       throw exception;
@@ -138,14 +135,14 @@ public final class SegmentCatalog {
     views.forEach(view -> release(view.source()));
   }
 
-  private synchronized long getFreeLookupBytes() {
-    return freeLookupBytes;
+  private synchronized long getFreeCodeBytes() {
+    return freeCodeBytes;
   }
 
   private Segment parseFile(long fileId, MemorySegment file) {
     try {
       Segment.checkFile(file);
-      return new Segment(fileId, file, getFreeLookupBytes());
+      return new Segment(fileId, file, getFreeCodeBytes());
     } catch (IllegalArgumentException
         | IllegalStateException
         | IndexOutOfBoundsException
@@ -161,7 +158,7 @@ public final class SegmentCatalog {
 
   private synchronized Segment registerSegment(Segment segment) {
     Entry entry = entries.computeIfAbsent(segment.getFileId(), _ -> new Entry(segment));
-    freeLookupBytes -= entry.referenceCount == 0 ? segment.getLookupBytes() : 0;
+    freeCodeBytes -= entry.referenceCount == 0 ? segment.getLoadedCodeBytes() : 0;
     entry.referenceCount++;
     return entry.segment;
   }
@@ -171,7 +168,7 @@ public final class SegmentCatalog {
     boolean isLast = --getEntry(segment).referenceCount == 0;
     if (isLast) {
       entries.remove(segment.getFileId());
-      freeLookupBytes += segment.getLookupBytes();
+      freeCodeBytes += segment.getLoadedCodeBytes();
     }
     return isLast;
   }

@@ -107,11 +107,11 @@ class LookupBoundTest {
   void segmentLoadsNoCodesBeyondItsLimit() {
     Segment segment = createSegment(VectorFamily.SHEETS.createSampler(64, 1, 1), 64, 500);
 
-    var limited = new Segment(1, segment.getFile(), segment.getLookupBytes() - 1);
+    var limited = new Segment(1, segment.getFile(), segment.getLoadedCodeBytes() - 1);
 
     assertThat(segment.getPart(0).lookupCodes()).isNotNull();
     assertThat(limited.getPart(0).lookupCodes()).isNull();
-    assertThat(limited.getLookupBytes()).isZero();
+    assertThat(limited.getLoadedCodeBytes()).isZero();
   }
 
   private Segment createSegment(Supplier<float[]> sampler, int dimension, int rowCount) {

@@ -78,7 +78,7 @@ class LowerBoundTest {
     var scorer = new RowScorer(query.length, partQuery, blockVerifier);
     blockVerifier.startPart(model);
     partQuery.project(model, query);
-    scorer.startPart(model);
+    scorer.startPart(model, part.heapCodes());
     int[] blocks = IntStream.range(0, model.getBlockCount()).toArray();
     short[] scores = new short[blocks.length * BLOCK_SIZE];
 
@@ -98,7 +98,7 @@ class LowerBoundTest {
     short[] rowScores = new short[BLOCK_SIZE];
     short[] boxScores = new short[model.getBlockCount() + BLOCK_SIZE];
     int[] blocks = new int[1];
-    scorer.startPart(model);
+    scorer.startPart(model, part.heapCodes());
 
     float[] vector = new float[query.length];
     for (int row = 0; row < model.rowCount(); row++) {

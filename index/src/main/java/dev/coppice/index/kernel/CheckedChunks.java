@@ -85,6 +85,11 @@ public final class CheckedChunks {
     return sums.reduceLanes(ADD) == checksum;
   }
 
+  /** Returns a copy of all data, which must be known to be intact. */
+  public short[] copyShorts() {
+    return data.toArray(ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(LITTLE_ENDIAN));
+  }
+
   /** Reads the checksum of a chunk, so that a later test finds it cached. */
   public int prefetchChecksum(int chunk) {
     return (int) checksums[chunk];

@@ -75,6 +75,13 @@ public final class KernelWarmUp {
   private final short[] scores = new short[BLOCK_COUNT * BLOCK_SIZE];
   private final short[] scratch = new short[BLOCK_COUNT * BLOCK_SIZE];
   private final short[] randomScores = new short[BLOCK_COUNT * BLOCK_SIZE];
+
+  /** C2 allocates registers by the profile, so the common shape comes last and is drawn most. */
+  private final HeapCodeKernel.Stage[] heapStages = {
+    new HeapCodeKernel.Stage(randomScores, 3, 0, 9, 8, 6, 11),
+    new HeapCodeKernel.Stage(randomScores, 0, 4, 9, 8, 6, 11)
+  };
+
   private long pausedNanos;
 
   /**
@@ -176,6 +183,9 @@ public final class KernelWarmUp {
                     matrix, drawCount(), drawColumnCount(), matrix, 0, results, 0));
     var calls = new ArrayList<>(commonCalls);
     calls.addAll(new LookupWarmUp().listCalls());
+    if (HeapCodeKernel.IS_SUPPORTED) {
+      calls.add(this::scoreHeapCodes);
+    }
     // Loading a class for one kernel can discard the compiled code of an earlier one.
     calls.forEach(Runnable::run);
     long deadlineNanos = readClockNanos() + TIMEOUT_NANOS;
@@ -229,6 +239,18 @@ public final class KernelWarmUp {
         random.nextBoolean(),
         scores,
         positions);
+  }
+
+  private void scoreHeapCodes() {
+    HeapCodeKernel.scoreBlocks(
+        heapStages[Math.min(random.nextInt(4), heapStages.length - 1)],
+        terms,
+        (short) 0,
+        (short) random.nextInt(),
+        random.nextBoolean(),
+        blocks,
+        drawCount(),
+        scores);
   }
 
   /** Returns a stage of random length, and writes random shifts for it to {@link #terms}. */

@@ -1,5 +1,6 @@
 package dev.coppice.index.part;
 
+import dev.coppice.index.kernel.HeapCodeKernel;
 import dev.coppice.index.kernel.ShortCodeKernel;
 
 /**
@@ -32,6 +33,18 @@ public record CodeLayout(
   public boolean isShort() {
     return mediumWordCount == ShortCodeKernel.FEATURE_WORD_COUNT
         && wideWordCount + narrowWordCount == 0;
+  }
+
+  /** Returns {@code codes} of this layout, which must have no narrow words, for their kernel. */
+  public HeapCodeKernel.Stage createHeapStage(short[] codes) {
+    return new HeapCodeKernel.Stage(
+        codes,
+        wideWordCount,
+        mediumWordCount,
+        NORM_BITS,
+        WIDE_FIELD_BITS[0],
+        MEDIUM_FIELD_BITS[0],
+        MEDIUM_FIELD_BITS[0] + MEDIUM_FIELD_BITS[1]);
   }
 
   /** Returns the number of words per row. */

@@ -89,27 +89,77 @@ final class LookupScanner {
     ensureCapacity(rowCount);
     seededSlots = 0;
     for (int slot = 0; slot < slotCount; slot++) {
-      if (needsSeeding(scansBySlot[slot], rowCount)) {
+      if (needsSeeding(scansBySlot[slot], rowCount)
+          && scansBySlot[slot].getProbedParts().findProbe(viewIndex, part) == null) {
         seedRadius(slot, view, viewIndex, part, codes);
       }
     }
     long scannedCount = 0;
     for (int slot = 0; slot < slotCount; slot++) {
       scorer.getQuery(slot).setRadius(scansBySlot[slot].getSquaredRadius());
-      int blockCount = scorer.selectBlocks(rowCount, codes, slot, Integer.MAX_VALUE);
-      scannedCount += Math.min(rowCount, blockCount * BLOCK_SIZE);
+      scorer.findBlocks(rowCount, codes, slot, Integer.MAX_VALUE);
+      ProbedParts.Probe probe = scansBySlot[slot].getProbedParts().findProbe(viewIndex, part);
+      for (int index = 0; probe != null && index * Long.SIZE * BLOCK_SIZE < rowCount; index++) {
+        scorer.getFoundBlocks()[index] &= ~probe.scannedBlocks[index];
+      }
+      scannedCount += Math.min(rowCount, scorer.selectFoundBlocks(rowCount, slot) * BLOCK_SIZE);
     }
-    scorer.scoreBlocks(rowCount, codes);
+    scanSelectedBlocks(slotCount, view, viewIndex, part, codes, /* isProbe= */ false);
+    return scannedCount;
+  }
+
+  /** Scans only the nearest blocks of a part for one query, and returns the rows scored. */
+  int probePart(QueryScan scan, RowView view, int viewIndex, Part part, LookupCodes codes) {
+    partQuery.project(part.model(), scan.getQuery());
+    if (partQuery.isPartExcluded(part.model(), scan.getSquaredRadius())) {
+      return 0;
+    }
+    int rowCount = part.rowCount();
+    int blockCount = LookupCodes.getBlockCount(rowCount);
+    ensureCapacity(rowCount);
+    LookupQuery query = scorer.getQuery(0);
+    query.start(partQuery, part.model(), codes);
+    scansBySlot[0] = scan;
+    seededSlots = 0;
+    ProbedParts.Probe probe = scan.getProbedParts().addProbe(viewIndex, part);
+    probe.scannedBlocks =
+        LongArrays.grow(probe.scannedBlocks, Math.ceilDiv(blockCount, Long.SIZE), 0);
+    Arrays.fill(probe.scannedBlocks, 0);
+    if (needsSeeding(scan, rowCount)) {
+      seedRadius(0, view, viewIndex, part, codes);
+      // The rest of the scan skips only whole blocks, so those of the re-ranked rows are probed.
+      for (int block = 0; block < blockCount; block++) {
+        probe.scannedBlocks[block >>> 6] |= (seededRowsBySlot[0][block] == 0 ? 0L : 1L) << block;
+      }
+    }
+    query.setRadius(scan.getSquaredRadius());
+    query.describeScores(part.model(), probe.boxBound);
+    probe.maxBoxScore =
+        scorer.findBlocks(rowCount, codes, 0, ProbedParts.getBlockLimit(scan, part, BLOCK_SIZE));
+    long[] foundBlocks = scorer.getFoundBlocks();
+    for (int index = 0; index * Long.SIZE < blockCount; index++) {
+      foundBlocks[index] |= probe.scannedBlocks[index];
+      probe.scannedBlocks[index] = foundBlocks[index];
+    }
+    int scannedCount = scorer.selectFoundBlocks(rowCount, 0) * BLOCK_SIZE;
+    scanSelectedBlocks(1, view, viewIndex, part, codes, /* isProbe= */ true);
+    return Math.min(rowCount, scannedCount);
+  }
+
+  private void scanSelectedBlocks(
+      int slotCount, RowView view, int viewIndex, Part part, LookupCodes codes, boolean isProbe) {
+    scorer.scoreBlocks(part.rowCount(), codes);
     scorer.selectRows(MAX_SCORE);
     for (int slot = 0; slot < slotCount; slot++) {
       int count = findNewRows(slot, view, part);
       if (count > 0) {
         scorer.getQuery(slot).describeScores(part.model(), bound);
-        count = rerankLikelyRows(scansBySlot[slot], view, viewIndex, count);
+        // The few likely rows of each probe add up to the radius.
+        int maxLikelyCount = isProbe ? 0 : scansBySlot[slot].getRank() / NEIGHBORS_PER_LIKELY_ROW;
+        count = rerankLikelyRows(scansBySlot[slot], view, viewIndex, count, maxLikelyCount);
         scansBySlot[slot].getDeferredRows().addRows(viewIndex, bound, rows, scores, count);
       }
     }
-    return scannedCount;
   }
 
   private void ensureCapacity(int rowCount) {
@@ -189,15 +239,18 @@ final class LookupScanner {
     return newCount;
   }
 
-  /** Re-ranks and removes the likely candidates, the best first, and returns the number left. */
-  private int rerankLikelyRows(QueryScan scan, RowView view, int viewIndex, int candidateCount) {
+  /**
+   * Re-ranks and removes the likely candidates, the best first, until at most {@code
+   * maxLikelyCount} of them remain. Returns the number of candidates left.
+   */
+  private int rerankLikelyRows(
+      QueryScan scan, RowView view, int viewIndex, int candidateCount, int maxLikelyCount) {
     int count = candidateCount;
     for (int limit = scan.getRank(); ; limit *= 2) {
       int blockCount = ScoreKernels.getBlockCount(count);
       Arrays.fill(scores, count, blockCount * ScoreKernels.BLOCK_SIZE, ScoreKernels.EXCLUDED);
       int threshold = bound.getLikelyThreshold(scan.getSquaredRadius());
-      if (SelectionKernels.countScores(scores, blockCount, threshold)
-          <= scan.getRank() / NEIGHBORS_PER_LIKELY_ROW) {
+      if (SelectionKernels.countScores(scores, blockCount, threshold) <= maxLikelyCount) {
         return count;
       }
       int limited = SelectionKernels.limitThreshold(scores, blockCount, threshold, limit, scratch);

@@ -61,7 +61,12 @@ final class PartPass {
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
       RowMask mask = scan.getMask();
-      ByteCodes byteCodes = chooseByteCodes(scan, part);
+      ProbedParts.Probe probe = scan.getProbedParts().findProbe(viewIndex, part);
+      if (probe != null && probe.coversRadius(scan.getSquaredRadius())) {
+        continue;
+      }
+      // Only the scanner that has probed a part can skip the probed rows.
+      ByteCodes byteCodes = probe == null ? chooseByteCodes(scan, part) : null;
       boolean hasCodes = !part.isSortedTie() && byteCodes == null;
       if (hasCodes && lookupCodes != null && LookupScanner.canScan(scan, viewIndex)) {
         lookupScans[lookupCount++] = scan;
@@ -87,14 +92,38 @@ final class PartPass {
       }
     }
     if (lookupCodes != null && lookupCount > 0) {
-      if (lookupScanner == null) {
-        lookupScanner = new LookupScanner(dimension, reranker);
-      }
       scannedCount +=
-          lookupScanner.scanPart(lookupScans, lookupCount, view, viewIndex, part, lookupCodes);
+          getLookupScanner().scanPart(lookupScans, lookupCount, view, viewIndex, part, lookupCodes);
     }
     return scannedCount
         + (remainingCount == 0 ? 0 : scanCodes(scans, remainingCount, view, viewIndex, part));
+  }
+
+  /**
+   * Scans the nearest blocks of a part with boxes for a query without a filter, and adds the part
+   * to its {@link ProbedParts}. Returns the rows scored.
+   */
+  long probePart(QueryScan scan, RowView view, int viewIndex, int partIndex) {
+    Part part = ((Segment) view.source()).getPart(partIndex);
+    if (scan.getMask().isFiltered(viewIndex)) {
+      return 0;
+    }
+    LookupCodes lookupCodes = part.lookupCodes();
+    if (lookupCodes != null && LookupScanner.canScan(scan, viewIndex)) {
+      return getLookupScanner().probePart(scan, view, viewIndex, part, lookupCodes);
+    }
+    blockVerifier.startPart(part.model());
+    blockVerifier.setRemainingQueryCount(1);
+    return firstScanner.startScan(scan, part)
+        ? firstScanner.probePart(scan, view, viewIndex, part)
+        : 0;
+  }
+
+  private LookupScanner getLookupScanner() {
+    if (lookupScanner == null) {
+      lookupScanner = new LookupScanner(dimension, reranker);
+    }
+    return lookupScanner;
   }
 
   /** Returns the byte codes of a part, or null if it has none or they do not suit the query. */
@@ -117,7 +146,7 @@ final class PartPass {
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
       PartScanner scanner = unpaired == null ? firstScanner : secondScanner;
-      if (!scanner.startScan(scan, model)) {
+      if (!scanner.startScan(scan, part)) {
         continue;
       }
       // A pair scores every block, although a selective filter leaves few.

@@ -108,6 +108,33 @@ final class PartQueue {
         centroidDistances, lowerBounds, 0, partCount, getMaxBound(squaredRadius));
   }
 
+  /**
+   * Lists the parts with boxes whose bounds enclose the query, and returns their number. {@link
+   * #getListedPart} returns them nearest first. No part may have been taken.
+   */
+  int listEnclosingParts(List<RowView> views) {
+    listParts(0);
+    int count = 0;
+    for (int index = 0, viewIndex = 0; index < listedCount; index++) {
+      int part = listedKeys[index];
+      while (firstParts[viewIndex + 1] <= part) {
+        viewIndex++;
+      }
+      var segment = (Segment) views.get(viewIndex).source();
+      listedKeys[count] = part;
+      count += segment.getPart(part - firstParts[viewIndex]).hasBoxes() ? 1 : 0;
+    }
+    listedCount = count;
+    if (count > 1) {
+      sortListedParts(views);
+    }
+    return count;
+  }
+
+  int getListedPart(int position) {
+    return listedKeys[listedOrder[position]] & partMask;
+  }
+
   /** Lists the remaining parts that meet the ball, and returns their number. */
   int listParts(double squaredRadius) {
     listedKeys = IntArrays.grow(listedKeys, partCount + RankKernels.PADDING_COUNT, 0);
@@ -145,7 +172,7 @@ final class PartQueue {
   int findNextPart(double squaredRadius) {
     float maxBound = getMaxBound(squaredRadius);
     for (; listPosition < listedCount; listPosition++) {
-      int part = listedKeys[listedOrder[listPosition]] & partMask;
+      int part = getListedPart(listPosition);
       if (lowerBounds[part] <= maxBound) {
         return part;
       }

@@ -55,13 +55,14 @@ final class PartScanner {
   }
 
   /** Prepares a query for a part with codes. Returns false if no row is within its radius. */
-  boolean startScan(QueryScan scan, PartModel model) {
+  boolean startScan(QueryScan scan, Part part) {
+    PartModel model = part.model();
     partQuery.project(model, scan.getQuery());
     if (partQuery.isPartExcluded(model, scan.getSquaredRadius())) {
       return false;
     }
     ensureCapacity(model.getBlockCount());
-    scorer.startPart(model);
+    scorer.startPart(model, part.heapCodes());
     return true;
   }
 
@@ -97,33 +98,63 @@ final class PartScanner {
     selectRows(scan, view, viewIndex, part, count);
   }
 
+  /** Scans only the nearest blocks for the started scan, and returns the rows that it scored. */
+  int probePart(QueryScan scan, RowView view, int viewIndex, Part part) {
+    ProbedParts.Probe probe = scan.getProbedParts().addProbe(viewIndex, part);
+    probe.boxScores =
+        ShortArrays.grow(probe.boxScores, part.model().getBlockCount() + BLOCK_SIZE, 0);
+    partQuery.scoreBoxes(part.model(), part.boxes(), probe.boxScores, probe.boxBound);
+    int threshold = probe.boxBound.getThreshold(scan.getSquaredRadius());
+    int blockLimit = ProbedParts.getBlockLimit(scan, part, BLOCK_SIZE);
+    probe.maxBoxScore = limitBoxThreshold(part, probe.boxScores, threshold, blockLimit);
+    int count = takeBlocks(part, probe.boxScores, probe.maxBoxScore, /* isLast= */ false);
+    return scanBlocks(scan, view, viewIndex, part, count);
+  }
+
   /** Finishes the started scan, and returns the number of rows that it scored. */
   int finishScan(QueryScan scan, RowView view, int viewIndex, Part part) {
     PartModel model = part.model();
-    // In a part without boxes all blocks score 0, so that one round takes them all.
-    partQuery.scoreBoxes(model, part.boxes(), boxScores, boxBound);
-    int boxBlockCount = ScoreKernels.getBlockCount(model.getBlockCount());
+    ProbedParts.Probe probe = scan.getProbedParts().findProbe(viewIndex, part);
+    short[] remainingScores = probe == null ? boxScores : probe.boxScores;
+    ScoreBound bound = probe == null ? boxBound : probe.boxBound;
+    if (probe == null) {
+      // In a part without boxes all blocks score 0, so that one round takes them all.
+      partQuery.scoreBoxes(model, part.boxes(), boxScores, boxBound);
+    }
     int scannedCount = 0;
     // The blocks whose boxes meet the ball, nearest first, in rounds of growing size.
     while (true) {
-      int threshold = boxBound.getThreshold(scan.getSquaredRadius());
-      int limited =
-          SelectionKernels.limitThreshold(
-              boxScores,
-              boxBlockCount,
-              threshold,
-              Math.max(scan.getBlockLimit(), model.getBlockCount() / BLOCKS_PER_FIRST_BLOCK),
-              scratch);
-      int count = SelectionKernels.findScores(boxScores, boxBlockCount, limited, masks, blocks);
-      for (int index = 0; limited != threshold && index < count; index++) {
-        boxScores[blocks[index]] = ScoreKernels.EXCLUDED;
-      }
+      int threshold = bound.getThreshold(scan.getSquaredRadius());
+      int blockLimit =
+          Math.max(scan.getBlockLimit(), model.getBlockCount() / BLOCKS_PER_FIRST_BLOCK);
+      int limited = limitBoxThreshold(part, remainingScores, threshold, blockLimit);
+      int count = takeBlocks(part, remainingScores, limited, /* isLast= */ limited == threshold);
       scannedCount += scanBlocks(scan, view, viewIndex, part, count);
       if (limited == threshold) {
         return Math.min(model.rowCount(), scannedCount);
       }
       scan.raiseBlockLimit();
     }
+  }
+
+  private int limitBoxThreshold(Part part, short[] remainingScores, int threshold, int blockLimit) {
+    int boxBlockCount = ScoreKernels.getBlockCount(part.model().getBlockCount());
+    return SelectionKernels.limitThreshold(
+        remainingScores, boxBlockCount, threshold, blockLimit, scratch);
+  }
+
+  /**
+   * Writes the blocks that {@code threshold} selects to {@code blocks}, and returns their number.
+   * Unless {@code isLast}, it excludes them from later rounds.
+   */
+  private int takeBlocks(Part part, short[] remainingScores, int threshold, boolean isLast) {
+    int boxBlockCount = ScoreKernels.getBlockCount(part.model().getBlockCount());
+    int count =
+        SelectionKernels.findScores(remainingScores, boxBlockCount, threshold, masks, blocks);
+    for (int index = 0; !isLast && index < count; index++) {
+      remainingScores[blocks[index]] = ScoreKernels.EXCLUDED;
+    }
+    return count;
   }
 
   /** Scans {@code blocks[0..blockCount)}, and returns the number of rows that it scored. */

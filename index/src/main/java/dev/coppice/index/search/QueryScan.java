@@ -13,6 +13,7 @@ final class QueryScan {
 
   private final PartQueue parts = new PartQueue();
   private final DeferredRows deferredRows = new DeferredRows();
+  private final ProbedParts probedParts = new ProbedParts();
   private final Shortlist shortlist = new Shortlist();
   private final RowMask mask = new RowMask();
   private NeighborPosition after = NeighborPosition.START;
@@ -46,6 +47,7 @@ final class QueryScan {
     hasCoarseRadius = needsSeeding;
     blockLimit = needsSeeding ? Math.max(MIN_BLOCK_LIMIT, rank / 4) : MAX_BLOCK_LIMIT;
     deferredRows.clear();
+    probedParts.clear();
     shortlist.reset(rank, query.length);
   }
 
@@ -82,6 +84,10 @@ final class QueryScan {
     return deferredRows;
   }
 
+  ProbedParts getProbedParts() {
+    return probedParts;
+  }
+
   Shortlist getShortlist() {
     return shortlist;
   }
@@ -116,6 +122,13 @@ final class QueryScan {
   /** Returns whether the query came without a radius, and no large part has given it one yet. */
   boolean hasCoarseRadius() {
     return hasCoarseRadius;
+  }
+
+  /** Makes the query proceed as one that came with a radius. */
+  void endSeeding() {
+    needsSeeding = false;
+    hasCoarseRadius = false;
+    blockLimit = MAX_BLOCK_LIMIT;
   }
 
   void raiseBlockLimit() {

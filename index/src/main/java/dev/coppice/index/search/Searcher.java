@@ -127,6 +127,9 @@ public final class Searcher {
         startsWithBuffers[index] = isNearestToBuffer(scans[index], views);
       }
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);
+      for (int index = 0; index < count; index++) {
+        scannedCount += probeParts(views, scans[index]);
+      }
       scannedCount += scanParts(views, count, /* isSeeding= */ true);
       scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ false);
       scannedCount += scanParts(views, count, /* isSeeding= */ false);
@@ -172,6 +175,30 @@ public final class Searcher {
     byteCodeScanner = new ByteCodeScanner(reranker, scratch);
     partPass = new PartPass(dimension, reranker, byteCodeScanner);
     ballExcluder = new BallExcluder(dimension, scratch);
+  }
+
+  /**
+   * Gives a query that came without a radius one from the nearest blocks of all parts around it, if
+   * there are several. The segments of a region under writes overlap in that way.
+   */
+  private long probeParts(List<RowView> views, QueryScan scan) {
+    PartQueue parts = scan.getParts();
+    int partCount = scan.needsSeeding() ? parts.listEnclosingParts(views) : 0;
+    if (partCount < 2) {
+      return 0;
+    }
+    long scannedCount = 0;
+    for (int position = 0; position < partCount; position++) {
+      int part = parts.getListedPart(position);
+      int viewIndex = parts.findViewIndex(part);
+      scannedCount +=
+          partPass.probePart(
+              scan, views.get(viewIndex), viewIndex, part - parts.getFirstPart(viewIndex));
+    }
+    if (scan.getSquaredRadius() < Double.POSITIVE_INFINITY) {
+      scan.endSeeding();
+    }
+    return scannedCount;
   }
 
   /**

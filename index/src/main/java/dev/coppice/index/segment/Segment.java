@@ -1,6 +1,8 @@
 package dev.coppice.index.segment;
 
 import dev.coppice.index.kernel.CheckedRows;
+import dev.coppice.index.kernel.HeapCodeKernel;
+import dev.coppice.index.kernel.LookupKernels;
 import dev.coppice.index.part.PartModel;
 import dev.coppice.index.part.scoring.PartBounds;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -26,15 +28,16 @@ public final class Segment implements RowSource {
   private final IdIndex idIndex;
   private final Part[] parts;
   private final PartBounds partBounds;
-  private final long lookupBytes;
+  private final long loadedCodeBytes;
   private volatile @Nullable CheckedRows checkedRows;
 
   /**
    * Parses a file that passed {@link #checkFile}, or that this process just wrote.
    *
-   * @param maxLookupBytes the most heap that its lookup codes may take; otherwise it loads none
+   * @param maxLoadedCodeBytes the most heap that copies of its codes may take; otherwise it loads
+   *     none
    */
-  public Segment(long fileId, MemorySegment file, long maxLookupBytes) {
+  public Segment(long fileId, MemorySegment file, long maxLoadedCodeBytes) {
     this.fileId = fileId;
     this.file = file;
     checksum = SegmentHeader.readChecksum(file);
@@ -57,13 +60,13 @@ public final class Segment implements RowSource {
     idIndex = new IdIndex(table, header.ids(), rowCount);
     List<Part> storedParts =
         (isLegacy ? LegacyFormat.openParts(table) : PartSections.open(table)).readParts(header);
-    long storedLookupBytes =
-        table.hasSection(SectionType.LOOKUP_CODES)
-            ? table.getSection(SectionType.LOOKUP_CODES).byteSize()
-            : 0;
-    lookupBytes = storedLookupBytes <= maxLookupBytes ? storedLookupBytes : 0;
-    if (lookupBytes > 0) {
-      storedParts = LookupSection.addCodes(table.getSection(SectionType.LOOKUP_CODES), storedParts);
+    long loadableBytes = getLoadableCodeBytes(table, storedParts);
+    loadedCodeBytes = loadableBytes <= maxLoadedCodeBytes ? loadableBytes : 0;
+    if (loadedCodeBytes > 0) {
+      storedParts =
+          LookupKernels.IS_SUPPORTED
+              ? LookupSection.addCodes(table.getSection(SectionType.LOOKUP_CODES), storedParts)
+              : storedParts.stream().map(Part::withHeapCodes).toList();
     }
     int[] supports =
         table.hasSection(SectionType.SUPPORTS)
@@ -73,6 +76,16 @@ public final class Segment implements RowSource {
     partBounds = new PartBounds(models, dimension, supports);
     parts = WideParts.addByteCodes(storedParts, vectors, dimension).toArray(Part[]::new);
     partCount = parts.length;
+  }
+
+  /** Returns the size of the codes that this processor scores faster from the heap. */
+  private static long getLoadableCodeBytes(SectionTable table, List<Part> parts) {
+    if (LookupKernels.IS_SUPPORTED && table.hasSection(SectionType.LOOKUP_CODES)) {
+      return table.getSection(SectionType.LOOKUP_CODES).byteSize();
+    }
+    return HeapCodeKernel.IS_SUPPORTED
+        ? parts.stream().mapToLong(Part::getCopyableCodeBytes).sum()
+        : 0;
   }
 
   /**
@@ -127,9 +140,9 @@ public final class Segment implements RowSource {
     return partCount;
   }
 
-  /** Returns the size of the lookup codes on the heap. */
-  public long getLookupBytes() {
-    return lookupBytes;
+  /** Returns the size of the lookup codes or the copies of other codes on the heap. */
+  public long getLoadedCodeBytes() {
+    return loadedCodeBytes;
   }
 
   /** Returns one part. */

@@ -18,6 +18,7 @@ import dev.coppice.index.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Also runs with 256-bit and 128-bit vectors. {@code -Dseed=N} selects other data. */
@@ -53,6 +55,43 @@ class SearcherTest {
   @MethodSource("listFamiliesAndDimensions")
   void matchesLinearScanOnManyClusters(VectorFamily family, int dimension) {
     checkSearches(family, dimension, 2500, 40);
+  }
+
+  /** Each query lies in a part of every segment, so it probes them before it scans any in full. */
+  @ParameterizedTest
+  @EnumSource(VectorFamily.class)
+  void matchesLinearScanOnOverlappingSegments(VectorFamily family) {
+    var random = new SplittableRandom(SEED * 41 + family.name().hashCode());
+    Supplier<float[]> sampler = family.createSampler(random.nextInt(12, 40), 1, random.nextLong());
+    List<Row> rows = new ArrayList<>();
+    PointStore store = createSegments(sampler, 4, 1500, rows);
+
+    checkBatch(store, rows, sampler, random, 24);
+    rows.removeIf(row -> random.nextInt(10) < 9 && store.remove(row.id(), row.version()));
+    checkBatch(store, rows, sampler, random, 8);
+  }
+
+  /** Each segment has only three rows near a query, and the others are much farther. */
+  @Test
+  void takesRadiusFromAllOverlappingSegments() {
+    Supplier<float[]> sampler = VectorFamily.DECAYING.createSampler(64, 1, SEED);
+    List<float[]> sources = Stream.generate(sampler).limit(1400).toList();
+    var index = new AtomicInteger();
+    Supplier<float[]> nearCopies =
+        () -> {
+          float[] vector = sources.get(index.getAndIncrement() % sources.size()).clone();
+          vector[0] += 1e-6f * (float) index.get();
+          return vector;
+        };
+    List<Row> rows = new ArrayList<>();
+    Snapshot snapshot = createSegments(nearCopies, 8, 3 * sources.size(), rows).acquireSnapshot();
+
+    long scannedCount = 0;
+    for (float[] query : sources.subList(0, 10)) {
+      scannedCount += checkSearch(searcher, snapshot, rows, new ScanQuery(query, 20));
+    }
+
+    assertThat(scannedCount / 10).isLessThan(rows.size() / 4);
   }
 
   /** Queries of other families have other magnitudes than the rows. */
@@ -222,6 +261,18 @@ class SearcherTest {
 
     assertThatThrownBy(() -> countScannedRows(snapshot, new ScanQuery(new float[2], 1)))
         .hasMessage("queries[0] has dimension=2, expected 3");
+  }
+
+  /** Returns a store of segments that are never merged, and adds their rows to {@code rows}. */
+  private PointStore createSegments(
+      Supplier<float[]> sampler, int segmentCount, int segmentRowCount, List<Row> rows) {
+    var options = new StoreOptions(segmentRowCount, segmentRowCount);
+    var store = new PointStore(sampler.get().length, true, catalog, options);
+    for (int segment = 0; segment < segmentCount; segment++) {
+      rows.addAll(insertRows(store, sampler, rows.size(), segmentRowCount));
+      runMaintenance(store, true);
+    }
+    return store;
   }
 
   private long countScannedRows(Snapshot snapshot, ScanQuery query) {

@@ -1,6 +1,7 @@
 package dev.coppice.index.part.scoring;
 
 import dev.coppice.index.kernel.CheckedChunks;
+import dev.coppice.index.kernel.HeapCodeKernel;
 import dev.coppice.index.part.Codebook;
 import dev.coppice.index.part.PartModel;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -16,6 +17,8 @@ public final class BlockVerifier {
   /** A stage is read whole if the queries are expected to score each block this many times. */
   private static final double MIN_STREAMED_SCORE_COUNT = 1.2;
 
+  private static final double MIN_DENSE_FRACTION = 0.75;
+
   /** By stage and block: 1 until the block has been verified. */
   private final byte[][] pendingFlags = new byte[Codebook.MAX_STAGE_COUNT][0];
 
@@ -23,6 +26,10 @@ public final class BlockVerifier {
   private int[] pendingBlocks = IntArrays.EMPTY_ARRAY;
   private int partBlockCount;
   private int remainingQueryCount;
+
+  /** Keeps the compiler from removing the loads that stand in for prefetches. */
+  @SuppressWarnings("UnusedVariable")
+  private int loadedBits;
 
   /** Starts on a part of which nothing has been verified. */
   public void startPart(PartModel model) {
@@ -42,8 +49,24 @@ public final class BlockVerifier {
 
   /** Verifies {@code blocks[0..blockCount)} of a short stage, or more; returns false on damage. */
   boolean verifyBlocks(int stage, CheckedChunks codes, int[] blocks, int blockCount) {
+    return codes.areIntact(pendingBlocks, 0, takePendingBlocks(stage, blocks, blockCount));
+  }
+
+  /**
+   * Does the same for a copy on the heap, which needs only loading. The processor prefetches dense
+   * blocks by itself, while it scores the earlier ones.
+   */
+  void loadBlocks(int stage, HeapCodeKernel.Stage codes, int[] blocks, int blockCount) {
+    isStreamed[stage] |= blockCount > MIN_DENSE_FRACTION * partBlockCount;
+    loadedBits +=
+        HeapCodeKernel.loadBlocks(
+            codes, pendingBlocks, takePendingBlocks(stage, blocks, blockCount));
+  }
+
+  /** Writes the blocks to read to {@link #pendingBlocks}, and returns their number. */
+  private int takePendingBlocks(int stage, int[] blocks, int blockCount) {
     if (isStreamed[stage]) {
-      return true;
+      return 0;
     }
     int count = 0;
     if (blockCount * remainingQueryCount > MIN_STREAMED_SCORE_COUNT * partBlockCount) {
@@ -59,6 +82,6 @@ public final class BlockVerifier {
         flags[blocks[position]] = 0;
       }
     }
-    return codes.areIntact(pendingBlocks, 0, count);
+    return count;
   }
 }

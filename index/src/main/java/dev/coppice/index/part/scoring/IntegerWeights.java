@@ -4,6 +4,7 @@ import static dev.coppice.index.kernel.ScoreKernels.TERM_STRIDE;
 import static dev.coppice.index.kernel.ScoreKernels.packPair;
 
 import dev.coppice.index.kernel.CheckedChunks;
+import dev.coppice.index.kernel.HeapCodeKernel;
 import dev.coppice.index.kernel.PairedCodeKernel;
 import dev.coppice.index.kernel.ScoreKernels;
 import dev.coppice.index.kernel.ShortCodeKernel;
@@ -38,8 +39,10 @@ final class IntegerWeights {
   /**
    * Rounds {@code weights}, one per field, into the weights of the levels. Leaves the rounding
    * errors in {@code weights} and returns their norm.
+   *
+   * @param isOnHeap whether the weights are for {@link #scoreHeapBlocks}
    */
-  double roundFeatureWeights(CodeStage stage, double[] weights, int constant) {
+  double roundFeatureWeights(CodeStage stage, double[] weights, int constant, boolean isOnHeap) {
     int[] zeroCodes = stage.zeroCodes();
     double squaredError = 0;
     int biasSum = constant;
@@ -52,16 +55,22 @@ final class IntegerWeights {
       biasSum -= fieldWeights[field] * zeroCodes[field];
     }
     bias = (short) biasSum;
-    if (stage.layout().isShort()) {
-      writeShortMultipliers();
+    if (isOnHeap || stage.layout().isShort()) {
+      writeMultipliers(stage.layout());
     } else {
       writeTerms(stage.layout());
     }
     return Math.sqrt(squaredError);
   }
 
-  private void writeShortMultipliers() {
-    for (int field = 0; field < CodeLayout.SHORT_FIELD_COUNT; field += 3) {
+  /** Writes one multiplier per field of a layout without narrow words. */
+  private void writeMultipliers(CodeLayout layout) {
+    int wideEnd = 2 * layout.wideWordCount();
+    for (int field = 0; field < wideEnd; field += 2) {
+      terms[field + 2] = packPair(fieldWeights[field]);
+      terms[field + 3] = packPair(fieldWeights[field + 1] - (fieldWeights[field] << 8));
+    }
+    for (int field = wideEnd; field < wideEnd + 3 * layout.mediumWordCount(); field += 3) {
       terms[field + 2] = packPair(fieldWeights[field]);
       terms[field + 3] = packPair(fieldWeights[field + 1] - (fieldWeights[field] << 6));
       terms[field + 4] = packPair(fieldWeights[field + 2] - (fieldWeights[field + 1] << 5));
@@ -102,6 +111,20 @@ final class IntegerWeights {
     terms[ShortCodeKernel.THRESHOLD_INDEX] = packPair(threshold);
     return ShortCodeKernel.scoreBlocks(
         codes, terms, blocks, blockCount, addsToScores, scores, positions);
+  }
+
+  /**
+   * Evaluates the function on a copy of a stage, as {@link HeapCodeKernel#scoreBlocks} describes.
+   */
+  int scoreHeapBlocks(
+      HeapCodeKernel.Stage codes,
+      int[] blocks,
+      int blockCount,
+      boolean addsToScores,
+      int threshold,
+      short[] scores) {
+    return HeapCodeKernel.scoreBlocks(
+        codes, terms, bias, (short) threshold, addsToScores, blocks, blockCount, scores);
   }
 
   /** Evaluates the function on any other stage, as {@link ScoreKernels#scoreBlocks} describes. */

@@ -68,12 +68,23 @@ public final class LookupScorer {
    * more than {@code blockLimit}, it selects about that many, and the nearest.
    */
   public int selectBlocks(int rowCount, LookupCodes codes, int slot, int blockLimit) {
+    findBlocks(rowCount, codes, slot, blockLimit);
+    return selectFoundBlocks(rowCount, slot);
+  }
+
+  /**
+   * The first half of {@link #selectBlocks}. It writes {@link #getFoundBlocks}, and returns a score
+   * that every row of the other blocks exceeds.
+   */
+  public int findBlocks(int rowCount, LookupCodes codes, int slot, int blockLimit) {
     int blockCount = LookupCodes.getBlockCount(rowCount);
     int vectorCount = LookupCodes.getBlockCount(blockCount);
     ensureBlockCapacity(vectorCount);
     queries[slot].writeTables(codes, 0, workspace, slot);
+    int threshold = MAX_SCORE - 1;
     if (codes.boxes().length == 0) {
-      return addBlocks(slot, 0, (1L << blockCount) - 1);
+      masks[0] = (1L << blockCount) - 1;
+      return threshold;
     }
     LookupKernels.scoreBoxes(
         codes.boxes(),
@@ -83,15 +94,24 @@ public final class LookupScorer {
         slot,
         boxScores);
     Arrays.fill(boxScores, blockCount, vectorCount * BLOCK_SIZE, (byte) MAX_SCORE);
-    int threshold = MAX_SCORE - 1;
     if (blockLimit < blockCount) {
       threshold =
           Math.min(
               threshold, LookupKernels.findNearThreshold(boxScores, 0, vectorCount, blockLimit));
     }
     LookupKernels.findNearScores(boxScores, 0, vectorCount, threshold, masks);
+    return threshold;
+  }
+
+  /** Returns a bit for each block of the last {@link #findBlocks}. The caller may change them. */
+  public long[] getFoundBlocks() {
+    return masks;
+  }
+
+  /** The second half of {@link #selectBlocks}. */
+  public int selectFoundBlocks(int rowCount, int slot) {
     int count = 0;
-    for (int index = 0; index < vectorCount; index++) {
+    for (int index = 0; index * Long.SIZE * BLOCK_SIZE < rowCount; index++) {
       count += addBlocks(slot, index, masks[index]);
     }
     return count;

@@ -3,6 +3,7 @@ package dev.coppice.index.part.scoring;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 
 import dev.coppice.index.kernel.CheckedChunks;
+import dev.coppice.index.kernel.HeapCodeKernel;
 import dev.coppice.index.kernel.ScoreKernels;
 import dev.coppice.index.kernel.SelectionKernels;
 import dev.coppice.index.part.CodeLayout;
@@ -12,6 +13,7 @@ import dev.coppice.index.part.PartModel;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scores the rows of one part from their codes, for one query. Call {@link #startPart} first; the
@@ -41,6 +43,7 @@ public final class RowScorer {
   /** The fraction weights are scaled by 2 to this power; 0 if there is no second pass. */
   private int fractionShift;
 
+  private HeapCodeKernel.Stage @Nullable [] heapCodes;
   private int[] positions = IntArrays.EMPTY_ARRAY;
   private short[] fractionScores = ShortArrays.EMPTY_ARRAY;
 
@@ -64,8 +67,13 @@ public final class RowScorer {
     fractionWeights = new IntegerWeights(dimension + 1);
   }
 
-  /** Starts on a part to which the query has been projected. */
-  public void startPart(PartModel model) {
+  /**
+   * Starts on a part to which the query has been projected.
+   *
+   * @param newHeapCodes by stage: the copies to score instead of the codes in the file, or null
+   */
+  public void startPart(PartModel model, HeapCodeKernel.Stage @Nullable [] newHeapCodes) {
+    heapCodes = newHeapCodes;
     chooseScale(model.codebook(), query.getFeatures());
     scoreOffset = origin + 1;
     expectedSlack = 2 * scale * model.residualVariance();
@@ -81,7 +89,8 @@ public final class RowScorer {
     weights[index].setRowWeights(normWeight, -getErrorWeight(stage, norm));
     computeRealWeights(stage, query.getFeatures());
     double rounding =
-        weights[index].roundFeatureWeights(stage, realWeights, index == 0 ? origin : 0)
+        weights[index].roundFeatureWeights(
+                stage, realWeights, index == 0 ? origin : 0, heapCodes != null)
             * stage.maxCodeNorm();
     expectedSlack += 2 * scale * norm * stage.meanError();
     if (stage.steps().length >= MIN_TWO_PASS_FEATURE_COUNT && 3 * rounding > expectedSlack) {
@@ -156,7 +165,8 @@ public final class RowScorer {
     for (int field = 0; field < stage.steps().length; field++) {
       realWeights[field] *= factor;
     }
-    double remaining = fractionWeights.roundFeatureWeights(stage, realWeights, 0);
+    double remaining =
+        fractionWeights.roundFeatureWeights(stage, realWeights, 0, /* isOnHeap= */ false);
     return fractionShift == 0 ? rounding : remaining * stage.maxCodeNorm() / factor;
   }
 
@@ -183,6 +193,10 @@ public final class RowScorer {
     if (blockCount == 0) {
       return 0;
     }
+    if (heapCodes != null) {
+      int count = scoreHeapStages(model, heapCodes, squaredRadius, blocks, blockCount, scores);
+      return excludePadding(model, blocks, count, scores);
+    }
     int count =
         model.codebook().stages()[0].layout().isShort()
             ? scoreShortStages(model, codes, squaredRadius, blocks, blockCount, scores)
@@ -195,7 +209,9 @@ public final class RowScorer {
    * blocks, each query reads other ones.
    */
   public boolean canShareBlocks(PartModel model) {
-    if (model.boxGrid().getAxisCount() > 0 || model.codebook().stages()[0].layout().isShort()) {
+    if (heapCodes != null
+        || model.boxGrid().getAxisCount() > 0
+        || model.codebook().stages()[0].layout().isShort()) {
       return false;
     }
     if (preparedStageCount == 0) {
@@ -235,6 +251,26 @@ public final class RowScorer {
       int paddingCount = model.getBlockCount() * BLOCK_SIZE - model.rowCount();
       int end = count * BLOCK_SIZE;
       Arrays.fill(scores, end - paddingCount, end, ScoreKernels.EXCLUDED);
+    }
+    return count;
+  }
+
+  private int scoreHeapStages(
+      PartModel model,
+      HeapCodeKernel.Stage[] codes,
+      double squaredRadius,
+      int[] blocks,
+      int blockCount,
+      short[] scores) {
+    int count = blockCount;
+    for (int stage = 0; stage < codes.length && count > 0; stage++) {
+      if (stage == preparedStageCount) {
+        prepareStage(model);
+      }
+      blockVerifier.loadBlocks(stage, codes[stage], blocks, count);
+      int threshold = bounds[stage].getThreshold(squaredRadius);
+      count =
+          weights[stage].scoreHeapBlocks(codes[stage], blocks, count, stage > 0, threshold, scores);
     }
     return count;
   }
