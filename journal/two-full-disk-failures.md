@@ -15,8 +15,10 @@ disks without a free byte. The test passed if the two groups that it reads had w
 - The space for elections was a sixteenth of the reserve, whatever the number of groups. A restart writes the whole map, and about 260 bytes per group.
   A large map alone exceeds those 4 MiB.
 
-**Fix.** A leader measures its reserve for each delete. A follower drops deletes at the limit at which it drops the insertions that its group needs.
-All limits are now counted above the space of one restart.
+**Fix.** A leader measures its reserve for each delete. All limits for writes are now counted above the space of one restart.
+A follower drops deletes when 2 MiB remain.
+
+**Failed attempt.** With that last limit also above the space of a restart, the followers dropped the directory's entries after one, and its voter never recovered.
 
 **Tests.** `FullDiskTest.deletesInManyShardsLeaveSpaceForARestart`, and `LogBackpressureTest.deletesStopBeforeTheSpaceForElections`. With ten seeds,
 5,800 to 10,300 bytes of the test's reserve of 128 KiB remain after the restart.

@@ -266,16 +266,17 @@ public final class NodeStore {
     return reserve.isInUse();
   }
 
-  /**
-   * Returns the space that the WAL can still fill, as a fraction of the reserve's size. It omits
-   * what a restart needs, which grows with the map and the number of groups.
-   */
+  /** Returns the space that the WAL can still fill, as a fraction of the reserve's size. */
   public double getUsableReserveFraction() {
+    return (double) (reserve.getUsableBytes(0) - wal.getPendingBytes()) / reserveBytes;
+  }
+
+  /** Returns the space that a restart of a node needs in this WAL, as such a fraction. */
+  public double getRestartReserveFraction() {
     long restartBytes =
         checkpoints.getMetadataBytes(NODE_SUBJECT)
             + RESTART_BYTES_PER_GROUP * checkpoints.getSubjectCount();
-    return (double) (reserve.getUsableBytes(0) - wal.getPendingBytes() - restartBytes)
-        / reserveBytes;
+    return (double) restartBytes / reserveBytes;
   }
 
   /**

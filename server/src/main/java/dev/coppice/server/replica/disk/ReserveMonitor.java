@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 public final class ReserveMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReserveMonitor.class);
 
-  // Each kind of write needs more than this fraction of the reserve.
+  // Each kind of write needs more than this fraction of the reserve, beyond a restart's.
   private static final double UPSERT_FRACTION = 3.0 / 8;
   private static final double INSERTION_FRACTION = 2.0 / 8;
   private static final double PROPOSED_INSERTION_FRACTION = 1.0 / 8;
@@ -55,31 +55,38 @@ public final class ReserveMonitor {
    * @param isNeededForQuorum the group commits nothing until a full disk has stored them
    */
   public boolean canAppendInsertions(boolean isNeededForQuorum) {
-    return store.getUsableReserveFraction()
+    return getSpareFraction()
             > (isNeededForQuorum ? BLOCKING_ENTRY_FRACTION : PROPOSED_INSERTION_FRACTION)
         && memory.getBufferUtilization() <= PROPOSED_INSERTION_UTILIZATION;
   }
 
   /** Returns whether a leader may start a delete. The restriction lags by the entries in flight. */
   public boolean canStartDeletes() {
-    return store.getUsableReserveFraction() > DELETE_FRACTION;
+    return getSpareFraction() > DELETE_FRACTION;
   }
 
-  /** Returns whether deletes fit that a leader proposed before it knew the restriction. */
+  /**
+   * Returns whether an entry without insertions fits. It may use the space of a restart, because it
+   * may be a part of one, such as an entry of the directory.
+   */
   public boolean canAppendDeletes() {
     return store.getUsableReserveFraction() > BLOCKING_ENTRY_FRACTION;
   }
 
+  private double getSpareFraction() {
+    return store.getUsableReserveFraction() - store.getRestartReserveFraction();
+  }
+
   private WriteRestriction computeRestriction() {
-    double usableFraction = store.getUsableReserveFraction();
-    if (usableFraction <= DELETE_FRACTION) {
+    double spareFraction = getSpareFraction();
+    if (spareFraction <= DELETE_FRACTION) {
       return WriteRestriction.ALL_WRITES;
     }
-    if (usableFraction <= INSERTION_FRACTION
+    if (spareFraction <= INSERTION_FRACTION
         || memory.getBufferUtilization() > INSERTION_UTILIZATION) {
       return WriteRestriction.INSERTIONS;
     }
-    return usableFraction <= UPSERT_FRACTION || memory.isAnyBufferFull()
+    return spareFraction <= UPSERT_FRACTION || memory.isAnyBufferFull()
         ? WriteRestriction.UPSERTS
         : WriteRestriction.NONE;
   }
