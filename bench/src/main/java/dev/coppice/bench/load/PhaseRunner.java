@@ -1,5 +1,6 @@
 package dev.coppice.bench.load;
 
+import java.util.Arrays;
 import dev.coppice.bench.data.Points;
 import dev.coppice.bench.load.LoadRunner.Result;
 import dev.coppice.bench.oracle.Answer;
@@ -71,7 +72,9 @@ final class PhaseRunner {
 
   /**
    * Sends the first phase's queries at a rising rate. If the workload writes, it also upserts base
-   * points with their own vectors, which runs the write path and changes no answer.
+   * points with their own vectors, which runs the write path and changes no answer. A search for
+   * the highest rate has no fixed number of writes, so it warms up with the phase's own. Their
+   * first deletes and moves make the nodes discard compiled code.
    */
   void runWarmUp(double seconds) {
     if (seconds <= 0 || workload.phases().isEmpty()) {
@@ -79,6 +82,14 @@ final class PhaseRunner {
     }
     log.accept(String.format(Locale.ROOT, "Warming up for %.0f s", seconds));
     Phase phase = workload.phases().getFirst();
+    double stepSeconds = seconds / WARM_UP_RATE_FACTORS.length;
+    if (options.p99LimitMillis() != null) {
+      runNow(
+          Arrays.stream(WARM_UP_RATE_FACTORS)
+              .mapToObj(factor -> createTrialInterval(0, factor * getQueryRate(phase), stepSeconds))
+              .toList());
+      return;
+    }
     Points base = workload.base();
     long[] rows =
         LongStream.range(0, base.getCount())
@@ -91,7 +102,6 @@ final class PhaseRunner {
             : Math.min(
                 MAX_WARM_UP_WRITE_RATE,
                 workload.phases().stream().mapToDouble(Phase::writeRate).max().orElse(0));
-    double stepSeconds = seconds / WARM_UP_RATE_FACTORS.length;
     var writes =
         new Writes(
             (long) (stepSeconds * writeRate),

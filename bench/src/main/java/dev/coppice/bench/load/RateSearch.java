@@ -15,6 +15,13 @@ final class RateSearch {
   private static final int MAX_TRIAL_COUNT = 24;
   private static final double RESOLUTION = 1.04;
   private static final double MIN_RATE = 1;
+  private static final double MAX_GROWTH_FACTOR = 2;
+
+  /**
+   * The first step above a rate that has failed and then passed. The highest rate is probably near,
+   * and a large overload would start copies that disturb the later trials.
+   */
+  private static final double MIN_GROWTH_FACTOR = 1.1;
 
   /** The share of the best trial's rate that each successive whole phase gets. */
   private static final double[] CONFIRMATION_FACTORS = {1, 0.92, 0.8, 0.6};
@@ -48,6 +55,7 @@ final class RateSearch {
     double passedRate = 0;
     double failedRate = Double.POSITIVE_INFINITY;
     double rate = initialRate;
+    double growthFactor = MAX_GROWTH_FACTOR;
     while (trials.size() < MAX_TRIAL_COUNT && rate <= Ranges.MAX_RATE) {
       // A failure bounds the search, but may be due only to compilation, to segments that are still
       // being built or to replicas that are still being added. So the final bound is tried again.
@@ -58,12 +66,14 @@ final class RateSearch {
         break;
       }
       failedRate = isConverged ? Double.POSITIVE_INFINITY : failedRate;
+      growthFactor =
+          isConverged ? MIN_GROWTH_FACTOR : Math.min(MAX_GROWTH_FACTOR, growthFactor * growthFactor);
       if (hasPassed) {
         passedRate = rate;
       } else {
         failedRate = rate;
       }
-      double nextRate = Double.isInfinite(failedRate) ? 2 * rate : (passedRate + failedRate) / 2;
+      double nextRate = Double.isInfinite(failedRate) ? growthFactor * rate : (passedRate + failedRate) / 2;
       rate = Math.max(MIN_RATE, Math.rint(nextRate));
     }
     return passedRate > 0 ? passedRate : rate;
