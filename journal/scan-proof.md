@@ -40,7 +40,12 @@ This holds for every `p`, so taking the nearest pivot affects only speed.
   The difference `l - U` can cancel, but its rounding error is at most `u max(l, U)`, which those margins cover. So the computed
   difference is at most `D - P`. It is also at most `2^126`, so adding `S` cannot overflow upward. That addition keeps the sign.
 
-The subtraction of `R`, the addition of `S` and the product with `W` each add a relative error of at most `u`, and the product `2^-150`
+**Filter 1: the empty ball.** If rows of the part lie beyond `p`, the table may hold a radius `M <= |x - p|` instead, and then `|q - x| >= M - sqrt(P)`.
+Since `|x - p|^2 = L^2 - 2 ((x - c).(p - c) - |x - c|^2 / 2)`, the build takes the float32 maximum `n` of the inner difference, and
+`M^2 = L^2 (1 - 2^-30) - 2 (n + e R L + e R^2 + 2^-125)`. The unused halves of both terms in `e` cover the rounding of that difference. `M` is rounded down like `S`,
+and the rounded root of `U` is at least `sqrt(P)`.
+
+The subtraction of `R` or of that root, the addition of `S` and the product with `W` each add a relative error of at most `u`, and the product `2^-150`
 from underflow. If the product overflows, so does the limit. The larger of the two bounds is thus at most
 `|q - x| (1 + 3 u) + 2^-150`. It is compared with `r (1 + 2^-20) + 2^-126` rounded to float32.
 

@@ -85,6 +85,51 @@ class PartBoundsTest {
     assertThat(halfSpaceCount).isLessThan(ballCount / 2);
   }
 
+  /** An empty ball is tight for a query between the pivot and the nearest outlier. */
+  @ParameterizedTest
+  @ValueSource(ints = {-48, 0, 40})
+  void emptyBallsExcludeOutliersAroundPivots(int exponent) {
+    Supplier<float[]> sampler = transformVectors(createClustersWithOutliers(), 1000, exponent);
+    Segment segment = buildSegment(16, sampler, 4000);
+    int widestPart =
+        IntStream.range(0, segment.getPartCount())
+            .boxed()
+            .max(Comparator.comparingDouble(part -> segment.getPart(part).model().radius()))
+            .orElseThrow();
+
+    int excludedCount = 0;
+    for (int pivot = 0; pivot < CLUSTER_COUNT; pivot++) {
+      float[] centroid = getCentroid(segment, pivot);
+      excludedCount += computeBounds(segment, centroid)[widestPart] > 0 ? 1 : 0;
+      float[] row =
+          Collections.min(
+              listRows(segment, widestPart),
+              Comparator.comparingDouble(
+                  vector -> Distance.computeSquaredDistance(vector, centroid)));
+      for (double step : new double[] {0, 0.1, 0.5, 0.99, 1}) {
+        float[] query = new float[row.length];
+        for (int index = 0; index < row.length; index++) {
+          query[index] = (float) (centroid[index] + step * (row[index] - centroid[index]));
+        }
+        checkBounds(segment, query);
+      }
+    }
+
+    assertThat(excludedCount).isEqualTo(CLUSTER_COUNT);
+  }
+
+  private Supplier<float[]> createClustersWithOutliers() {
+    return () -> {
+      var centerRandom = new SplittableRandom(random.nextInt(CLUSTER_COUNT));
+      double deviation = random.nextInt(50) == 0 ? 1 : 0.02;
+      float[] vector = new float[16];
+      for (int index = 0; index < vector.length; index++) {
+        vector[index] = (float) random.nextGaussian(centerRandom.nextGaussian(), deviation);
+      }
+      return vector;
+    };
+  }
+
   private static Supplier<float[]> transformVectors(
       Supplier<float[]> sampler, float offset, int exponent) {
     return () -> {

@@ -21,6 +21,10 @@ final class BallCandidates {
   private BallCodes.@Nullable Scratch codeScratch;
   private int count;
 
+  /** Keeps the compiler from removing the loads that stand in for prefetches. */
+  @SuppressWarnings("UnusedVariable")
+  private int loadedBits;
+
   // The first known group with a ball that wholly contains the query, and the limit for that group.
   private int firstLimitedBall;
   private int endBall;
@@ -144,6 +148,7 @@ final class BallCandidates {
     // A lower bound on the distance to the vectors outside all earlier groups.
     double exteriorBound = lowerBound;
     float[] query = traversal.getQuery();
+    loadedBits = isApproximate ? chain.prefetchBalls(balls, count) : 0;
     for (int start = 0, end; start < count && exteriorBound <= radius; start = end) {
       end = findGroupEnd(chain, start);
       pivots.select(balls, estimates, start, end);

@@ -34,8 +34,9 @@ final class BallChain {
 
   private final int dimension;
   private final double relativeError;
-  private final List<TreeEntry> children = new ArrayList<>();
   private final List<Block> blocks = new ArrayList<>();
+  private int ballCount;
+  private TreeEntry[] children = TreeEntry.NO_CHILDREN;
   private float[][] centerRows = {};
   private int[] centerOffsets = {};
   private int[] groupStarts = {};
@@ -62,8 +63,9 @@ final class BallChain {
         groupEnds[ball] = balls.isCover() ? end : ball + 1;
         radii[ball] = balls.radii()[index];
         remainder.children[index].ballIndex = ball;
-        children.add(remainder.children[index]);
+        children[ball] = remainder.children[index];
       }
+      ballCount = end;
       remainder = remainder.children[balls.centerCount()];
     }
     if (getBallCount() == oldCount) {
@@ -86,7 +88,7 @@ final class BallChain {
   }
 
   int getBallCount() {
-    return children.size();
+    return ballCount;
   }
 
   double getRadius(int ball) {
@@ -100,7 +102,7 @@ final class BallChain {
   /** Returns the ball that is {@code entry} or its ancestor, or -1. */
   int findBallAbove(@Nullable TreeEntry entry) {
     while (entry != null
-        && (entry.ballIndex >= getBallCount() || !entry.equals(children.get(entry.ballIndex)))) {
+        && (entry.ballIndex >= getBallCount() || !entry.equals(children[entry.ballIndex]))) {
       entry = entry.parent;
     }
     return entry == null ? -1 : entry.ballIndex;
@@ -112,7 +114,22 @@ final class BallChain {
   }
 
   TreeEntry getChild(int ball) {
-    return children.get(ball);
+    return children[ball];
+  }
+
+  /**
+   * Reads the entry and the first line of the center of {@code balls[0..count)}, and returns a
+   * meaningless sum. So short a loop keeps many cache misses in flight.
+   */
+  int prefetchBalls(int[] balls, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      int ball = balls[index];
+      sum +=
+          children[ball].ballIndex
+              + Float.floatToRawIntBits(centerRows[ball][centerOffsets[ball]]);
+    }
+    return sum;
   }
 
   TreeEntry getRemainder() {
@@ -210,9 +227,10 @@ final class BallChain {
     return rows;
   }
 
-  private void ensureCapacity(int ballCount) {
-    if (ballCount > radii.length) {
-      int capacity = Math.max(ballCount, 2 * radii.length);
+  private void ensureCapacity(int minCapacity) {
+    if (minCapacity > radii.length) {
+      int capacity = Math.max(minCapacity, 2 * radii.length);
+      children = Arrays.copyOf(children, capacity);
       centerRows = Arrays.copyOf(centerRows, capacity);
       centerOffsets = Arrays.copyOf(centerOffsets, capacity);
       groupStarts = Arrays.copyOf(groupStarts, capacity);

@@ -107,7 +107,7 @@ public final class PartKernels {
 
   /**
    * Writes, for each part, the larger of its distances from the query by its ball and by its
-   * half-space. Rounding adds less than 2^-22 of that distance, and 2^-149.
+   * half-space or empty ball. Rounding adds less than 2^-22 of that distance, and 2^-149.
    *
    * @param estimates from {@code offset} on, the float32 squared distances to the centroids, or
    *     less
@@ -123,11 +123,12 @@ public final class PartKernels {
       float pivotEstimate,
       float[] bounds) {
     float factor = (float) (1 - FloatKernels.getRelativeError(dimension) - MARGIN);
-    // If this is infinite, each half-space bound is negative, because no slope is 0.
+    // If this is infinite, each bound by the pivot is negative.
     float maxPivotDistance =
         (float)
             (FloatKernels.getUpperBound(pivotEstimate, dimension) * (1 + MARGIN)
                 + Float.MIN_NORMAL);
+    var pivotDistances = FloatVector.broadcast(FLOATS, (float) Math.sqrt(maxPivotDistance));
     for (int part = 0; part < radii.length; part += LANES) {
       FloatVector minDistances =
           FloatVector.fromArray(FLOATS, estimates, offset + part)
@@ -136,15 +137,18 @@ public final class PartKernels {
               .sub(Float.MIN_NORMAL)
               .max(0);
       IntVector words = IntVector.fromArray(INTS, supports, supportOffset + part);
-      FloatVector halfSpaceBounds =
+      FloatVector offsets = words.and(HIGH_HALF_MASK).reinterpretAsFloats();
+      FloatVector slopes = words.lanewise(LSHL, Short.SIZE).reinterpretAsFloats();
+      FloatVector pivotBounds =
           minDistances
               .sub(maxPivotDistance)
-              .add(words.and(HIGH_HALF_MASK).reinterpretAsFloats())
-              .mul(words.lanewise(LSHL, Short.SIZE).reinterpretAsFloats());
+              .add(offsets)
+              .mul(slopes)
+              .blend(offsets.sub(pivotDistances), slopes.compare(LE, 0));
       minDistances
           .sqrt()
           .sub(FloatVector.fromArray(FLOATS, radii, part))
-          .max(halfSpaceBounds)
+          .max(pivotBounds)
           .intoArray(bounds, offset + part);
     }
   }

@@ -22,6 +22,7 @@ public final class BlockVerifier {
   /** By stage and block: 1 until the block has been verified. */
   private final byte[][] pendingFlags = new byte[Codebook.MAX_STAGE_COUNT][0];
 
+  private final boolean[] isStarted = new boolean[Codebook.MAX_STAGE_COUNT];
   private final boolean[] isStreamed = new boolean[Codebook.MAX_STAGE_COUNT];
   private int[] pendingBlocks = IntArrays.EMPTY_ARRAY;
   private int partBlockCount;
@@ -31,15 +32,10 @@ public final class BlockVerifier {
   @SuppressWarnings("UnusedVariable")
   private int loadedBits;
 
-  /** Starts on a part of which nothing has been verified. */
+  /** Starts on a part of which nothing has been verified. Its bounds often exclude it next. */
   public void startPart(PartModel model) {
     partBlockCount = model.getBlockCount();
-    pendingBlocks = IntArrays.grow(pendingBlocks, partBlockCount);
-    for (int stage = 0; stage < model.codebook().stages().length; stage++) {
-      pendingFlags[stage] = ByteArrays.grow(pendingFlags[stage], partBlockCount);
-      Arrays.fill(pendingFlags[stage], 0, partBlockCount, (byte) 1);
-      isStreamed[stage] = false;
-    }
+    Arrays.fill(isStarted, false);
   }
 
   /** Sets how many queries may still scan the part, including the next one. */
@@ -49,6 +45,7 @@ public final class BlockVerifier {
 
   /** Verifies {@code blocks[0..blockCount)} of a short stage, or more; returns false on damage. */
   boolean verifyBlocks(int stage, CheckedChunks codes, int[] blocks, int blockCount) {
+    ensureStarted(stage);
     return codes.areIntact(pendingBlocks, 0, takePendingBlocks(stage, blocks, blockCount));
   }
 
@@ -57,6 +54,7 @@ public final class BlockVerifier {
    * blocks by itself, while it scores the earlier ones.
    */
   void loadBlocks(int stage, HeapCodeKernel.Stage codes, int[] blocks, int blockCount) {
+    ensureStarted(stage);
     isStreamed[stage] |= blockCount > MIN_DENSE_FRACTION * partBlockCount;
     loadedBits +=
         HeapCodeKernel.loadBlocks(
@@ -83,5 +81,16 @@ public final class BlockVerifier {
       }
     }
     return count;
+  }
+
+  private void ensureStarted(int stage) {
+    if (isStarted[stage]) {
+      return;
+    }
+    pendingBlocks = IntArrays.grow(pendingBlocks, partBlockCount);
+    pendingFlags[stage] = ByteArrays.grow(pendingFlags[stage], partBlockCount);
+    Arrays.fill(pendingFlags[stage], 0, partBlockCount, (byte) 1);
+    isStarted[stage] = true;
+    isStreamed[stage] = false;
   }
 }
