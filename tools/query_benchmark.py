@@ -262,7 +262,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--duration", type=int, default=20, help="the seconds of a phase")
     parser.add_argument("--first-rate", type=int, default=2000, help="where the search for the highest rate starts")
-    parser.add_argument("--warm-up", type=int, default=30, help="the seconds of load before that search")
+    parser.add_argument("--warm-up", type=int, default=60, help="the seconds of load before that search")
     parser.add_argument("--max-rate", type=int, default=0, help="a known highest rate, which replaces the search")
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--cluster-options", default="", help="further options of `coppice cluster start`")

@@ -1,6 +1,5 @@
 package dev.coppice.bench.load;
 
-import java.util.Arrays;
 import dev.coppice.bench.data.Points;
 import dev.coppice.bench.load.LoadRunner.Result;
 import dev.coppice.bench.oracle.Answer;
@@ -15,6 +14,7 @@ import dev.coppice.bench.workload.Writes.Mutation;
 import dev.coppice.bench.workload.WrittenIds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;

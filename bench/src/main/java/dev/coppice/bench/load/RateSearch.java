@@ -67,13 +67,16 @@ final class RateSearch {
       }
       failedRate = isConverged ? Double.POSITIVE_INFINITY : failedRate;
       growthFactor =
-          isConverged ? MIN_GROWTH_FACTOR : Math.min(MAX_GROWTH_FACTOR, growthFactor * growthFactor);
+          isConverged
+              ? MIN_GROWTH_FACTOR
+              : Math.min(MAX_GROWTH_FACTOR, growthFactor * growthFactor);
       if (hasPassed) {
         passedRate = rate;
       } else {
         failedRate = rate;
       }
-      double nextRate = Double.isInfinite(failedRate) ? growthFactor * rate : (passedRate + failedRate) / 2;
+      double nextRate =
+          Double.isInfinite(failedRate) ? growthFactor * rate : (passedRate + failedRate) / 2;
       rate = Math.max(MIN_RATE, Math.rint(nextRate));
     }
     return passedRate > 0 ? passedRate : rate;

@@ -126,8 +126,7 @@ final class BallChain {
     for (int index = 0; index < count; index++) {
       int ball = balls[index];
       sum +=
-          children[ball].ballIndex
-              + Float.floatToRawIntBits(centerRows[ball][centerOffsets[ball]]);
+          children[ball].ballIndex + Float.floatToRawIntBits(centerRows[ball][centerOffsets[ball]]);
     }
     return sum;
   }

@@ -2,20 +2,20 @@ package dev.coppice.index.part;
 
 import static dev.coppice.index.kernel.MatrixKernels.TILE_ROW_COUNT;
 
-import java.util.Arrays;
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.kernel.MatrixKernels;
 import dev.coppice.index.kernel.PartKernels;
 import dev.coppice.index.part.PartEncoder.EncodedPart;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Measures how far the rows of each part extend toward the centroid of each pivot. The pivots are
  * the first parts of a segment. In many dimensions that extent is a small fraction of the radius.
  *
- * <p>The word of a pivot and a part holds an offset and a slope, each as the high half of
- * a float32. If a query has the squared distances {@code P} from the pivot's centroid and {@code D}
+ * <p>The word of a pivot and a part holds an offset and a slope, each as the high half of a
+ * float32. If a query has the squared distances {@code P} from the pivot's centroid and {@code D}
  * from the part's, no row of the part is nearer than {@code (D - P + offset) * slope}.
  *
  * <p>No half-space separates a pivot from the outliers around it, but an empty ball does. Such a

@@ -27,9 +27,27 @@ public final class CellLoad {
    */
   private static final double MAX_COST_RATIO = 4;
 
+  /**
+   * One query of the sample. A newer query overwrites it, because each collection would otherwise
+   * promote a whole sample, and the old generation would need frequent marking.
+   */
+  private static final class SampledQuery {
+    final float[] center;
+    double radius;
+    boolean isUseful;
+
+    SampledQuery(int dimension) {
+      center = new float[dimension];
+    }
+
+    QueryBall toBall() {
+      return new QueryBall(center.clone(), radius, isUseful);
+    }
+  }
+
   private final CacheBudget sampleBudget;
   private final boolean samplesQueries;
-  private final Deque<QueryBall> querySample = new ArrayDeque<>();
+  private final Deque<SampledQuery> querySample = new ArrayDeque<>();
   private final RescanRate rescanRate = new RescanRate();
   private double meanScanNanos = INITIAL_SCAN_NANOS;
   private long completedScanCount;
@@ -98,10 +116,7 @@ public final class CellLoad {
     if (samplesQueries
         && (oldSize < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
         && Double.isFinite(squaredRadius)) {
-      if (oldSize == SAMPLE_CAPACITY) {
-        dropOldestQuery();
-      }
-      addToSample(new QueryBall(query, Math.sqrt(squaredRadius), isUseful));
+      addToSample(query, Math.sqrt(squaredRadius), isUseful);
       unexaminedQueryCount++;
     }
     return querySample.size() > oldSize;
@@ -113,13 +128,24 @@ public final class CellLoad {
 
   private synchronized void dropOldestQuery() {
     if (!querySample.isEmpty()) {
-      emptyScanCount -= querySample.remove().isUseful() ? 0 : 1;
+      emptyScanCount -= querySample.remove().isUseful ? 0 : 1;
     }
   }
 
-  private void addToSample(QueryBall query) {
+  /** Adds a query, which replaces the oldest one if the sample is full. */
+  private void addToSample(float[] center, double radius, boolean isUseful) {
+    SampledQuery query;
+    if (querySample.size() == SAMPLE_CAPACITY) {
+      query = querySample.element();
+      dropOldestQuery();
+    } else {
+      query = new SampledQuery(center.length);
+    }
+    System.arraycopy(center, 0, query.center, 0, center.length);
+    query.radius = radius;
+    query.isUseful = isUseful;
     querySample.add(query);
-    emptyScanCount += query.isUseful() ? 0 : 1;
+    emptyScanCount += isUseful ? 0 : 1;
   }
 
   synchronized void recordWrites(int changeCount) {
@@ -152,7 +178,7 @@ public final class CellLoad {
     List<QueryBall> added;
     synchronized (this) {
       added = queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).toList();
-      added.forEach(this::addToSample);
+      added.forEach(query -> addToSample(query.center(), query.radius(), query.isUseful()));
     }
     added.forEach(query -> chargeQuery(query.center()));
   }
@@ -178,7 +204,7 @@ public final class CellLoad {
   public synchronized List<QueryBall> takeUnexaminedQueries(int maxCount) {
     int count = Math.min(unexaminedQueryCount, maxCount);
     unexaminedQueryCount = 0;
-    return querySample.reversed().stream().limit(count).toList();
+    return querySample.reversed().stream().limit(count).map(SampledQuery::toBall).toList();
   }
 
   public synchronized long getOfferedScanCount() {
@@ -190,7 +216,7 @@ public final class CellLoad {
   }
 
   public synchronized List<QueryBall> getQuerySample() {
-    return List.copyOf(querySample);
+    return querySample.stream().map(SampledQuery::toBall).toList();
   }
 
   /** Returns the share of the sampled scans that found no neighbor; 0 until the sample is full. */
