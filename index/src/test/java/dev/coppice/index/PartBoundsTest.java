@@ -89,7 +89,7 @@ class PartBoundsTest {
   @ParameterizedTest
   @ValueSource(ints = {-48, 0, 40})
   void emptyBallsExcludeOutliersAroundPivots(int exponent) {
-    Supplier<float[]> sampler = transformVectors(createClustersWithOutliers(), 1000, exponent);
+    Supplier<float[]> sampler = transformVectors(this::sampleClusterOrOutlier, 1000, exponent);
     Segment segment = buildSegment(16, sampler, 4000);
     int widestPart =
         IntStream.range(0, segment.getPartCount())
@@ -118,16 +118,14 @@ class PartBoundsTest {
     assertThat(excludedCount).isEqualTo(CLUSTER_COUNT);
   }
 
-  private Supplier<float[]> createClustersWithOutliers() {
-    return () -> {
-      var centerRandom = new SplittableRandom(random.nextInt(CLUSTER_COUNT));
-      double deviation = random.nextInt(50) == 0 ? 1 : 0.02;
-      float[] vector = new float[16];
-      for (int index = 0; index < vector.length; index++) {
-        vector[index] = (float) random.nextGaussian(centerRandom.nextGaussian(), deviation);
-      }
-      return vector;
-    };
+  private float[] sampleClusterOrOutlier() {
+    var centerRandom = new SplittableRandom(random.nextInt(CLUSTER_COUNT));
+    double deviation = random.nextInt(50) == 0 ? 1 : 0.02;
+    float[] vector = new float[16];
+    for (int index = 0; index < vector.length; index++) {
+      vector[index] = (float) random.nextGaussian(centerRandom.nextGaussian(), deviation);
+    }
+    return vector;
   }
 
   private static Supplier<float[]> transformVectors(
