@@ -21,6 +21,7 @@
     <module>planner</module>
     <module>server</module>
     <module>repair</module>
+    <module>backup</module>
     <module>node</module>
     <module>bench</module>
     <module>simulation</module>

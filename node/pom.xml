@@ -8,6 +8,7 @@
   <dependencies>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-gateway</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-repair</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-backup</artifactId><version>${project.version}</version></dependency>
   </dependencies>
 
   <profiles>

@@ -1,5 +1,6 @@
 package dev.coppice.cli;
 
+import dev.coppice.cli.backup.BackupCommand;
 import dev.coppice.cli.bench.BenchCommand;
 import dev.coppice.cli.bench.BenchMergeCommand;
 import dev.coppice.cli.bench.WorkloadCommand;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
       AliasCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      BackupCommand.class,
       QueryCommand.class,
       GetCommand.class,
       CountCommand.class,

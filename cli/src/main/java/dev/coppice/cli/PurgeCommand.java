@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
       "Remove deleted and overwritten vectors and payloads from the files of every node, and wait"
           + " for that.",
       "It also deletes the files that nodes have set aside as damaged. It fails if a node is down.",
-      "It waits for running exports, however slow they are."
+      "It waits for running exports and backups, however slow they are. It never erases backups."
     },
     footer = "  coppice purge --seeds db1:7400")
 final class PurgeCommand implements Callable<Integer> {

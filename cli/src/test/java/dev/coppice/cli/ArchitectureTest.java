@@ -37,7 +37,8 @@ class ArchitectureTest {
     "planner, planner protocol payload geometry",
     "server, server planner protocol index raft payload geometry",
     "repair, repair server planner protocol index raft payload geometry",
-    "node, node repair server gateway planner client protocol index raft payload geometry",
+    "backup, backup server client protocol index raft payload geometry",
+    "node, node backup repair server gateway planner client protocol index raft payload geometry",
     "bench, bench formats client protocol payload geometry"
   })
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {

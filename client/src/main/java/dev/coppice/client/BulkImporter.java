@@ -152,16 +152,24 @@ public final class BulkImporter implements AutoCloseable {
    * @param totalCount the number of rows of all importers
    */
   public boolean tryImportFiles(ImportOptions options, long totalCount) {
+    return tryBeginImport(options, totalCount > client.getSettings().maxCellSize());
+  }
+
+  /** Like the other form, for a caller that needs all rows or none, however few they are. */
+  public boolean tryImportFiles(ImportOptions options) {
+    return tryBeginImport(options, /* mayBegin= */ true);
+  }
+
+  private boolean tryBeginImport(ImportOptions options, boolean mayBegin) {
     if (hasRows || fileImport != null) {
       throw new IllegalStateException("tryImportFiles must precede add, and may succeed only once");
     }
     client.checkCanBlock();
     CoppiceClient.await(client.<@Nullable Void>submitAdmin(AdminSender::syncMap));
-    boolean isLarge = totalCount > client.getSettings().maxCellSize();
     ImportSession session =
         client.callCore(core -> completedFuture(core.createImportSession(options)));
     if (client.callCore(
-        core -> session.begin(() -> isLarge ? core.checkMayBeEmpty() : completedFuture(false)))) {
+        core -> session.begin(() -> mayBegin ? core.checkMayBeEmpty() : completedFuture(false)))) {
       fileImport = new FileImport(client, session, TEMPORARY_DIRECTORY, onAcknowledged);
     }
     return fileImport != null;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.client.backup.BackupSender;
 import dev.coppice.client.collection.CatalogSender;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.collection.CollectionRoute;
@@ -271,6 +272,11 @@ public final class ClientCore {
                         .getRecord(requireNonNull(router.getLastRecord()).getId())
                         .getImport()
                         .isRunning());
+  }
+
+  public BackupSender createBackupSender() {
+    return new BackupSender(
+        scheduler, map, synchronizer, caller, shared.catalog(), timeout.toNanos());
   }
 
   AdminSender getAdmin() {

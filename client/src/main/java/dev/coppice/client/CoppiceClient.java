@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import dev.coppice.client.backup.BackupSender;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
@@ -677,6 +678,11 @@ public final class CoppiceClient implements AutoCloseable {
    */
   public RecoveryReport recover(RecoveryOptions options, Consumer<RecoveryReport> onProgress) {
     return callBlocking(() -> submitAdmin(admin -> admin.recover(options, onProgress)));
+  }
+
+  /** Runs a step of {@code coppice backup} on the I/O thread, and waits for its result. */
+  public <T> T callBackupSender(Function<BackupSender, CompletableFuture<T>> start) {
+    return callCore(current -> start.apply(current.createBackupSender()));
   }
 
   public ClientStats getStats() {

@@ -1,5 +1,7 @@
 package dev.coppice.node;
 
+import dev.coppice.backup.store.ObjectStore;
+import dev.coppice.backup.store.Targets;
 import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.server.runtime.NodeTuning;
@@ -23,7 +25,8 @@ public record NodeConfig(
     PlannerOptions plannerOptions,
     double cpuCapacity,
     String machineId,
-    long socketId) {
+    long socketId,
+    ObjectStore.Opener backupOpener) {
   /** Creates the configuration of a node whose machine and socket are unknown. */
   public NodeConfig(
       String address,
@@ -34,6 +37,17 @@ public record NodeConfig(
       NodeTuning tuning,
       PlannerOptions plannerOptions,
       double cpuCapacity) {
-    this(address, httpUrl, zone, seeds, settings, tuning, plannerOptions, cpuCapacity, "", 0);
+    this(
+        address,
+        httpUrl,
+        zone,
+        seeds,
+        settings,
+        tuning,
+        plannerOptions,
+        cpuCapacity,
+        "",
+        0,
+        Targets::openStore);
   }
 }

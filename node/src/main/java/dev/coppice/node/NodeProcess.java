@@ -2,6 +2,7 @@ package dev.coppice.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.backup.store.Targets;
 import dev.coppice.client.ClientOptions;
 import dev.coppice.gateway.HttpServer;
 import dev.coppice.gateway.cluster.NodeAccess;
@@ -185,7 +186,8 @@ public final class NodeProcess implements AutoCloseable {
             plannerOptions,
             options.cpuCapacity(),
             MachineId.read(),
-            MachineId.computeSocketId(options.listenAddress()));
+            MachineId.computeSocketId(options.listenAddress()),
+            Targets::openStore);
     Runnable onEvicted =
         () -> {
           loop.close();

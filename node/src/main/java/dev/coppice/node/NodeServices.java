@@ -2,6 +2,7 @@ package dev.coppice.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.backup.upload.BackupService;
 import dev.coppice.index.PointStore;
 import dev.coppice.planner.message.Operation;
 import dev.coppice.planner.model.PlannerOptions;
@@ -30,6 +31,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.ImportMessage.ImportChunk;
 import dev.coppice.protocol.message.ImportMessage.ImportControl;
 import dev.coppice.protocol.message.LookupMessage;
+import dev.coppice.protocol.message.LookupMessage.BackupRequest;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
@@ -156,6 +158,7 @@ final class NodeServices implements GroupFactory {
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
   private final ImportService imports;
+  private final BackupService backups;
   private final CacheManager caches;
   private final MapServer mapServer;
   private final Purger purger;
@@ -205,6 +208,7 @@ final class NodeServices implements GroupFactory {
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     imports = new ImportService(context, replicas);
+    backups = new BackupService(context, replicas, shardReader, config.backupOpener());
     purger = new Purger(replicas);
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
@@ -366,6 +370,7 @@ final class NodeServices implements GroupFactory {
       case RelayedWrite relayed ->
           context.caller().relayRequest(relayed.nodeId(), relayed.write(), request);
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
+      case BackupRequest backup -> backups.handleRequest(backup, request);
       case LookupMessage lookup -> shardReader.handleRequest(lookup, request);
       // It follows the eviction check, because an evicted seed's map names groups that are gone.
       case JoinRequest join ->
@@ -464,6 +469,7 @@ final class NodeServices implements GroupFactory {
     replicas.tick();
     caches.tick();
     imports.tick();
+    backups.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());

@@ -21,6 +21,7 @@ import dev.coppice.protocol.message.ImportMessage.ImportChunk;
 import dev.coppice.protocol.message.ImportMessage.ImportControl;
 import dev.coppice.protocol.message.ImportMessage.ImportPart;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.LookupMessage.BackupRequest;
 import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
 import dev.coppice.protocol.message.LookupMessage.PointRows;
 import dev.coppice.protocol.message.LookupMessage.ShardLookup;
@@ -44,7 +45,12 @@ final class RequestValidator {
         switch (message) {
           case WriteRequest _, RelayedWrite _, PartitionRequest _, ImportMessage _ ->
               Role.READ_WRITE;
-          case InitRequest _, DrainRequest _, PurgeRequest _, RecoverRequest _, RecoverPoll _ ->
+          case InitRequest _,
+              DrainRequest _,
+              PurgeRequest _,
+              BackupRequest _,
+              RecoverRequest _,
+              RecoverPoll _ ->
               Role.ADMIN;
           case CatalogRequest catalog when catalog.operation().isChange() -> Role.READ_WRITE;
           case ClientMessage _ -> Role.READ_ONLY;

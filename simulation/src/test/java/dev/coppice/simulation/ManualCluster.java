@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.backup.store.ObjectStore;
+import dev.coppice.backup.store.Targets;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.RecoveryOptions;
 import dev.coppice.node.Node;
@@ -29,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -42,6 +45,9 @@ final class ManualCluster {
 
   /** How long the nodes that start from now on take to verify their files. */
   long verificationNanos;
+
+  /** Opens the target of a backup for the node at an address. */
+  BiFunction<String, String, ObjectStore> backupOpener = (_, target) -> Targets.openStore(target);
 
   final EventQueue events;
   final SimulatedNetwork network;
@@ -144,7 +150,17 @@ final class ManualCluster {
     var server = new Server(address, disk);
     var config =
         new NodeConfig(
-            address, "", "", seeds, settings, tuning, plannerOptions, 1, machineId, socketId);
+            address,
+            "",
+            "",
+            seeds,
+            settings,
+            tuning,
+            plannerOptions,
+            1,
+            machineId,
+            socketId,
+            target -> backupOpener.apply(address, target));
     Transport sockets = network.createTransport(address, server.process, Role.NODE);
     QueryLoops queryLoops = environment.startQueryLoops(address, server.process, sockets);
     Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();

@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.backup.store.Targets;
 import dev.coppice.node.NodeConfig;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -52,7 +53,8 @@ final class SimulatedCluster {
             parameters.planner(),
             Double.POSITIVE_INFINITY,
             "",
-            /* socketId= */ machines.size() + 1);
+            /* socketId= */ machines.size() + 1,
+            Targets::openStore);
     machines.add(new SimulatedMachine(environment, config));
     return machines.getLast();
   }

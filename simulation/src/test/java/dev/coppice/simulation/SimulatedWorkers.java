@@ -1,6 +1,7 @@
 package dev.coppice.simulation;
 
 import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.protocol.runtime.Workers.Lane;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -40,7 +41,7 @@ final class SimulatedWorkers implements Workers {
           case SCAN, LONG_SCAN -> SCAN_DURATION;
           case LOG, PREFETCH -> LOG_DURATION;
           case COPY, PLANNING, CLASSIFICATION -> COPY_DURATION;
-          case BACKGROUND -> BACKGROUND_DURATION;
+          case BACKGROUND, BACKUP -> BACKGROUND_DURATION;
         };
     long nowNanos = events.getNowNanos();
     long startNanos =

@@ -7,6 +7,7 @@ import dev.coppice.client.BulkImporter;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.ingest.ImportOptions;
+import dev.coppice.client.ingest.RowSampler;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.reader.ImportCheckpoint;
 import dev.coppice.formats.reader.PointSource;

@@ -10,23 +10,31 @@ import org.jspecify.annotations.Nullable;
  * fails once those in flight have ended, so that nothing outlives its result.
  */
 public final class TaskWindow<T> {
-  private static final int MAX_TASK_COUNT = 32;
+  private static final int DEFAULT_MAX_TASK_COUNT = 32;
 
   private final Iterator<T> items;
+  private final int maxTaskCount;
   private final Function<T, CompletableFuture<?>> startTask;
   private final CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
   private @Nullable Throwable failure;
   private int runningCount;
   private boolean isStarting;
 
-  private TaskWindow(Iterator<T> items, Function<T, CompletableFuture<?>> startTask) {
+  private TaskWindow(
+      Iterator<T> items, int maxTaskCount, Function<T, CompletableFuture<?>> startTask) {
     this.items = items;
+    this.maxTaskCount = maxTaskCount;
     this.startTask = startTask;
   }
 
   public static <T> CompletableFuture<@Nullable Void> runTasks(
       Iterable<T> items, Function<T, CompletableFuture<?>> startTask) {
-    var window = new TaskWindow<>(items.iterator(), startTask);
+    return runTasks(items, DEFAULT_MAX_TASK_COUNT, startTask);
+  }
+
+  public static <T> CompletableFuture<@Nullable Void> runTasks(
+      Iterable<T> items, int maxTaskCount, Function<T, CompletableFuture<?>> startTask) {
+    var window = new TaskWindow<>(items.iterator(), maxTaskCount, startTask);
     window.startTasks();
     return window.result;
   }
@@ -37,7 +45,7 @@ public final class TaskWindow<T> {
       return;
     }
     isStarting = true;
-    while (failure == null && runningCount < MAX_TASK_COUNT && items.hasNext()) {
+    while (failure == null && runningCount < maxTaskCount && items.hasNext()) {
       runningCount++;
       var _ =
           CompletableFuture.completedFuture(items.next())

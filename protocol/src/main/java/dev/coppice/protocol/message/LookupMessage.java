@@ -6,7 +6,7 @@ import dev.coppice.protocol.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads of an ID shard: gets, scrolls and exports. */
+/** Reads of an ID shard: gets, scrolls, exports and backups. */
 public sealed interface LookupMessage extends ClientMessage {
   /** A request that names its ID shard. */
   sealed interface ShardLookup extends LookupMessage {
@@ -57,6 +57,33 @@ public sealed interface LookupMessage extends ClientMessage {
   /** The number of matches. */
   @Added
   record CountReply(long count) implements LookupMessage {}
+
+  /**
+   * Makes the shard's leader upload a snapshot; see docs/protocols/backup.md. A repeated {@code
+   * uploadId} only asks for the progress.
+   *
+   * @param target a directory, or {@code s3://BUCKET/PREFIX}
+   * @param baseIndex that of the shard in the backup to build on, or null
+   */
+  @Added
+  record BackupRequest(
+      int shardIndex, String target, long backupId, @Nullable StoredObject baseIndex, long uploadId)
+      implements ShardLookup {
+    public BackupRequest withUploadId(long newUploadId) {
+      return new BackupRequest(shardIndex, target, backupId, baseIndex, newUploadId);
+    }
+  }
+
+  /**
+   * The progress of an upload.
+   *
+   * @param stepCount grows while the upload advances
+   * @param result present once the upload is durable
+   * @param failure if not empty, the upload has failed, and a new one may succeed
+   */
+  @Added
+  record BackupProgress(long stepCount, @Nullable ShardBackup result, String failure)
+      implements LookupMessage {}
 
   /** Restarts the timeout of an export cursor, or closes the cursor. */
   enum CursorAction {

@@ -28,7 +28,9 @@ public interface Workers {
      */
     CLASSIFICATION,
     /** Short reads that wait for the disk, so that the owner thread finds their pages cached. */
-    PREFETCH
+    PREFETCH,
+    /** Uploads to a backup's target, which may block for long, at a low priority. */
+    BACKUP
   }
 
   /** Runs {@code work} on {@code lane}, then {@code onDone} on the owner thread in a later turn. */

@@ -1,5 +1,6 @@
 package dev.coppice.server.lookup;
 
+import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage;
 import dev.coppice.protocol.message.LookupMessage.CountRequest;
@@ -10,15 +11,17 @@ import dev.coppice.protocol.message.LookupMessage.ScrollRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
+import java.util.function.Consumer;
 
 /** Serves lookups from the local replicas of ID shards. */
 public final class ShardReader {
+  private final ShardAccess access;
   private final PointGetter getter;
   private final ShardScroller scroller;
   private final ShardExporter exporter;
 
   public ShardReader(NodeContext context, ReplicaSet replicas) {
-    var access = new ShardAccess(context, replicas);
+    access = new ShardAccess(context, replicas);
     getter = new PointGetter(context, replicas, access);
     scroller = new ShardScroller(context, access);
     exporter = new ShardExporter(context, access);
@@ -35,6 +38,15 @@ public final class ShardReader {
           request.replyError(
               ErrorCode.INVALID_ARGUMENT, message.getClass().getSimpleName() + " is not a request");
     }
+  }
+
+  /**
+   * Passes on a snapshot that has every write which was acknowledged before this call, or else
+   * answers {@code request}. The receiver must release the snapshot.
+   */
+  public void acquireSnapshot(int shardIndex, Request request, Consumer<Snapshot> onReady) {
+    access.readShard(
+        shardIndex, request, replica -> access.acquireSnapshot(replica, onReady, request::reply));
   }
 
   public void expireCursors() {

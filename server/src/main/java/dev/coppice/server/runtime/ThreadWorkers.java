@@ -33,6 +33,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService planningPool;
   private final ExecutorService classificationPool;
   private final ExecutorService prefetchPool;
+  private final ExecutorService backupPool;
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
   private volatile boolean isClosed;
@@ -61,6 +62,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     backgroundPool = createLowPriorityPool(Lane.BACKGROUND, "background-");
     planningPool = createLowPriorityPool(Lane.PLANNING, "planning-");
     classificationPool = createLowPriorityPool(Lane.CLASSIFICATION, "classification-");
+    backupPool = createLowPriorityPool(Lane.BACKUP, "backup-");
   }
 
   private ExecutorService createLowPriorityPool(Lane lane, String namePrefix) {
@@ -98,6 +100,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
           case PLANNING -> planningPool;
           case CLASSIFICATION -> classificationPool;
           case PREFETCH -> prefetchPool;
+          case BACKUP -> backupPool;
         };
     executeUnlessClosed(
         pool,
@@ -135,6 +138,8 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
       case LOG -> 1;
       case COPY, PLANNING, CLASSIFICATION -> 4;
       case PREFETCH -> 16;
+      // At least two, so that one computes while the other waits for the target.
+      case BACKUP -> Math.max(2, coreCount / 2);
       // At least two, so that file I/O does not wait behind a build.
       case BACKGROUND -> Math.max(2, coreCount);
     };
@@ -182,7 +187,8 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
             copyPool,
             planningPool,
             classificationPool,
-            prefetchPool)
+            prefetchPool,
+            backupPool)
         .forEach(ExecutorService::close);
   }
 }

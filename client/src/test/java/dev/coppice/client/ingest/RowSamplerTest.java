@@ -1,4 +1,4 @@
-package dev.coppice.cli.points;
+package dev.coppice.client.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

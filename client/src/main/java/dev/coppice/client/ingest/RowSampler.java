@@ -1,4 +1,4 @@
-package dev.coppice.cli.points;
+package dev.coppice.client.ingest;
 
 import java.util.SplittableRandom;
 
@@ -6,14 +6,14 @@ import java.util.SplittableRandom;
  * Draws a uniform sample without replacement in one pass over a known number of rows (Knuth's
  * selection sampling).
  */
-final class RowSampler {
+public final class RowSampler {
   private final int dimension;
   private final float[] sample;
   private final SplittableRandom random;
   private long remainingRowCount;
   private int missingRowCount;
 
-  RowSampler(long rowCount, int sampleSize, int dimension) {
+  public RowSampler(long rowCount, int sampleSize, int dimension) {
     this.dimension = dimension;
     sample = new float[Math.multiplyExact(sampleSize, dimension)];
     random = new SplittableRandom(rowCount);
@@ -21,7 +21,7 @@ final class RowSampler {
     missingRowCount = sampleSize;
   }
 
-  void addRows(float[] vectors) {
+  public void addRows(float[] vectors) {
     for (int offset = 0; offset < vectors.length && missingRowCount > 0; offset += dimension) {
       if (random.nextLong(remainingRowCount--) < missingRowCount) {
         System.arraycopy(vectors, offset, sample, --missingRowCount * dimension, dimension);
@@ -30,7 +30,7 @@ final class RowSampler {
   }
 
   /** Returns the sampled rows, once all rows have been added. */
-  float[] getSample() {
+  public float[] getSample() {
     return sample;
   }
 }

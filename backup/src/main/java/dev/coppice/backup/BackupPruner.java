@@ -1,0 +1,198 @@
+package dev.coppice.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.coppice.backup.format.BackupIds;
+import dev.coppice.backup.format.BackupStart;
+import dev.coppice.backup.format.DamagedBackupException;
+import dev.coppice.backup.format.Manifest;
+import dev.coppice.backup.format.Repository;
+import dev.coppice.backup.format.ShardIndex;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.ShardBackup;
+import dev.coppice.protocol.message.StoredObject;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * Deletes backups, and then the objects that no remaining backup can need. It takes no lock and
+ * reads no clock; docs/protocols/backup.md explains why it is safe beside backups and other prunes.
+ */
+public final class BackupPruner {
+  /** What a prune has deleted. */
+  public record Result(List<Long> deletedIds, long deletedBytes) {}
+
+  private static final int MAX_ATTEMPT_COUNT = 20;
+
+  private final Repository repository;
+  private final Map<StoredObject, ShardIndex> indexCache = new HashMap<>();
+
+  public BackupPruner(Repository repository) {
+    this.repository = repository;
+  }
+
+  /**
+   * Keeps the newest {@code keepCount} complete backups of each cluster. An unfinished backup is
+   * deleted once a later one of its cluster is complete.
+   */
+  public Result keepNewest(int keepCount) {
+    if (keepCount < 1) {
+      throw new IllegalArgumentException("keep=%d is not positive".formatted(keepCount));
+    }
+    return prune(backups -> findExpiredIds(backups, keepCount));
+  }
+
+  public Result deleteBackups(Set<Long> ids) {
+    Set<Long> startedIds = repository.listBackups().startedIds();
+    for (long id : ids) {
+      if (!startedIds.contains(id)) {
+        throw new IllegalArgumentException("the target has no backup " + BackupIds.formatId(id));
+      }
+    }
+    return prune(_ -> ids);
+  }
+
+  private static Set<Long> findExpiredIds(List<BackupInfo> backups, int keepCount) {
+    var expiredIds = new HashSet<Long>();
+    var newerCountsByClusterId = new HashMap<Long, Integer>();
+    for (BackupInfo backup : backups.reversed()) {
+      BackupStart start = backup.start();
+      if (start != null) {
+        boolean isUnfinished = backup.manifest() == null && backup.damage().isEmpty();
+        int newerCount = newerCountsByClusterId.getOrDefault(start.clusterId(), 0);
+        if (newerCount >= (isUnfinished ? 1 : keepCount)) {
+          expiredIds.add(backup.id());
+        } else if (!isUnfinished) {
+          newerCountsByClusterId.put(start.clusterId(), newerCount + 1);
+        }
+      }
+    }
+    return expiredIds;
+  }
+
+  private Result prune(Function<List<BackupInfo>, Set<Long>> selectIds) {
+    var deletedIds = new TreeSet<Long>();
+    for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+      Repository.Listing listing = repository.listBackups();
+      List<BackupInfo> backups = BackupInfo.readAll(repository, listing);
+      Set<Long> selectedIds = selectIds.apply(backups);
+      var garbage = new Garbage(listing, repository.listData());
+      var damageById = new LinkedHashMap<String, String>();
+      for (BackupInfo backup : backups) {
+        try {
+          if (!selectedIds.contains(backup.id())) {
+            garbage.keepBackup(backup);
+          }
+        } catch (DamagedBackupException e) {
+          damageById.put(BackupIds.formatId(backup.id()), String.valueOf(e.getMessage()));
+        }
+      }
+      if (!damageById.isEmpty()) {
+        if (repository.listBackups().equals(listing)) {
+          throw new DamagedBackupException(
+              "unusable backups would remain (%s); delete them first, with --backup %s"
+                  .formatted(
+                      damageById.firstEntry().getValue(), String.join(",", damageById.keySet())));
+        }
+        continue;
+      }
+      for (BackupInfo backup : backups) {
+        if (selectedIds.contains(backup.id())) {
+          repository.deleteStart(backup.id());
+          deletedIds.add(backup.id());
+        }
+      }
+      // A backup that starts after this listing builds on one that is in it.
+      if (repository.listBackups().startedIds().equals(garbage.keptIds)) {
+        return new Result(List.copyOf(deletedIds), garbage.deleteObjects());
+      }
+    }
+    throw new CoppiceException(
+        ErrorCode.CONFLICT,
+        "other commands have changed the target during each of %d attempts; prune again"
+            .formatted(MAX_ATTEMPT_COUNT));
+  }
+
+  /** The listed objects, less those of the backups that remain. */
+  private final class Garbage {
+    final Set<Long> keptIds = new HashSet<>();
+    private final Map<String, Long> sizesByKey;
+    private final Set<String> dataKeys;
+    private final Set<Long> manifestIds;
+
+    Garbage(Repository.Listing listing, Map<String, Long> sizesByKey) {
+      this.sizesByKey = sizesByKey;
+      dataKeys = new TreeSet<>(sizesByKey.keySet());
+      manifestIds = new TreeSet<>(listing.manifestIds());
+    }
+
+    /** Throws if the backup is damaged: the ones to be deleted may be the last intact ones. */
+    void keepBackup(BackupInfo backup) {
+      keptIds.add(backup.id());
+      manifestIds.remove(backup.id());
+      BackupStart start = backup.start();
+      Manifest manifest = backup.manifest();
+      if (start == null || !backup.damage().isEmpty()) {
+        throw new DamagedBackupException(backup.damage());
+      } else if (manifest == null) {
+        keepUnfinished(start);
+      } else {
+        keepObjects(manifest);
+      }
+    }
+
+    /** If the base has no manifest any more, the backup will find that out, and not use it. */
+    private void keepUnfinished(BackupStart start) {
+      dataKeys.removeIf(key -> Repository.getBackupId(key) == start.id());
+      manifestIds.remove(start.baseId());
+      Manifest base =
+          start.baseId() == BackupIds.NONE ? null : repository.readManifest(start.baseId());
+      if (base != null) {
+        keepObjects(base);
+      }
+    }
+
+    private void keepObjects(Manifest manifest) {
+      List<StoredObject> indexes =
+          manifest.streamShards().map(ShardBackup::index).filter(Objects::nonNull).toList();
+      indexes.forEach(this::keepObject);
+      Requests.runAll(
+              indexes.stream().filter(index -> !indexCache.containsKey(index)).toList(),
+              index -> Map.entry(index, repository.readIndex(index)))
+          .forEach(entry -> indexCache.put(entry.getKey(), entry.getValue()));
+      for (StoredObject index : indexes) {
+        requireNonNull(indexCache.get(index)).streamObjects().forEach(this::keepObject);
+      }
+    }
+
+    private void keepObject(StoredObject object) {
+      String key = Repository.getDataKey(object);
+      if (!Repository.isListed(object, sizesByKey)) {
+        throw new DamagedBackupException("object %s is missing or has a wrong size".formatted(key));
+      }
+      dataKeys.remove(key);
+    }
+
+    /** Deletes the manifests first, so that each one that remains has all its objects. */
+    long deleteObjects() {
+      manifestIds.forEach(repository::deleteManifest);
+      return Requests.runAll(
+              dataKeys,
+              key -> {
+                repository.deleteData(key);
+                return sizesByKey.getOrDefault(key, 0L);
+              })
+          .stream()
+          .mapToLong(Long::longValue)
+          .sum();
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package dev.coppice.backup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.backup.format.CollectionBackup;
+import dev.coppice.backup.format.DamagedBackupException;
+import dev.coppice.backup.format.PointHasher;
+import dev.coppice.backup.format.Repository;
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.backup.BackupSender;
+import dev.coppice.client.backup.CatalogEntry;
+import dev.coppice.payload.Field;
+import dev.coppice.protocol.cluster.BulkImport;
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.message.CollectionOptions;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores collections of a backup. A collection must be absent or empty, or else have exactly the
+ * backup's points, as it does after an earlier run. So a restore can always be repeated, and never
+ * changes a point.
+ */
+public final class BackupRestorer {
+  private final CoppiceClient client;
+  private final Repository repository;
+  private final long backupId;
+  private final Duration resumeTimeout;
+  private final LongConsumer onStored;
+
+  /** {@code onStored} receives point counts, on several threads. */
+  public BackupRestorer(
+      CoppiceClient client,
+      Repository repository,
+      long backupId,
+      Duration resumeTimeout,
+      LongConsumer onStored) {
+    this.client = client;
+    this.repository = repository;
+    this.backupId = backupId;
+    this.resumeTimeout = resumeTimeout;
+    this.onStored = onStored;
+  }
+
+  /**
+   * Checks all of {@code collections} against the cluster, and then restores one after the other.
+   * Returns the names of those that already had the backup's points.
+   */
+  public List<String> restoreCollections(List<CollectionBackup> collections) {
+    var recordsByName = new HashMap<String, CollectionRecord>();
+    for (CatalogEntry entry : client.callBackupSender(BackupSender::readCatalog)) {
+      recordsByName.put(entry.record().name(), entry.record());
+      entry.aliases().forEach(alias -> recordsByName.put(alias, entry.record()));
+    }
+    var presentNames = new ArrayList<String>();
+    for (CollectionBackup collection : collections) {
+      checkNames(collection, recordsByName);
+      CollectionRecord existing = recordsByName.get(collection.name());
+      if (existing != null) {
+        checkSettings(collection, existing);
+        if (!isImporting(collection, existing) && checkPoints(collection)) {
+          presentNames.add(collection.name());
+        }
+      }
+    }
+    for (CollectionBackup collection : collections) {
+      CoppiceClient destination =
+          prepareCollection(collection, recordsByName.get(collection.name()));
+      if (presentNames.contains(collection.name())) {
+        onStored.accept(collection.getPointCount());
+      } else if (collection.getPointCount() > 0) {
+        importPoints(collection, destination);
+      }
+      collection.aliases().forEach(alias -> client.setAlias(alias, collection.name()));
+    }
+    return presentNames;
+  }
+
+  private static void checkNames(
+      CollectionBackup collection, Map<String, CollectionRecord> recordsByName) {
+    for (String name :
+        Stream.concat(Stream.of(collection.name()), collection.aliases().stream()).toList()) {
+      CollectionRecord record = recordsByName.get(name);
+      if (record != null && !record.name().equals(collection.name())) {
+        throw createConflict(
+            collection,
+            "the name %s stands for the cluster's collection %s".formatted(name, record.name()));
+      }
+    }
+  }
+
+  /** An unused {@code default} may differ, since no cluster can delete it. */
+  private static void checkSettings(CollectionBackup collection, CollectionRecord existing) {
+    String expected = describeSettings(collection.spec());
+    String actual = describeSettings(existing.spec());
+    if (!actual.equals(expected)
+        && (existing.getId() != CollectionSpec.DEFAULT_ID || collection.getPointCount() > 0)) {
+      throw createConflict(
+          collection, "it has %s in the backup, but %s in the cluster".formatted(expected, actual));
+    }
+    for (Field field : collection.fields().list()) {
+      Field declared = existing.fields().declared().find(field.key());
+      if (declared != null && !declared.equals(field)) {
+        throw createConflict(
+            collection,
+            "its field %s has type=%s in the backup, but type=%s in the cluster"
+                .formatted(field.key(), field.type(), declared.type()));
+      }
+    }
+  }
+
+  private static String describeSettings(CollectionSpec spec) {
+    return "dimension=%d, metric=%s and partition_key=%s"
+        .formatted(spec.dimension(), spec.metric(), spec.getPartitionKeyName());
+  }
+
+  /** Returns whether an earlier run has left its import running, and throws for another import. */
+  private boolean isImporting(CollectionBackup collection, CollectionRecord existing) {
+    BulkImport state = existing.getImport();
+    if (state.isRunning() && !state.isAborted() && state.key() != getImportKey(collection)) {
+      throw createConflict(
+          collection,
+          "another import or restore is filling it, or was interrupted less than %d s ago"
+              .formatted(MILLISECONDS.toSeconds(state.timeoutMillis())));
+    }
+    return state.isRunning() && !state.isAborted();
+  }
+
+  /** Returns false for an empty collection, true for one with the backup's points, or throws. */
+  private boolean checkPoints(CollectionBackup collection) {
+    CoppiceClient destination = client.getCollection(collection.name()).fixCollection();
+    long pointCount = destination.countPoints(null);
+    if (pointCount > 0
+        && (pointCount != collection.getPointCount()
+            || computeDigest(destination) != collection.getDigest())) {
+      throw createConflict(
+          collection,
+          "it is not empty (%,d points), and differs from the backup".formatted(pointCount));
+    }
+    return pointCount > 0;
+  }
+
+  private static long computeDigest(CoppiceClient destination) {
+    CollectionSpec spec = destination.getSpec();
+    return Requests.runAll(
+            IntStream.range(0, spec.shardCount()).boxed().toList(),
+            shardIndex -> {
+              var hasher = new PointHasher(spec.dimension());
+              var digest = new AtomicLong();
+              destination.exportShard(
+                  shardIndex, points -> digest.addAndGet(hasher.computeDigest(points)));
+              return digest.get();
+            })
+        .stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  private CoppiceClient prepareCollection(
+      CollectionBackup collection, @Nullable CollectionRecord existing) {
+    CollectionSpec spec = collection.spec();
+    if (existing == null) {
+      return client
+          .createCollection(
+              collection.name(),
+              new CollectionOptions(
+                  spec.dimension(),
+                  spec.metric(),
+                  collection.fields(),
+                  spec.shardCount(),
+                  spec.getPartitionKeyName()))
+          .fixCollection();
+    }
+    CoppiceClient destination = client.getCollection(collection.name()).fixCollection();
+    for (Field field : collection.fields().list()) {
+      if (existing.fields().declared().find(field.key()) == null) {
+        destination.declareField(field.key(), field.type());
+      }
+    }
+    return destination;
+  }
+
+  private void importPoints(CollectionBackup collection, CoppiceClient destination) {
+    try {
+      // The import of an earlier run may have ended since the first check.
+      if (!new CollectionImport(destination, repository, collection, onStored)
+              .tryImportPoints(getImportKey(collection), resumeTimeout)
+          && !checkPoints(collection)) {
+        throw createConflict(collection, "writes or a repair keep its import from beginning");
+      }
+    } catch (DamagedBackupException e) {
+      throw new DamagedBackupException(
+          "collection %s is not restored: %s".formatted(collection.name(), e.getMessage()));
+    }
+  }
+
+  private long getImportKey(CollectionBackup collection) {
+    return new SplittableRandom(backupId).nextLong() + collection.spec().id();
+  }
+
+  private static CoppiceException createConflict(CollectionBackup collection, String reason) {
+    return new CoppiceException(
+        ErrorCode.CONFLICT,
+        "cannot restore collection %s: %s. --collection selects one collection, and --as restores it under another name"
+            .formatted(collection.name(), reason));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.coppice.backup.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The configuration of S3 and its errors. {@code BackupIT} uses a real server. */
+final class S3StoreTest {
+  private static final String TARGET = "s3://bucket/prefix";
+  private static final String SECRET = "hidden";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s3://key:hidden@bucket/a",
+        "s3://bucket/../hidden",
+        "gs://hidden",
+        "s3:/hidden",
+        ""
+      })
+  void invalidTargetIsRefusedAndNotQuoted(String target) {
+    assertThatThrownBy(() -> Targets.resolveTarget(target))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageNotContaining(SECRET);
+  }
+
+  @Test
+  void endpointAndCredentialsHaveNoDefaults() {
+    assertThatThrownBy(() -> Targets.openStore(TARGET, Map.of()))
+        .hasMessageContaining("AWS_ENDPOINT_URL");
+    assertThatThrownBy(
+            () ->
+                Targets.openStore(TARGET, Map.of("AWS_ENDPOINT_URL", "http://a:hidden@127.0.0.1")))
+        .hasMessageContaining("AWS_ENDPOINT_URL")
+        .hasMessageNotContaining(SECRET);
+    assertThatThrownBy(
+            () -> Targets.openStore(TARGET, Map.of("AWS_ENDPOINT_URL", "http://127.0.0.1")))
+        .hasMessageContaining("AWS_ACCESS_KEY_ID");
+  }
+
+  @Test
+  void refusalThatQuotesTheCredentialsOfAFileIsNotRepeated() throws IOException {
+    var authorizations = new CopyOnWriteArrayList<String>();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/bucket/prefix/key",
+        exchange -> {
+          authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
+          byte[] body =
+              "<Error><Code>AccessDenied</Code><Message>%s</Message></Error>"
+                  .formatted(authorizations.getLast())
+                  .getBytes(UTF_8);
+          exchange.sendResponseHeaders(403, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    Path file =
+        Files.writeString(
+            directory.resolve("credentials"),
+            "[default]\naws_access_key_id = hidden-id\naws_secret_access_key = hidden-secret\n");
+    Map<String, String> environment =
+        Map.of(
+            "AWS_ENDPOINT_URL",
+            "http://127.0.0.1:" + server.getAddress().getPort(),
+            "AWS_SHARED_CREDENTIALS_FILE",
+            file.toString());
+    try (ObjectStore store = Targets.openStore(TARGET, environment)) {
+      assertThatThrownBy(() -> store.readObject("key", 0, 1))
+          .hasMessageContaining("status=403, code=AccessDenied")
+          .hasMessageNotContaining(SECRET)
+          .rootCause()
+          .hasMessageNotContaining(SECRET);
+      assertThat(authorizations).singleElement().asString().contains("hidden-id");
+    } finally {
+      server.stop(0);
+    }
+  }
+}

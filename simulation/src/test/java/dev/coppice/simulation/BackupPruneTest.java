@@ -1,0 +1,202 @@
+package dev.coppice.simulation;
+
+import static dev.coppice.simulation.BackupCluster.DEFAULT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.backup.BackupPruner;
+import dev.coppice.backup.format.BackupIds;
+import dev.coppice.backup.format.Repository;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ShardBackup;
+import dev.coppice.protocol.message.StoredObject;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs or interrupts one command before each operation of another on the target. */
+final class BackupPruneTest {
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
+  private final BackupCluster cluster = new BackupCluster(1, store);
+  private final Map<String, byte[]> initialObjects;
+  private final Set<Long> initialIds;
+
+  BackupPruneTest() {
+    cluster.insertPoints(DEFAULT, 150);
+    for (int round = 0; round < 2; round++) {
+      cluster.createBackup();
+      cluster.changePoints(DEFAULT, 12);
+    }
+    initialObjects = Map.copyOf(store.objects);
+    initialIds = Set.copyOf(cluster.checkBackups());
+  }
+
+  /** Deleting the base also stands for a prune beside which another backup has completed. */
+  @Test
+  void backupSurvivesTheDeletionOfItsBase() {
+    forEachOperation(
+        store,
+        () -> createPruner().deleteBackups(initialIds),
+        () -> {
+          long id = cluster.createBackup().start().id();
+          assertThat(cluster.checkBackups()).contains(id);
+        });
+  }
+
+  @Test
+  void backupThatIsPrunedWhileItRunsFails() {
+    var failureCount = new AtomicInteger();
+    forEachOperation(
+        store,
+        () -> {
+          var ids = new HashSet<>(cluster.repository.listBackups().startedIds());
+          ids.removeAll(initialIds);
+          createPruner().deleteBackups(ids);
+        },
+        () -> {
+          try {
+            long id = cluster.createBackup().start().id();
+            assertThat(cluster.checkBackups()).contains(id);
+          } catch (CoppiceException e) {
+            assertThat(e).hasMessageContaining("was pruned");
+            assertThat(cluster.checkBackups()).hasSameElementsAs(initialIds);
+            failureCount.incrementAndGet();
+            cluster.cluster.runSeconds(1);
+          }
+        });
+    assertThat(failureCount.get()).isGreaterThan(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pruneKeepsTheObjectsOfABackupThatRunsMeanwhile(boolean isOtherPruneRunning) {
+    InMemoryObjectStore commandStore = store.createView();
+    var newIds = new ArrayList<Long>();
+    forEachOperation(
+        commandStore,
+        () -> {
+          newIds.add(cluster.createBackup().start().id());
+          if (isOtherPruneRunning) {
+            createPruner().keepNewest(1);
+          }
+        },
+        () -> {
+          newIds.clear();
+          new BackupPruner(new Repository(commandStore)).keepNewest(1);
+          assertThat(cluster.checkBackups()).isNotEmpty().containsAll(newIds);
+        });
+  }
+
+  @Test
+  void interruptedBackupHarmsNoOtherAndIsPrunedLater() {
+    InMemoryObjectStore commandStore = store.createView();
+    forEachOperation(
+        commandStore,
+        () -> failAllOperations(commandStore),
+        () -> {
+          runUntilInterrupted(() -> cluster.createBackup(commandStore));
+          assertThat(cluster.checkBackups()).containsAll(initialIds);
+          long id = cluster.createBackup().start().id();
+          createPruner().keepNewest(1);
+          assertThat(cluster.checkBackups()).containsExactly(id);
+          checkNoGarbage(id);
+        });
+  }
+
+  @Test
+  void interruptedPruneHarmsNoBackupAndCanBeRepeated() {
+    InMemoryObjectStore commandStore = store.createView();
+    long newestId = Collections.max(initialIds);
+    forEachOperation(
+        commandStore,
+        () -> failAllOperations(commandStore),
+        () -> {
+          runUntilInterrupted(() -> new BackupPruner(new Repository(commandStore)).keepNewest(1));
+          assertThat(cluster.checkBackups()).contains(newestId);
+          createPruner().keepNewest(1);
+          checkNoGarbage(newestId);
+        });
+  }
+
+  @Test
+  void pruneKeepsOlderBackupsIfTheNewestLacksAnObject() {
+    long newestId = Collections.max(initialIds);
+    store.objects.remove(cluster.repository.listData(newestId).keySet().iterator().next());
+    store.objects.put("data/notes.txt", new byte[1]);
+    var keys = List.copyOf(store.objects.keySet());
+
+    assertThatThrownBy(() -> createPruner().keepNewest(1))
+        .hasMessageEndingWith("--backup " + BackupIds.formatId(newestId));
+    assertThat(store.objects.keySet()).containsExactlyElementsOf(keys);
+
+    createPruner().deleteBackups(Set.of(newestId));
+    assertThat(cluster.checkBackups()).containsExactly(Collections.min(initialIds));
+    assertThat(store.objects).containsKey("data/notes.txt");
+  }
+
+  private BackupPruner createPruner() {
+    return new BackupPruner(cluster.repository);
+  }
+
+  /**
+   * Runs {@code command} from the initial objects, with {@code action} at each operation in turn.
+   */
+  private void forEachOperation(
+      InMemoryObjectStore hookedStore, Runnable action, Runnable command) {
+    var operationCount = new AtomicInteger(Integer.MAX_VALUE);
+    for (int index = 0; index <= operationCount.get(); index++) {
+      store.objects.clear();
+      store.objects.putAll(initialObjects);
+      operationCount.set(0);
+      int actionIndex = index;
+      hookedStore.beforeOperation =
+          _ -> {
+            if (operationCount.getAndIncrement() == actionIndex) {
+              action.run();
+            }
+          };
+      command.run();
+    }
+  }
+
+  private static void failAllOperations(InMemoryObjectStore commandStore) {
+    commandStore.beforeOperation =
+        _ -> {
+          throw new UncheckedIOException(new InterruptedIOException());
+        };
+    commandStore.beforeOperation.accept("");
+  }
+
+  private static void runUntilInterrupted(Runnable command) {
+    try {
+      command.run();
+    } catch (UncheckedIOException e) {
+      assertThat(e).hasCauseInstanceOf(InterruptedIOException.class);
+    }
+  }
+
+  private void checkNoGarbage(long id) {
+    List<StoredObject> objects =
+        cluster
+            .repository
+            .readManifest(id)
+            .streamShards()
+            .map(ShardBackup::index)
+            .flatMap(
+                index ->
+                    Stream.concat(
+                        Stream.of(index), cluster.repository.readIndex(index).streamObjects()))
+            .toList();
+    assertThat(store.objects).hasSize(objects.size() + 2);
+  }
+}
