@@ -1,0 +1,45 @@
+# Backups
+
+## The problem
+
+The only backup was `export`. It passes every point through one process, each time: 0.8 TB per night for 3 billion points. It also holds one collection, without its settings and aliases.
+The target was that a backup after 2% of changes uploads under 10% of the first, also after random overwrites and deletes, a purge and changes of leader.
+
+## What to upload
+
+| Option | Verdict |
+|---|---|
+| Segment files | They lack the buffered rows, differ between replicas, and are rewritten by merges and purges. Not built. |
+| Chunks of rows, named by their content | A chunk of 2 MiB has 7,600 rows of 64 dimensions, so 2% of random changes touch every chunk. Not built. |
+| Rows above the last backup's version | This was the plan. A shard keeps no record of deleted ids, so the old ids are needed anyway. Versions repeat after `recover` from old disks, and start again in a new collection; a rule that missed one such case would lose data silently. Not built. |
+| **Rows whose hash differs** | It needs no knowledge of the shard's history. It costs a read and a SHA-256 of every row in every backup, and 20 bytes per row in the target. |
+
+A hash table of the old ids would take over 250 MB of heap for a shard of 12 million rows. Sorted layers make the comparison and the restore streaming merges, and scrolls already had a cursor in the order of ids.
+The keys lie at the end of each chunk, so one ranged read fetches them and also shows that the chunk is not missing or truncated.
+
+## Compaction
+
+A new layer can be computed against any prefix of the old ones, so compaction needs no code of its own. The rejected alternative rewrote a fixed 5% of the ids in each backup.
+That never exceeds 10%, but an hourly backup of an idle cluster would upload its size every day. The chosen rule uploads a shard anew when its layers take 2 to 3 times its size.
+The limit is random per shard, which spreads those uploads over about 50 backups. A collection with few shards still sees a backup above 10% then.
+
+## Pruning without a lock
+
+A lock needs a timeout for a killed holder, and a holder that was only paused then deletes or commits what it should not. Conditional writes would settle that, but not every S3 server or shared file system has them.
+Instead a backup exists while its start object does, and that names its base; [the protocol](../docs/protocols/backup.md#pruning) has the argument. The first design listed the backups once.
+It failed on paper with two prunes: the second deletes a base that the first never sees. The second listing closes that.
+
+The test that prunes at each operation of a backup found one mistake: a backup that was pruned just before it listed its uploads reported that the target was not shared.
+
+## Restoring
+
+A restore could recognize its earlier run by the import's key in the collection's record. But that record stays after later writes, so a restore that was meant to undo them would have reported success. It compares the sum of the points' hashes instead.
+
+One importer that reads the shards in turn would fill one shard of the cluster at a time. Up to 8 importers therefore each take a range of shards. The first shards are a uniform sample for the routing tree, so no pass reads everything twice, as `import` does.
+
+## Access
+
+A list of permitted directories on each node would need a restart before the first backup. Instead a node writes only where it finds the backup's start, which proves that the caller can write there.
+An endpoint in the request would let a caller make nodes contact any host, so the nodes have their own.
+
+The AWS SDK adds 8.6 MB of jars with the JDK's HTTP client, and needs no Netty. Its default search for credentials and a region queries the instance metadata service, so both are given explicitly.
