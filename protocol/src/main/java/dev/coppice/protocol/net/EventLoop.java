@@ -144,6 +144,12 @@ public final class EventLoop implements Loop, AutoCloseable {
     deferredTasks.add(task);
   }
 
+  @Override
+  public void deferToNextTurn(Runnable task) {
+    checkOwnerThread();
+    nextTurnTasks.add(() -> defer(task));
+  }
+
   /**
    * Runs {@code task} on the loop's thread, in the order of submission, and never within this call.
    *

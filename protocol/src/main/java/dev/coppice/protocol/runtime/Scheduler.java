@@ -32,6 +32,11 @@ public interface Scheduler {
    */
   void defer(Runnable task);
 
+  /** Runs {@code task} in the next turn, after its input. The thread does not sleep before it. */
+  default void deferToNextTurn(Runnable task) {
+    schedule(0, task);
+  }
+
   /** Runs {@code task} once per {@code intervalNanos}, starting after one interval. */
   default void scheduleRepeating(long intervalNanos, Runnable task) {
     schedule(

@@ -15,7 +15,7 @@ public record ProbeResponder(ProbeStates states) {
     instanceCheck.checkStamp(probe.stamp());
     var answers = new ArrayList<ProbeAnswer>(probe.labels().length);
     for (long label : probe.labels()) {
-      ProbeState state = states.findState(label);
+      ProbeState state = states.findState(states.getSlot(label));
       answers.add(state == null ? ProbeAnswer.NONE : state.answer());
     }
     return new ReadProbeReply(answers, instanceCheck.createReplyStamp(probe.stamp().runId()));

@@ -1,6 +1,7 @@
 package dev.coppice.server.confirmation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage;
@@ -13,8 +14,8 @@ import dev.coppice.server.replica.DeadlineTimer;
 import dev.coppice.server.replica.ProbeStates;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,16 +38,18 @@ public final class ScanConfirmer {
 
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
-  /** A finished round is kept for the further scans of the queries that were waiting in a queue. */
-  private static final long ROUND_RETENTION_NANOS = MILLISECONDS.toNanos(20);
+  /** The state of a cell without a round for this long is dropped. */
+  private static final long CELL_RETENTION_NANOS = SECONDS.toNanos(10);
 
   // The ages, in hedge delays, at which a round falls back to ReadIndex, and counts as stalled.
   private static final int FALLBACK_DELAY_FACTOR = 2;
   private static final int STALL_DELAY_FACTOR = 4;
 
-  /** The unfinished rounds of one cell. */
+  /** The unfinished rounds of one cell, and the results of its last ones. */
   private static final class CellRounds {
     final long label;
+    ProbeStates.Slot slot;
+
     final Deque<Round> startedRounds = new ArrayDeque<>(4);
     @Nullable Round nextRound;
     boolean isStalled;
@@ -54,25 +57,33 @@ public final class ScanConfirmer {
     /** The number of the latest round that a pull has confirmed, or 0. */
     long pulledRoundNumber;
 
+    /** The slot of that pull's cache. A later cache has another, and may have applied less. */
+    ProbeStates.@Nullable Slot pulledSlot;
+
     // The same for probes, with that round's target index.
     long probedRoundNumber;
     long probedTargetIndex;
 
     long lastStartNanos;
 
-    CellRounds(long label) {
+    CellRounds(long label, ProbeStates.Slot slot) {
       this.label = label;
+      this.slot = slot;
     }
   }
 
   private final NodeContext context;
   private final ReadBarriers barriers;
+  private final ProbeStates states;
 
   /** Follows the durations of whole rounds. */
   private final HedgePolicy hedgePolicy;
 
   private final ReadProber prober;
-  private final Long2ObjectMap<CellRounds> cellsByLabel = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<CellRounds> cellsByLabel = new Long2ObjectOpenHashMap<>();
+
+  /** The rounds that were unfinished at the last check, and those that have started since. */
+  private final List<Round> checkedRounds = new ArrayList<>();
 
   /** The rounds that start at the next tick. */
   private final List<Round> dueRounds = new ArrayList<>();
@@ -80,14 +91,16 @@ public final class ScanConfirmer {
   private final ProbeTick tick;
   private final DeadlineTimer tickTimer;
   private long roundCount;
+  private long nextCleanupNanos;
   private boolean isTickDeferred;
   private boolean isCheckScheduled;
 
   public ScanConfirmer(NodeContext context, ReadBarriers barriers) {
     this.context = context;
     this.barriers = barriers;
+    states = barriers.getProbeStates();
     hedgePolicy = new HedgePolicy(context.rpc());
-    prober = new ReadProber(context, hedgePolicy, barriers.getProbeStates().getInstanceCheck());
+    prober = new ReadProber(context, hedgePolicy, states.getInstanceCheck());
     tick = new ProbeTick(context);
     tickTimer = new DeadlineTimer(context.scheduler(), this::deferTick);
   }
@@ -98,14 +111,21 @@ public final class ScanConfirmer {
    */
   public boolean isStalled(long label) {
     CellRounds cell = cellsByLabel.get(label);
-    ProbeStates states = barriers.getProbeStates();
-    return (cell != null && cell.isStalled)
-        || (states.findState(label) == null && !states.isCached(label));
+    ProbeStates.Slot slot = cell == null ? states.getSlot(label) : refreshSlot(cell);
+    return (cell != null && cell.isStalled) || (states.findState(slot) == null && !slot.isCached());
+  }
+
+  private ProbeStates.Slot refreshSlot(CellRounds cell) {
+    if (cell.slot.isEmpty()) {
+      cell.slot = states.getSlot(cell.label);
+    }
+    return cell.slot;
   }
 
   /** Returns whether pulls confirm the cell's reads, which takes longer than a voter's probe. */
   public boolean isCached(long label) {
-    return barriers.getProbeStates().isCached(label);
+    CellRounds cell = cellsByLabel.get(label);
+    return (cell == null ? states.getSlot(label) : refreshSlot(cell)).isCached();
   }
 
   /** Returns how many rounds have started, which is the number of the latest one. */
@@ -120,17 +140,19 @@ public final class ScanConfirmer {
   public void addRead(long label, PendingRead read, long earlierRoundCount) {
     CellRounds cell = earlierRoundCount < roundCount ? cellsByLabel.get(label) : null;
     if (cell != null) {
-      boolean isCached = isCached(label);
+      ProbeStates.Slot slot = refreshSlot(cell);
+      boolean isCached = slot.isCached();
       // The replica may have been replaced since the probes, by one that has applied less.
       if (isCached
-          ? cell.pulledRoundNumber > earlierRoundCount
+          ? cell.pulledRoundNumber > earlierRoundCount && slot.equals(cell.pulledSlot)
           : cell.probedRoundNumber > earlierRoundCount
               && read.getAppliedIndex() >= cell.probedTargetIndex) {
         read.onConfirmed(isCached ? Long.MAX_VALUE : cell.probedTargetIndex);
         return;
       }
       for (Round round : cell.startedRounds) {
-        if (round.isPull == isCached && round.number > earlierRoundCount) {
+        if (round.number > earlierRoundCount
+            && (isCached ? slot.equals(round.pulledSlot) : round.pulledSlot == null)) {
           round.reads.add(read);
           return;
         }
@@ -141,7 +163,11 @@ public final class ScanConfirmer {
 
   /** Confirms {@code read} by a round that starts after this call. */
   public void addRead(long label, PendingRead read) {
-    CellRounds cell = cellsByLabel.computeIfAbsent(label, CellRounds::new);
+    CellRounds cell = cellsByLabel.get(label);
+    if (cell == null) {
+      cell = new CellRounds(label, states.getSlot(label));
+      cellsByLabel.put(label, cell);
+    }
     if (cell.nextRound == null) {
       cell.nextRound = new Round(cell);
       scheduleRound(cell.nextRound);
@@ -163,12 +189,13 @@ public final class ScanConfirmer {
 
   /** A cache paces its pulls itself, so its rounds wait for no tick. */
   private void scheduleRound(Round round) {
-    if (isCached(round.cell.label)) {
+    ProbeStates.Slot slot = refreshSlot(round.cell);
+    if (slot.isCached()) {
       context
           .scheduler()
           .defer(
               () -> {
-                round.isPull = true;
+                round.pulledSlot = slot;
                 round.start(null, context.nanoTime());
                 scheduleCheck();
               });
@@ -205,7 +232,7 @@ public final class ScanConfirmer {
     boolean mayProbe = context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
 
     for (Round round : dueRounds) {
-      ProbeState state = mayProbe ? barriers.getProbeStates().findState(round.cell.label) : null;
+      ProbeState state = mayProbe ? states.findState(refreshSlot(round.cell)) : null;
       round.start(state, nowNanos);
     }
     dueRounds.clear();
@@ -215,7 +242,7 @@ public final class ScanConfirmer {
   }
 
   private void scheduleCheck() {
-    if (!isCheckScheduled && !cellsByLabel.isEmpty()) {
+    if (!isCheckScheduled && !checkedRounds.isEmpty()) {
       isCheckScheduled = true;
       context.scheduler().schedule(CHECK_INTERVAL_NANOS, this::checkRounds);
     }
@@ -224,25 +251,31 @@ public final class ScanConfirmer {
   private void checkRounds() {
     isCheckScheduled = false;
     long nowNanos = context.nanoTime();
-    cellsByLabel
-        .values()
-        .removeIf(
-            cell ->
-                cell.startedRounds.isEmpty()
-                    && cell.nextRound == null
-                    && nowNanos - cell.lastStartNanos > ROUND_RETENTION_NANOS);
-    for (CellRounds cell : cellsByLabel.values()) {
-      for (Round round : cell.startedRounds) {
-        round.checkAge(nowNanos);
-      }
+    checkedRounds.removeIf(round -> round.isDone);
+    for (Round round : checkedRounds) {
+      round.checkAge(nowNanos);
     }
     prober.sendProbes(nowNanos);
+    removeUnusedCells(nowNanos);
     scheduleCheck();
+  }
+
+  private void removeUnusedCells(long nowNanos) {
+    if (nowNanos >= nextCleanupNanos) {
+      nextCleanupNanos = nowNanos + CELL_RETENTION_NANOS;
+      cellsByLabel
+          .values()
+          .removeIf(
+              cell ->
+                  cell.startedRounds.isEmpty()
+                      && cell.nextRound == null
+                      && nowNanos - cell.lastStartNanos > CELL_RETENTION_NANOS);
+    }
   }
 
   private final class Round implements ReadProber.Listener {
     final CellRounds cell;
-    final List<PendingRead> reads = new ArrayList<>();
+    final List<PendingRead> reads = new ArrayList<>(2);
 
     private long number;
     private long startNanos;
@@ -251,10 +284,10 @@ public final class ScanConfirmer {
     private boolean hasReadIndex;
 
     /**
-     * A slow pull is no reason to redirect: the other caches have the same sources, and the voters
-     * would get the scans of all.
+     * Set if the round is a pull. A slow pull is no reason to redirect: the other caches have the
+     * same sources, and the voters would get the scans of all.
      */
-    private boolean isPull;
+    private ProbeStates.@Nullable Slot pulledSlot;
 
     private boolean isDone;
 
@@ -268,6 +301,7 @@ public final class ScanConfirmer {
       startNanos = nowNanos;
       cell.nextRound = null;
       cell.startedRounds.add(this);
+      checkedRounds.add(this);
       ProbeRound answers = state == null ? null : state.startRound();
       if (state == null || answers == null) {
         startReadIndex();
@@ -311,7 +345,7 @@ public final class ScanConfirmer {
       if (delayCount >= FALLBACK_DELAY_FACTOR) {
         startReadIndex();
       }
-      if (delayCount >= STALL_DELAY_FACTOR && !isPull) {
+      if (delayCount >= STALL_DELAY_FACTOR && pulledSlot == null) {
         cell.isStalled = true;
         reads.removeIf(this::tryRedirect);
       }
@@ -345,8 +379,9 @@ public final class ScanConfirmer {
     private void confirmReads(long targetIndex) {
       if (!isDone) {
         hedgePolicy.recordAnswer(context.nanoTime() - startNanos);
-        if (isPull) {
+        if (pulledSlot != null) {
           cell.pulledRoundNumber = number;
+          cell.pulledSlot = pulledSlot;
         } else {
           cell.probedRoundNumber = number;
           cell.probedTargetIndex = targetIndex;

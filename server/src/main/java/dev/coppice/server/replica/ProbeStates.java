@@ -3,8 +3,8 @@ package dev.coppice.server.replica;
 import dev.coppice.raft.probe.ProbeState;
 import dev.coppice.server.replica.restart.InstanceCheck;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +14,28 @@ import org.jspecify.annotations.Nullable;
  * an answer is valid however long the owner thread has been stalled.
  */
 public final class ProbeStates {
-  private final Map<Long, ProbeState> statesByLabel = new ConcurrentHashMap<>();
-  private final Set<Long> cachedLabels = ConcurrentHashMap.newKeySet();
+  /**
+   * The state of one cell. A reader may keep it, which saves the cache misses of a lookup, until it
+   * {@linkplain #isEmpty is empty}.
+   */
+  public static final class Slot {
+    private static final Slot EMPTY = new Slot();
+
+    private volatile @Nullable ProbeState state;
+    private volatile boolean isCached;
+
+    /** Returns whether the node has a cache of the cell, whose reads a pull confirms. */
+    public boolean isCached() {
+      return isCached;
+    }
+
+    /** Returns whether this has neither a state nor a cache. Another slot may then replace it. */
+    public boolean isEmpty() {
+      return state == null && !isCached;
+    }
+  }
+
+  private final Map<Long, Slot> slotsByLabel = new ConcurrentHashMap<>();
   private final InstanceCheck instanceCheck;
 
   ProbeStates(InstanceCheck instanceCheck) {
@@ -26,29 +46,28 @@ public final class ProbeStates {
     return instanceCheck;
   }
 
-  /** A process that has another instance has no state. The next Raft batch stops it. */
-  public @Nullable ProbeState findState(long label) {
-    return instanceCheck.hasOtherInstance() ? null : statesByLabel.get(label);
+  public Slot getSlot(long label) {
+    return slotsByLabel.getOrDefault(label, Slot.EMPTY);
   }
 
-  /** Returns whether the node has a cache of the cell, whose reads a pull confirms. */
-  public boolean isCached(long label) {
-    return cachedLabels.contains(label);
+  /** A process that has another instance has no state. The next Raft batch stops it. */
+  public @Nullable ProbeState findState(Slot slot) {
+    return instanceCheck.hasOtherInstance() ? null : slot.state;
   }
 
   void setCached(long label, boolean isCached) {
-    if (isCached) {
-      cachedLabels.add(label);
-    } else {
-      cachedLabels.remove(label);
-    }
+    updateSlot(label, slot -> slot.isCached = isCached);
   }
 
   void storeState(long label, @Nullable ProbeState state) {
-    if (state == null) {
-      statesByLabel.remove(label);
-    } else {
-      statesByLabel.put(label, state);
+    updateSlot(label, slot -> slot.state = state);
+  }
+
+  private void updateSlot(long label, Consumer<Slot> update) {
+    Slot slot = slotsByLabel.computeIfAbsent(label, _ -> new Slot());
+    update.accept(slot);
+    if (slot.isEmpty()) {
+      slotsByLabel.remove(label);
     }
   }
 }

@@ -39,7 +39,7 @@ public final class TimeSlices {
     long endNanos = scheduler.nanoTime() + SLICE_NANOS;
     while (step.getAsBoolean()) {
       if (scheduler.nanoTime() >= endNanos) {
-        scheduler.schedule(0, () -> repeatStep(scheduler, step, onDone));
+        scheduler.deferToNextTurn(() -> repeatStep(scheduler, step, onDone));
         return;
       }
     }
