@@ -69,6 +69,7 @@ import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.CacheMessage;
 import dev.coppice.server.message.CatalogMessage.CollectionAnnouncement;
+import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.CellWriteBatch;
 import dev.coppice.server.message.CellWriteMessage.MergeableCall;
 import dev.coppice.server.message.FillMessage.FillPull;
@@ -120,7 +121,9 @@ import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
-import dev.coppice.server.write.ShardMemory;
+import dev.coppice.server.write.admission.AdmissionBudget;
+import dev.coppice.server.write.admission.WritePacer;
+import dev.coppice.server.write.admission.WriteQueue;
 import dev.coppice.server.write.order.HttpTokenIssuer;
 import dev.coppice.server.write.relay.BatchDispatcher;
 import dev.coppice.server.write.relay.WriteRelay;
@@ -150,7 +153,8 @@ final class NodeServices implements GroupFactory {
   private final CellWriter cellWriter;
   private final WriteRelay writeRelay;
   private final BatchDispatcher batchDispatcher;
-  private final ShardMemory shardMemory;
+  private final AdmissionBudget writeBudget;
+  private final WriteQueue writeQueue;
   private final Admission admission;
   private final ScanService scanService;
   private final QueryCoordinator coordinator;
@@ -198,7 +202,10 @@ final class NodeServices implements GroupFactory {
     cellWriter = new CellWriter(context, replicas.getContacts());
     writeRelay = new WriteRelay(context);
     batchDispatcher = new BatchDispatcher(context.scheduler(), this::dispatchRequest);
-    shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
+    var pacer = new WritePacer(context);
+    store.getWal().setCommitExecutor(pacer::scheduleCommit);
+    writeBudget = new AdmissionBudget(replicas, cellWriter.getBacklog(), this::getLoad);
+    writeQueue = new WriteQueue(context, pacer, writeBudget, replicas::handleClientWrite);
     var confirmer = new ScanConfirmer(context, new OwnerReadBarriers(replicas));
     var scanScheduler = new ScanScheduler(context, confirmer, replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
@@ -221,7 +228,7 @@ final class NodeServices implements GroupFactory {
     health.setSiblingAddressSupplier(eviction::getSiblingAddresses);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(this::getLoad);
-    replicas.getWriteAdmission().setQueryDelaySupplier(this::getLoad);
+
     context.caller().setRelayWrapper(LeaderRequest.class, RelayRequest::new);
     context
         .map()
@@ -316,7 +323,7 @@ final class NodeServices implements GroupFactory {
           context, replica, new HandoffLeader(context, replica, reporter::scheduleReport));
     }
     return Ids.isShard(replica.getGroupId())
-        ? new ShardLeader(context, replica, cellWriter, shardMemory)
+        ? new ShardLeader(context, replica, cellWriter, writeBudget)
         : new DirectoryLeader(context, replica, plannerOptions);
   }
 
@@ -348,9 +355,7 @@ final class NodeServices implements GroupFactory {
           replicas.getStalledNodes().recordStall(notice.nodeId(), notice.restriction());
       case RecoveryNotice notice -> recoveryMonitor.handleNotice(notice);
       case WriteRequest write ->
-          replicas.handleLeaderRequest(
-              Ids.getShardGroupId(write.shardIndex()),
-              new MeasuredWrite(context, request, context.nanoTime()));
+          writeQueue.addWrite(write, new MeasuredWrite(context, request, context.nanoTime()));
 
       case TokenLookup lookup -> request.reply(tokenIssuer.answerLookup(lookup));
       case ClockRequest _ -> request.reply(tokenIssuer.answerClockRequest());
@@ -363,6 +368,10 @@ final class NodeServices implements GroupFactory {
       case OperationOrder order
           when !(order.operation() instanceof Operation.Reconfigure)
               && purger.defersHandoffs() -> {}
+      case CellWrite write when !writeBudget.tryAdmitCellWrite(write) ->
+          request.replyError(
+              ErrorCode.OVERLOADED,
+              "the writes to cell %d are throttled".formatted(write.groupId()));
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case RelayRequest relay ->

@@ -145,7 +145,7 @@ public final class MemoryUsage {
     return totalBufferedBytes;
   }
 
-  long getTotalIntentBytes() {
+  public long getTotalIntentBytes() {
     return totalIntentBytes;
   }
 
@@ -156,7 +156,7 @@ public final class MemoryUsage {
   }
 
   /** Returns whether the node must start no client write until flushes or open writes end. */
-  boolean isFull() {
+  public boolean isFull() {
     return totalIntentBytes > INTENT_LIMIT_FACTOR * limitBytes
         || (areAllBuffersFull() && !refusesUpserts);
   }

@@ -11,7 +11,6 @@ import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
-import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
@@ -22,7 +21,6 @@ import dev.coppice.raft.state.Configuration;
 import dev.coppice.raft.state.Entry;
 import dev.coppice.raft.state.PersistentState;
 import dev.coppice.server.condition.NodeCondition;
-import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.ReplicationMessage.DiskStallNotice;
 import dev.coppice.server.message.ReplicationMessage.RaftBatch;
@@ -32,6 +30,7 @@ import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.replica.disk.DiskMonitor;
+import dev.coppice.server.replica.disk.LogBackpressure;
 import dev.coppice.server.replica.disk.ReserveMonitor;
 import dev.coppice.server.replica.disk.StalledNodes;
 import dev.coppice.server.replica.maintenance.LogTruncator;
@@ -53,7 +52,6 @@ import dev.coppice.server.replica.snapshot.SnapshotFetch;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.TimeSlices;
-import dev.coppice.server.write.admission.LogBackpressure;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -88,7 +86,7 @@ public final class ReplicaSet {
   private final StoreMaintainer maintainer;
   private final Scrubber scrubber;
   private final LogTruncator truncator;
-  private final WriteAdmission writeAdmission;
+
   private final RowPrefetcher prefetcher;
   private final MemoryUsage memory;
   private final LogBackpressure backpressure;
@@ -165,8 +163,6 @@ public final class ReplicaSet {
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
     reserveMonitor = new ReserveMonitor(store, memory);
     maintainer = new StoreMaintainer(context, scrubber, memory);
-    writeAdmission = new WriteAdmission(context, memory, this::dispatchWrite);
-    store.getWal().setCommitExecutor(writeAdmission::scheduleCommit);
     prefetcher =
         new RowPrefetcher(
             context.scheduler(), context.workers(), store.getSegments()::getPageFaultCount);
@@ -354,16 +350,12 @@ public final class ReplicaSet {
     return soleVoterCheck;
   }
 
-  public void handleLeaderRequest(long groupId, Request request) {
-    if (request.getMessage() instanceof WriteRequest write) {
-      writeAdmission.addClientWrite(write, request);
-    } else {
-      dispatchLeaderRequest(groupId, request);
-    }
+  public MemoryUsage getMemory() {
+    return memory;
   }
 
-  public WriteAdmission getWriteAdmission() {
-    return writeAdmission;
+  public StoreMaintainer getMaintainer() {
+    return maintainer;
   }
 
   /**
@@ -378,10 +370,11 @@ public final class ReplicaSet {
     }
   }
 
-  private void dispatchWrite(Request request) {
+  /** Passes a client's write to the leader of its ID shard. */
+  public void handleClientWrite(Request request) {
     var write = (WriteRequest) request.getMessage();
     long groupId = Ids.getShardGroupId(write.shardIndex());
-    runAfterPrefetch(groupId, write::ids, () -> dispatchLeaderRequest(groupId, request));
+    runAfterPrefetch(groupId, write::ids, () -> handleLeaderRequest(groupId, request));
   }
 
   private void checkpointGroup(long groupId) {
@@ -392,7 +385,7 @@ public final class ReplicaSet {
     }
   }
 
-  private void dispatchLeaderRequest(long groupId, Request request) {
+  public void handleLeaderRequest(long groupId, Request request) {
     Replica replica = replicas.get(groupId);
     if (replica == null) {
       // The donor's leader sends CreateGroup only once, and may crash before it does.
@@ -407,11 +400,6 @@ public final class ReplicaSet {
       if (store.isDiskFull()) {
         transferLeadershipsIfDue();
       }
-    } else if (replica.getLeaderRole() != null
-        && request.getMessage() instanceof CellWrite write
-        && !writeAdmission.tryAdmitCellWrite(write)) {
-      request.replyError(
-          ErrorCode.OVERLOADED, "the writes to cell %d are throttled".formatted(groupId));
     } else {
       replica.handleLeaderRequest(request);
     }
@@ -691,7 +679,7 @@ public final class ReplicaSet {
 
   void onStoresChanged(Replica replica) {
     maintainer.recordWrite(replica);
-    writeAdmission.recordWrite(replica);
+
     truncator.truncateLogIfGrown();
     scheduleReserveCheck();
   }

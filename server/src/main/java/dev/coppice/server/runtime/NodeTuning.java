@@ -92,6 +92,14 @@ public record NodeTuning(
     return getMaxCacheBytes() * 3 / 4;
   }
 
+  /**
+   * Returns the cost of writing a row, relative to one of dimension 64. Half of that cost grows
+   * with the dimension.
+   */
+  public static double computeRowCost(int dimension) {
+    return (1 + dimension / 64.0) / 2;
+  }
+
   public static NodeTuning createDefault() {
     return createDefault(Runtime.getRuntime().maxMemory());
   }

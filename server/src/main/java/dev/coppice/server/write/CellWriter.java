@@ -104,7 +104,7 @@ public final class CellWriter {
     return health == Health.UNAVAILABLE || reported == Health.AVAILABLE ? health : reported;
   }
 
-  IntentBacklog getBacklog() {
+  public IntentBacklog getBacklog() {
     return backlog;
   }
 

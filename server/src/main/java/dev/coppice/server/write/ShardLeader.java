@@ -27,6 +27,7 @@ import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.write.admission.AdmissionBudget;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.CellWindows;
 import dev.coppice.server.write.intent.IntentTask;
@@ -63,7 +64,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private final Replica replica;
   private final IdShard shard;
   private final CellWriter cellWriter;
-  private final ShardMemory memory;
+  private final AdmissionBudget budget;
   private final IdReservations reservations;
   private final RecordUpdates recordUpdates;
   private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>();
@@ -87,8 +88,8 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private boolean isClosed;
 
   public ShardLeader(
-      NodeContext context, Replica replica, CellWriter cellWriter, ShardMemory memory) {
-    this.memory = memory;
+      NodeContext context, Replica replica, CellWriter cellWriter, AdmissionBudget budget) {
+    this.budget = budget;
     this.context = context;
     this.replica = replica;
     this.shard = (IdShard) replica.getMachine();
@@ -184,7 +185,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
 
   @Override
   public long getSessionLimitBytes() {
-    return memory.getSessionLimitBytes(shard.getCollection(), shard.getSessions().getHeapBytes());
+    return budget.getSessionLimitBytes(shard.getCollection(), shard.getSessions().getHeapBytes());
   }
 
   @Override
@@ -224,7 +225,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public Health checkLeafHealth(TreeNode leaf) {
     Health health = cellWriter.checkLeafHealth(leaf, admissionTrigger);
-    return health == Health.AVAILABLE && !memory.hasRoom(leaf) ? Health.UNDECIDED : health;
+    return health == Health.AVAILABLE && !budget.hasRoom(leaf) ? Health.UNDECIDED : health;
   }
 
   @Override
@@ -268,7 +269,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     // The completions of a large batch do not wait, because every replica holds their vectors.
     isCompletionDue |=
         openTasks.isEmpty()
-            && (memory.hasWaitingShards()
+            && (budget.hasWaitingShards()
                 || 2 * completedVersions.size()
                     >= AdmissionRound.getMaxRowCount(context, getCollection()));
     if (isCompletionDue || !waitingWrites.isEmpty()) {
@@ -327,7 +328,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     }
     var round = new AdmissionRound(context, this);
     try {
-      if (waitingWrites.isEmpty() || memory.checkRoom(admissionTrigger)) {
+      if (waitingWrites.isEmpty() || budget.checkRoom(admissionTrigger)) {
         offerWaitingWrites(round);
       } else {
         waitingWrites.removeIf(PendingWrite::isAnswered);
@@ -374,12 +375,12 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
       completionTimer.cancel();
     }
     roundInFlight = round;
-    memory.chargeProposal(round.getMaxIntentBytes());
+    budget.chargeProposal(round.getMaxIntentBytes());
     replica.propose(
         command,
         _ -> {
           roundInFlight = null;
-          memory.releaseProposal(round.getMaxIntentBytes());
+          budget.releaseProposal(round.getMaxIntentBytes());
           if (!isClosed) {
             for (int index = 0; index < round.admittedRows.size(); index++) {
               AdmissionRound.AdmittedRows admitted = round.admittedRows.get(index);

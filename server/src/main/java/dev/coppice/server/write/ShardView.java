@@ -2,6 +2,7 @@ package dev.coppice.server.write;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.write.admission.AdmissionBudget;
 import dev.coppice.server.write.intent.CellMonitor.Health;
 import dev.coppice.server.write.intent.IntentTask;
 import dev.coppice.server.write.order.IdReservations;
@@ -14,7 +15,7 @@ interface ShardView {
 
   IdReservations getReservations();
 
-  /** See {@link ShardMemory#getSessionLimitBytes}. */
+  /** See {@link AdmissionBudget#getSessionLimitBytes}. */
   long getSessionLimitBytes();
 
   /** Returns the id's task unless the cells have applied it, even if that is not logged yet. */
@@ -23,7 +24,7 @@ interface ShardView {
   /** See {@link CellMonitor#checkHealth}. A new round follows the end of a probe. */
   Health checkCellHealth(long label, long arrivalNanos);
 
-  /** See {@link CellWriter#checkLeafHealth} and {@link ShardMemory#hasRoom}. */
+  /** See {@link CellWriter#checkLeafHealth} and {@link AdmissionBudget#hasRoom}. */
   Health checkLeafHealth(TreeNode leaf);
 
   /** Passes to {@code onDone} whether the shard has its quorum, and then starts a new round. */

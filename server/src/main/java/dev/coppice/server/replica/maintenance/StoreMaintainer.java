@@ -14,9 +14,11 @@ import dev.coppice.server.replica.MemoryUsage;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.NodeTuning;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +36,7 @@ public final class StoreMaintainer {
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(1500);
   private static final long CHECKPOINT_DELAY_NANOS = SECONDS.toNanos(2);
   private static final long FAILURE_BACKOFF_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_UNINDEXED_FLUSH_COUNT = 4;
 
   /** What a poll needs to skip a copy, because reading the copy itself takes many cache misses. */
   private static final class Candidate {
@@ -61,6 +64,9 @@ public final class StoreMaintainer {
 
   /** The copies that may need work, in the order of their turns. */
   private final Map<GroupCopy, Candidate> candidates = new LinkedHashMap<>();
+
+  /** The cells whose indexing was behind after a write, and at each check since. */
+  private final Set<Replica> laggingCells = new LinkedHashSet<>();
 
   private final Set<Replica> checkpointsDue = new HashSet<>();
   private int runningCount;
@@ -94,6 +100,25 @@ public final class StoreMaintainer {
     }
     startUrgentFlushes(copy);
     schedulePoll();
+    if (copy instanceof Replica replica && hasIndexingBacklog(replica)) {
+      laggingCells.add(replica);
+    }
+  }
+
+  /** Returns whether a cell's replica has so many rows without codes that writes should slow. */
+  public boolean isIndexingBehind() {
+    laggingCells.removeIf(cell -> !hasIndexingBacklog(cell));
+    return !laggingCells.isEmpty();
+  }
+
+  private boolean hasIndexingBacklog(Replica replica) {
+    if (replica.isClosed() || !Ids.isCell(replica.getGroupId())) {
+      return false;
+    }
+    PointStore points = replica.getMachine().getStores().getFirst();
+    int dimension = context.map().getCollectionOf(replica.getGroupId()).dimension();
+    return points.getUnindexedRowCount() * NodeTuning.computeRowCost(dimension)
+        > MAX_UNINDEXED_FLUSH_COUNT * context.tuning().store().flushRowCount();
   }
 
   /** {@code writeNanos} applies only if {@code copy} is no candidate yet. */
@@ -147,6 +172,7 @@ public final class StoreMaintainer {
               POLL_INTERVAL_NANOS,
               () -> {
                 isPollScheduled = false;
+                laggingCells.removeIf(Replica::isClosed);
                 startTasks();
               });
     }

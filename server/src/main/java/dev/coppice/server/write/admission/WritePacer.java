@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.runtime.ClockTick;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,7 +16,7 @@ import java.util.function.LongSupplier;
  * ClockTick}. Once CPU time is scarce, it uses every second tick, and syncs its WAL on a tick too.
  * Any other node starts both at once.
  */
-public final class WritePacer {
+public final class WritePacer implements WriteQueue.Ticks {
   /** The period on a busy node. It leaves half of a write latency of 50 ms to the three commits. */
   public static final long WRITE_PERIOD_MILLIS = 24;
 
@@ -51,6 +53,15 @@ public final class WritePacer {
   private Load load = Load.IDLE;
   private long lastWriteNanos;
 
+  public WritePacer(NodeContext context) {
+    this(
+        context.scheduler(),
+        () -> context.counters().get(Counter.SCAN_NANOS),
+        context.workers()::getLoopBusyNanos,
+        context.workers()::getProcessCpuNanos,
+        context.workers().getCoreCount());
+  }
+
   /**
    * Creates a pacer.
    *
@@ -58,7 +69,7 @@ public final class WritePacer {
    * @param loopClock returns the total time in which the owner thread was busy
    * @param processClock returns the CPU time of all threads
    */
-  public WritePacer(
+  WritePacer(
       Scheduler scheduler,
       LongSupplier scanClock,
       LongSupplier loopClock,
@@ -75,10 +86,8 @@ public final class WritePacer {
     sampleStartNanos = scheduler.nanoTime();
   }
 
-  /**
-   * Records the arrival of a small write, and returns whether it starts at the next tick. An
-   * isolated write does not, nor one whose timeout is less than a sampling interval.
-   */
+  /** An isolated write does not wait, nor one whose timeout is less than a sampling interval. */
+  @Override
   public boolean shouldWaitForTick(int timeoutMillis) {
     long gapNanos = scheduler.nanoTime() - lastWriteNanos;
     lastWriteNanos += gapNanos;
@@ -87,7 +96,7 @@ public final class WritePacer {
         && MILLISECONDS.toNanos(timeoutMillis) >= SAMPLING_INTERVAL_NANOS;
   }
 
-  /** Runs {@code startWrites} at the next write tick. */
+  @Override
   public void scheduleWrites(Runnable startWrites) {
     (sampleLoad() == Load.BUSY ? longTick : shortTick).add(startWrites);
   }

@@ -11,6 +11,7 @@ import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -31,11 +31,14 @@ import java.util.function.Predicate;
  * so that they do not delay their client's other writes.
  *
  * <p>Small and large writes have a lane each, with its own turns and windows, so that a bulk load
- * delays no small write. All waiting writes share one budget.
+ * delays no small write. All waiting writes share one limit on their size.
  */
 public final class WriteQueue {
   /** The most rows of a small write. A larger one amortizes its own messages. */
   public static final int MAX_SMALL_ROW_COUNT = 8;
+
+  private static final long MIN_CLIENT_WINDOW_BYTES = 1 << 20;
+  private static final int CLIENT_WINDOW_DIVISOR = 64;
 
   /** What a request takes on the heap apart from its ids and vectors. */
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
@@ -45,6 +48,15 @@ public final class WriteQueue {
 
   /** Half of the time after which a client repeats an attempt. */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
+
+  /** The times at which waiting writes start. */
+  interface Ticks {
+    /** Records the arrival of a small write, and returns whether it starts at the next tick. */
+    boolean shouldWaitForTick(int timeoutMillis);
+
+    /** Runs {@code startWrites} at the next tick. */
+    void scheduleWrites(Runnable startWrites);
+  }
 
   private static final class Lane {
     final Map<String, Client> clientsById = new LinkedHashMap<>();
@@ -65,7 +77,7 @@ public final class WriteQueue {
   }
 
   private final Scheduler scheduler;
-  private final Executor nextTick;
+  private final Ticks ticks;
   private final long clientWindowBytes;
   private final Predicate<WriteRequest> tryAdmitRows;
   private final Consumer<Request> handler;
@@ -73,19 +85,26 @@ public final class WriteQueue {
   private final Lane largeLane = new Lane();
   private boolean isPollScheduled;
 
-  /**
-   * @param nextTick runs a task at the next tick at which waiting writes start
-   * @param tryAdmitRows decides whether a write with that many rows may start now
-   * @param handler starts a write, and must answer it
-   */
+  /** {@code handler} starts a write, and must answer it. */
   public WriteQueue(
+      NodeContext context, WritePacer pacer, AdmissionBudget budget, Consumer<Request> handler) {
+    this(
+        context.scheduler(),
+        Math.max(
+            MIN_CLIENT_WINDOW_BYTES, context.tuning().writeMemoryBytes() / CLIENT_WINDOW_DIVISOR),
+        pacer,
+        budget::tryAdmitClientWrite,
+        handler);
+  }
+
+  WriteQueue(
       Scheduler scheduler,
       long clientWindowBytes,
-      Executor nextTick,
+      Ticks ticks,
       Predicate<WriteRequest> tryAdmitRows,
       Consumer<Request> handler) {
     this.scheduler = scheduler;
-    this.nextTick = nextTick;
+    this.ticks = ticks;
     this.clientWindowBytes = clientWindowBytes;
     this.tryAdmitRows = tryAdmitRows;
     this.handler = handler;
@@ -95,17 +114,14 @@ public final class WriteQueue {
     return message.ids().length <= MAX_SMALL_ROW_COUNT;
   }
 
-  /**
-   * Queues {@code request}, whose message is {@code message}, or refuses it.
-   *
-   * @param waitsForTick if false, the writes of its lane start at once, as far as they may
-   */
-  public void addWrite(WriteRequest message, Request request, boolean waitsForTick) {
+  /** Queues {@code request}, whose message is {@code message}, or refuses it. */
+  public void addWrite(WriteRequest message, Request request) {
+    boolean waitsForTick = isSmall(message) && ticks.shouldWaitForTick(message.timeoutMillis());
     Lane lane = isSmall(message) ? smallLane : largeLane;
     Client client = lane.clientsById.computeIfAbsent(message.clientId(), _ -> new Client());
     var write = new QueuedWrite(lane, client, message, request);
     client.waitingWrites.add(write);
-    write.chargeBudget(write.byteCount);
+    write.chargeWaiting(write.byteCount);
     updateClient(write);
     while (getWaitingBytes() > 2 * CLIENT_WINDOW_COUNT * clientWindowBytes + write.byteCount) {
       refuseWrite(findLargestClient().waitingWrites.removeLast());
@@ -126,7 +142,7 @@ public final class WriteQueue {
         && lane.startedBytes < CLIENT_WINDOW_COUNT * clientWindowBytes
         && tryAdmitRows.test(lane.readyClients.getFirst().waitingWrites.element().message)) {
       QueuedWrite write = lane.readyClients.removeFirst().waitingWrites.remove();
-      write.chargeBudget(-write.byteCount);
+      write.chargeWaiting(-write.byteCount);
       write.chargeWindow(write.byteCount);
       write.deductWaitFromTimeout();
       updateClient(write);
@@ -157,7 +173,7 @@ public final class WriteQueue {
   private void schedulePoll() {
     if (!isPollScheduled && getWaitingBytes() > 0) {
       isPollScheduled = true;
-      nextTick.execute(this::poll);
+      ticks.scheduleWrites(this::poll);
     }
   }
 
@@ -183,7 +199,7 @@ public final class WriteQueue {
   }
 
   private void refuseWrite(QueuedWrite write) {
-    write.chargeBudget(-write.byteCount);
+    write.chargeWaiting(-write.byteCount);
     updateClient(write);
     write.request.replyError(
         ErrorCode.OVERLOADED,
@@ -241,7 +257,7 @@ public final class WriteQueue {
       return isBlocked || lane.waitingBytes == 0;
     }
 
-    private void chargeBudget(long addedBytes) {
+    private void chargeWaiting(long addedBytes) {
       lane.waitingBytes += addedBytes;
       client.waitingBytes += addedBytes;
     }

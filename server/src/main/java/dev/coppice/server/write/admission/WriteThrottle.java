@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  * A token bucket for written rows, whose rate follows a congestion signal: it falls while the
  * signal is on, and grows while it is off and the writes use half of it.
  */
-public final class WriteThrottle {
+final class WriteThrottle {
   /** Covers the writes of a tick, and bounds the work of one turn. */
   private static final long BURST_NANOS = MILLISECONDS.toNanos(WritePacer.WRITE_PERIOD_MILLIS + 1);
 
@@ -32,7 +32,7 @@ public final class WriteThrottle {
   private double acquiredRowCount;
 
   /** Creates a throttle that admits at least {@code minRowsPerSecond}, whatever the signal. */
-  public WriteThrottle(Scheduler scheduler, double minRowsPerSecond, BooleanSupplier isCongested) {
+  WriteThrottle(Scheduler scheduler, double minRowsPerSecond, BooleanSupplier isCongested) {
     this.scheduler = scheduler;
     this.isCongested = isCongested;
     minRowsPerNano = minRowsPerSecond / 1e9;
@@ -40,7 +40,7 @@ public final class WriteThrottle {
   }
 
   /** Returns whether {@code rowCount} rows may start now. A large count delays the later ones. */
-  public boolean tryAcquire(double rowCount) {
+  boolean tryAcquire(double rowCount) {
     long nowNanos = scheduler.nanoTime();
     bucket.refill(rowsPerNano * 1e9, nowNanos);
     if (nowNanos - lastAdjustmentNanos >= SAMPLING_INTERVAL_NANOS) {

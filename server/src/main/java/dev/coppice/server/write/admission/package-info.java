@@ -1,4 +1,8 @@
-/** Queues and paces writes, so that they stay within the capacity of a node. */
+/**
+ * The admission of writes. They wait in the node's {@link
+ * dev.coppice.server.write.admission.WriteQueue} until its {@link
+ * dev.coppice.server.write.admission.AdmissionBudget} lets them start.
+ */
 @NullMarked
 package dev.coppice.server.write.admission;
 

@@ -23,13 +23,9 @@ final class WriteQueueTest {
   private final List<Request> started = new ArrayList<>();
   private final List<String> refusedClientIds = new ArrayList<>();
   private boolean isOpen = true;
+  private boolean waitsForTick;
   private final WriteQueue queue =
-      new WriteQueue(
-          scheduler,
-          CLIENT_WINDOW_BYTES,
-          new ClockTick(scheduler, 10)::add,
-          _ -> isOpen,
-          started::add);
+      new WriteQueue(scheduler, CLIENT_WINDOW_BYTES, new FixedTicks(), _ -> isOpen, started::add);
 
   @Test
   void floodIsLimitedToItsWindowAndDoesNotDelayAnotherClient() {
@@ -44,10 +40,11 @@ final class WriteQueueTest {
 
   @Test
   void waitingWritesStartTogetherAtTheTick() {
+    waitsForTick = true;
     for (int index = 0; index < 3; index++) {
       scheduler.advanceMillis(3);
       var message = new WriteRequest(0, "client", index, 0, new long[1], new float[0], 1000);
-      queue.addWrite(message, new RecordingRequest(message), /* waitsForTick= */ true);
+      queue.addWrite(message, new RecordingRequest(message));
     }
     assertThat(started).isEmpty();
     scheduler.advanceMillis(1);
@@ -78,7 +75,7 @@ final class WriteQueueTest {
   void largeWritesShareTheBudgetButNeitherDelayNorDisplaceSmallOnes() {
     for (int index = 0; index < 100; index++) {
       var message = new WriteRequest(0, "large", index, 0, new long[9], new float[2300], 1000);
-      queue.addWrite(message, new RecordingRequest(message), /* waitsForTick= */ false);
+      queue.addWrite(message, new RecordingRequest(message));
     }
     int refusedCount = refusedClientIds.size();
 
@@ -108,7 +105,7 @@ final class WriteQueueTest {
   private void addWrites(String clientId, int count) {
     for (int index = 0; index < count; index++) {
       var message = new WriteRequest(0, clientId, index, 0, new long[1], new float[2300], 1000);
-      queue.addWrite(message, new RecordingRequest(message), /* waitsForTick= */ false);
+      queue.addWrite(message, new RecordingRequest(message));
     }
   }
 
@@ -139,6 +136,20 @@ final class WriteQueueTest {
       if (reply instanceof ErrorReply error && error.code() == ErrorCode.OVERLOADED) {
         refusedClientIds.add(message.clientId());
       }
+    }
+  }
+
+  private final class FixedTicks implements WriteQueue.Ticks {
+    private final ClockTick tick = new ClockTick(scheduler, 10);
+
+    @Override
+    public boolean shouldWaitForTick(int timeoutMillis) {
+      return waitsForTick;
+    }
+
+    @Override
+    public void scheduleWrites(Runnable startWrites) {
+      tick.add(startWrites);
     }
   }
 }

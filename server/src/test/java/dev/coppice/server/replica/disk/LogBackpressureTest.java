@@ -1,4 +1,4 @@
-package dev.coppice.server.write.admission;
+package dev.coppice.server.replica.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.coppice.server.write.admission;
+package dev.coppice.server.replica.disk;
 
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;

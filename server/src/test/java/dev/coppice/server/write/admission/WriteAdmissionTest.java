@@ -1,4 +1,4 @@
-package dev.coppice.server.replica;
+package dev.coppice.server.write.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +10,6 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.cell.CellFixture;
 import dev.coppice.server.runtime.Counters.Counter;
-import dev.coppice.server.write.admission.WritePacer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,17 +21,19 @@ final class WriteAdmissionTest {
 
   private final CellFixture fixture = new CellFixture();
 
-  /** Scans use two thirds of a core. The rows stay below the rate at which a throttle starts. */
+  /** Scans use two thirds of a core. */
   @ParameterizedTest
   @CsvSource({"1, 10000, 24", "9, 10000, 0", "1, 50, 0"})
   void delaysNeitherLargeRequestsNorShortTimeouts(
       int rowCount, int timeoutMillis, long maxDelayMillis) {
     var delaysMillis = new ArrayList<Long>();
     List<Long> arrivalsMillis = new ArrayList<>();
-    var admission =
-        new WriteAdmission(
-            fixture.context,
-            new MemoryUsage(Long.MAX_VALUE / 4),
+    var queue =
+        new WriteQueue(
+            fixture.scheduler,
+            1 << 20,
+            new WritePacer(fixture.context),
+            _ -> true,
             request -> {
               long arrivalMillis = arrivalsMillis.get(delaysMillis.size());
               delaysMillis.add(fixture.scheduler.currentTimeMillis() - arrivalMillis);
@@ -43,7 +44,7 @@ final class WriteAdmissionTest {
           new WriteRequest(
               0, "client", index, index, new long[rowCount], new float[0], timeoutMillis);
       arrivalsMillis.add(fixture.scheduler.currentTimeMillis());
-      admission.addClientWrite(message, new ClientRequest(message));
+      queue.addWrite(message, new ClientRequest(message));
       fixture.scheduler.advanceMillis(INTERVAL_MILLIS);
       fixture
           .context
