@@ -118,6 +118,7 @@ import dev.coppice.server.replica.restart.MembershipLease;
 import dev.coppice.server.replica.restart.RecoveryMonitor;
 import dev.coppice.server.replica.snapshot.SnapshotServer;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.SlicedExecutor;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.write.CellWriter;
 import dev.coppice.server.write.ShardLeader;
@@ -155,6 +156,7 @@ final class NodeServices implements GroupFactory {
   private final BatchDispatcher batchDispatcher;
   private final AdmissionBudget writeBudget;
   private final WriteQueue writeQueue;
+  private final SlicedExecutor shardBatchExecutor;
   private final Admission admission;
   private final ScanService scanService;
   private final QueryCoordinator coordinator;
@@ -202,6 +204,7 @@ final class NodeServices implements GroupFactory {
     cellWriter = new CellWriter(context, replicas.getContacts());
     writeRelay = new WriteRelay(context);
     batchDispatcher = new BatchDispatcher(context.scheduler(), this::dispatchRequest);
+    shardBatchExecutor = new SlicedExecutor(context.scheduler());
     var pacer = new WritePacer(context);
     store.getWal().setCommitExecutor(pacer::scheduleCommit);
     writeBudget = new AdmissionBudget(replicas, cellWriter.getBacklog(), this::getLoad);
@@ -323,7 +326,7 @@ final class NodeServices implements GroupFactory {
           context, replica, new HandoffLeader(context, replica, reporter::scheduleReport));
     }
     return Ids.isShard(replica.getGroupId())
-        ? new ShardLeader(context, replica, cellWriter, writeBudget)
+        ? new ShardLeader(context, replica, cellWriter, writeBudget, shardBatchExecutor)
         : new DirectoryLeader(context, replica, plannerOptions);
   }
 

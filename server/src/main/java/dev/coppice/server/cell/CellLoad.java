@@ -16,6 +16,13 @@ import java.util.List;
 public final class CellLoad {
   private static final int SAMPLE_CAPACITY = CellSample.MAX_QUERY_COUNT;
   private static final int SAMPLE_INTERVAL = 4;
+
+  /**
+   * After an eviction, a sample keeps its size and grows by one in this many sampled queries. On a
+   * node whose samples exceed the budget, each scan would otherwise charge and evict a query.
+   */
+  private static final int REGROWTH_INTERVAL = 16;
+
   private static final int PRUNED_SCANS_PER_SCAN = 8;
   private static final double MIN_REPORTED_EMPTY_SCAN_RATIO = 0.3;
   private static final double COST_SMOOTHING = 0.05;
@@ -50,7 +57,9 @@ public final class CellLoad {
   private final Deque<SampledQuery> querySample = new ArrayDeque<>();
   private final RescanRate rescanRate = new RescanRate();
   private double meanScanNanos = INITIAL_SCAN_NANOS;
+  private int sampleLimit = SAMPLE_CAPACITY;
   private long completedScanCount;
+  private long limitedQueryCount;
   private long prunedScanCount;
   private double intervalScanNanos;
   private int intervalScanCount;
@@ -114,8 +123,11 @@ public final class CellLoad {
       float[] query, double squaredRadius, boolean isUseful) {
     int oldSize = querySample.size();
     if (samplesQueries
-        && (oldSize < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
+        && (oldSize < sampleLimit || completedScanCount++ % SAMPLE_INTERVAL == 0)
         && Double.isFinite(squaredRadius)) {
+      if (sampleLimit < SAMPLE_CAPACITY && ++limitedQueryCount % REGROWTH_INTERVAL == 0) {
+        sampleLimit++;
+      }
       addToSample(query, Math.sqrt(squaredRadius), isUseful);
       unexaminedQueryCount++;
     }
@@ -123,7 +135,14 @@ public final class CellLoad {
   }
 
   private void chargeQuery(float[] query) {
-    sampleBudget.chargeEntry((long) query.length * Float.BYTES, this::dropOldestQuery);
+    sampleBudget.chargeEntry((long) query.length * Float.BYTES, this::evictQuery);
+  }
+
+  private synchronized void evictQuery() {
+    if (!querySample.isEmpty()) {
+      dropOldestQuery();
+      sampleLimit = Math.max(1, querySample.size());
+    }
   }
 
   private synchronized void dropOldestQuery() {
@@ -135,7 +154,7 @@ public final class CellLoad {
   /** Adds a query, which replaces the oldest one if the sample is full. */
   private void addToSample(float[] center, double radius, boolean isUseful) {
     SampledQuery query;
-    if (querySample.size() == SAMPLE_CAPACITY) {
+    if (querySample.size() >= sampleLimit) {
       query = querySample.element();
       dropOldestQuery();
     } else {
@@ -155,6 +174,7 @@ public final class CellLoad {
   /** Forgets the sampled queries, which say nothing about a cell whose leaves have changed. */
   synchronized void clearSample() {
     querySample.clear();
+    sampleLimit = SAMPLE_CAPACITY;
     emptyScanCount = 0;
     unexaminedQueryCount = 0;
     reportedTerm = 0;
@@ -178,6 +198,7 @@ public final class CellLoad {
     List<QueryBall> added;
     synchronized (this) {
       added = queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).toList();
+      sampleLimit = SAMPLE_CAPACITY;
       added.forEach(query -> addToSample(query.center(), query.radius(), query.isUseful()));
     }
     added.forEach(query -> chargeQuery(query.center()));

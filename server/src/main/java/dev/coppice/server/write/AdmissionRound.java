@@ -46,7 +46,7 @@ final class AdmissionRound {
   private static final int MIN_SLICE_ROW_COUNT = 64;
 
   /** In a wide tree the first vector of a cluster can take milliseconds to route. */
-  private static final long MAX_DURATION_NANOS = MILLISECONDS.toNanos(20);
+  private static final long MAX_DURATION_NANOS = MILLISECONDS.toNanos(5);
 
   final List<ShardBatch.Admission> admissions = new ArrayList<>();
   final List<AdmittedRows> admittedRows = new ArrayList<>();

@@ -39,6 +39,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +66,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private final IdShard shard;
   private final CellWriter cellWriter;
   private final AdmissionBudget budget;
+  private final Executor batchExecutor;
   private final IdReservations reservations;
   private final RecordUpdates recordUpdates;
   private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>();
@@ -87,8 +89,14 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private boolean refusesUpserts;
   private boolean isClosed;
 
+  /** The leaders of a node share {@code batchExecutor}, which bounds their time in one turn. */
   public ShardLeader(
-      NodeContext context, Replica replica, CellWriter cellWriter, AdmissionBudget budget) {
+      NodeContext context,
+      Replica replica,
+      CellWriter cellWriter,
+      AdmissionBudget budget,
+      Executor batchExecutor) {
+    this.batchExecutor = batchExecutor;
     this.budget = budget;
     this.context = context;
     this.replica = replica;
@@ -245,7 +253,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private void scheduleAdmission() {
     if (!isAdmissionScheduled) {
       isAdmissionScheduled = true;
-      context.scheduler().defer(this::admitWrites);
+      batchExecutor.execute(this::admitWrites);
     }
   }
 

@@ -38,4 +38,22 @@ final class TimeSlicesTest {
 
     assertThat(events).containsExactly("a", "slow", "other", "b", "slow", "other", "c", "done");
   }
+
+  @Test
+  void executorKeepsTheOrderOfTasksAcrossSlices() {
+    var executor = new SlicedExecutor(scheduler);
+    executor.execute(
+        () -> {
+          scheduler.spendNanos(TimeSlices.SLICE_NANOS);
+          scheduler.defer(() -> events.add("other"));
+          executor.execute(() -> events.add("nested"));
+        });
+    executor.execute(() -> events.add("second"));
+    assertThat(events).isEmpty();
+    scheduler.runTasks(10);
+    executor.execute(() -> events.add("later"));
+    scheduler.runTasks(10);
+
+    assertThat(events).containsExactly("other", "second", "nested", "later");
+  }
 }
