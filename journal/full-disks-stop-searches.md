@@ -11,7 +11,7 @@ could not commit the first entry of its term, which reads wait for. A stalled le
 **Rejected.** Accepting all entries on a full disk, with no limit at the leader, would spend the reserve on upserts.
 
 **Tests.** `FullDiskTest.newLeaderServesReadsWhileAMajorityCannotFlush` and `leaderKeepsServingReadsIfNoSuccessorCouldCommit`;
-`LogBackpressureTest.fullBufferAdmitsEntriesWithoutACommand`.
+`LogBackpressureTest.fullBufferAcceptsEntriesWithoutACommand`.
 
 **Cost.** The inherited entries, about 16 MiB per cell at most, take reserve and heap. If they do not fit, or the majority needs a full replica
 that lacks more than fits, reads still wait for free space. A transfer that starts before a hung disk is detected, which takes 5 s,

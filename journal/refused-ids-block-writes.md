@@ -12,8 +12,8 @@
 ## Clients that never write again
 
 Their last request kept its list for 30 minutes. From feature level 3 on, the content hash fixes the order of a request's rows, so the log
-and the session store one bit per row instead (`RefusedRows`). Tests: `AdmissionRoundTest.partlyAdmittedRequestsLeaveRoomForOtherWrites`
-and `retryAdmitsExactlyTheRemainingRows`. It costs nothing at run time.
+and the session store one bit per row instead (`RefusedRows`). Tests: `BatchBuilderTest.partlyAcceptedRequestsLeaveRoomForOtherWrites`
+and `retryAcceptsExactlyTheRemainingRows`. It costs nothing at run time.
 
 ## Still open
 

@@ -121,7 +121,7 @@ A model that made none of these changes read each one, and removed a fix where t
 | `PauseTest` | Two cases pause for 2 s instead of 6 | **Restored:** they run with both. The shorter pause is the harder one to detect. |
 | `RepairIntentTest`, new in this range | An export observes the write instead of a get; writes are dropped for 40 s instead of 32; the expected failure moved to the export | As strict: all three cases fail without `IntentReplay`. The get now fails, which is a [new limit](recover-drops-committed-intent.md). |
 | `IntentMemoryTest` | Replies are delayed only once an intent is open | As strict: the bounds are equal, and without the memory check it fails with 414,720 bytes against 196,608 |
-| `AdmissionRoundTest` | It compares the remaining rows instead of counting them | Stricter |
+| `BatchBuilderTest` | It compares the remaining rows instead of counting them | Stricter |
 | `StalledDiskTest` | The set-up waits up to 5 s for a leader | As strict: no time passes if one exists, and otherwise the set-up threw |
 | `RestartRuleTest`, `LostCellWriteTest`, `RepairSourceTest` | Restarts that must cause a wait are reboots | As strict. `LiveMajorityTest` requires that the plain restarts serve. |
 | `RepairStepTest` | Each seed runs with every kind of loss | Stricter |

@@ -91,7 +91,7 @@ final class WriteEndpoint {
       return failure.createResponse(request.getRoute(), write);
     }
     WriteRedirect redirect = request.getRedirect();
-    // The next attempt would apply an admitted row a second time.
+    // The next attempt would apply an accepted row a second time.
     if (redirect != null && !redirect.isLastAttempt() && failure.refusesAllIds(write)) {
       return createRedirect(
           request, WriteTokens.copyTurnKey(redirect.token(), token), redirect.attempt() + 1);

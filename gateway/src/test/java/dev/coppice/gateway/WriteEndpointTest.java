@@ -113,7 +113,7 @@ final class WriteEndpointTest {
 
   @ParameterizedTest
   @CsvSource({"false, 409", "true, 503"})
-  void writeIsNotRedirectedAgainIfARowMayHaveBeenAdmitted(boolean isUnknown, int expectedStatus)
+  void writeIsNotRedirectedAgainIfARowMayHaveBeenAccepted(boolean isUnknown, int expectedStatus)
       throws IOException {
     failWrites(new long[] {2, 2}, isUnknown ? new long[] {1} : NO_IDS);
 

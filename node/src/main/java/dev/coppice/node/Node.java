@@ -331,7 +331,7 @@ public final class Node {
     Message message = request.getMessage();
     try {
       RequestValidator.checkPermission(message, request.getRole());
-      if (context != null && !admitCollection(context, request)) {
+      if (context != null && !validateCollection(context, request)) {
         return;
       }
     } catch (CoppiceException e) {
@@ -366,7 +366,7 @@ public final class Node {
   }
 
   /** Validates a request against its collection. Returns false if it has answered the request. */
-  private static boolean admitCollection(NodeContext context, Request request) {
+  private static boolean validateCollection(NodeContext context, Request request) {
     CollectionRecord record =
         context.map().getCollections().findRecord(RequestValidator.findCollectionId(request));
     if (record == null) {

@@ -36,7 +36,7 @@ final class FrozenHandoffTest {
   void writesToFrozenLeavesAreRefusedAndStayOutOfTheLogs() {
     dropActivations();
     separateLeaders();
-    // The write is admitted before the freeze, and reaches the cell after it.
+    // The write is accepted before the freeze, and reaches the cell after it.
     simulation.faults.addRule(
         (_, _, type) -> type.equals("CellWrite") ? SECONDS.toNanos(2) : 0, SECONDS.toNanos(1));
     float[] vectors = simulation.workload.createVectors(BATCH_SIZE);

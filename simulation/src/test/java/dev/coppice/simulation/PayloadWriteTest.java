@@ -224,7 +224,7 @@ final class PayloadWriteTest {
   }
 
   @Test
-  void searchesForLargePayloadsAreAdmittedByTheirSize() {
+  void searchesForLargePayloadsAreAcceptedByTheirSize() {
     servers = cluster.foundCluster(ADDRESSES, 3);
     second = cluster.connect(ADDRESSES);
     // One client has only two credits per node.

@@ -44,14 +44,14 @@ final class SlowWriterTest {
 
   @ParameterizedTest
   @ValueSource(longs = {600, 1000, 2800})
-  void httpCallerIsAdmittedWithinFourAttempts(long uploadMillis) {
+  void httpCallerIsAcceptedWithinFourAttempts(long uploadMillis) {
     assertThat(tryUpsert(uploadMillis, 4)).isTrue();
     cluster.runSeconds(5);
     assertThat(nearFailureCount).isZero();
   }
 
   @Test
-  void javaClientIsAdmittedAtItsThirdAttempt() {
+  void javaClientIsAcceptedAtItsThirdAttempt() {
     cluster.network.addRule(
         (source, _, type) ->
             source.equals("client0") && type.contains("Write") ? MILLISECONDS.toNanos(600) : 0,
@@ -73,9 +73,9 @@ final class SlowWriterTest {
   }
 
   @Test
-  void callerWhoseUploadTakesFourSecondsIsAdmitted() {
-    boolean isAdmitted = tryUpsert(4000, 7);
-    KnownIssue.expectFailure(() -> assertThat(isAdmitted).isTrue());
+  void callerWhoseUploadTakesFourSecondsIsAccepted() {
+    boolean isAccepted = tryUpsert(4000, 7);
+    KnownIssue.expectFailure(() -> assertThat(isAccepted).isTrue());
   }
 
   /**

@@ -7,7 +7,7 @@ package dev.coppice.protocol.message;
  *
  * @param startMillis the time on any clock, or 0 if the sender has given none
  * @param recoveryVersion a version that the cluster's recovery record had reached by then
- * @param mayHaveEffect an earlier attempt may have been admitted, under another token
+ * @param mayHaveEffect an earlier attempt may have been accepted, under another token
  */
 public record FirstAttempt(long startMillis, long recoveryVersion, boolean mayHaveEffect) {
   public static final FirstAttempt UNDATED = new FirstAttempt(0, 0, /* mayHaveEffect= */ false);

@@ -17,7 +17,7 @@ public sealed interface WriteMessage extends ClientMessage {
    * @param minOpenSequence the client will never again wait for a lower sequence
    * @param precondition null only from a release before 0.6.0, whose writes are refused
    * @param payloads normalized; one per id, or none
-   * @param deleteCondition if not null, only the points that match it at admission are deleted
+   * @param deleteCondition if not null, only the points that match it at acceptance are deleted
    */
   record WriteRequest(
       int shardIndex,
@@ -128,7 +128,7 @@ public sealed interface WriteMessage extends ClientMessage {
    * The outcome of a write. Ids in neither array are acknowledged.
    *
    * @param isStale some ids are refused because of the request's token; a retry with {@code token}
-   *     may admit them
+   *     may accept them
    * @param isDeferred the refused and unknown ids still wait, and the client should ask again
    * @param isConflict some ids are refused because they have a vector that the precondition
    *     protects, or because their merged payload is too large

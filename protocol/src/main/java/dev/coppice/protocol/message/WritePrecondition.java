@@ -4,7 +4,7 @@ import dev.coppice.protocol.schema.Added;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The conditions under which an ID shard admits the rows of a write. Above all, every admitted
+ * The conditions under which an ID shard accepts the rows of a write. Above all, every accepted
  * write of a row's id must have started before {@code token} was issued. The layout is that of
  * release 0.6.0, whose clients and leaders also read and write it; {@link #create} hides that.
  *

@@ -122,7 +122,7 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
   }
 
   @Override
-  boolean admitFrame(ByteBuf frame) {
+  boolean acceptFrame(ByteBuf frame) {
     Class<?> type = transport.getCodec().peekMessageType(frame);
     boolean isRelayed = RelayedWrite.class.equals(type);
     if (!isRelayed && !WriteRequest.class.equals(type)) {

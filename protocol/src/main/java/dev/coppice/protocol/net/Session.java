@@ -98,7 +98,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   abstract void onViolation(ErrorReply error);
 
   /** Returns false if {@code frame} has been refused, and must not be decoded. */
-  boolean admitFrame(ByteBuf frame) {
+  boolean acceptFrame(ByteBuf frame) {
     return true;
   }
 
@@ -321,7 +321,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
         progressBytes = MIN_PROGRESS_BYTES;
         if (!isOpen()) {
           onHandshakeFrame(frame);
-        } else if (admitFrame(frame)) {
+        } else if (acceptFrame(frame)) {
           dispatchEnvelope(transport.getCodec().read(frame));
         }
       }

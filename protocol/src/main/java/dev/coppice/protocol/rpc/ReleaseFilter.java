@@ -35,7 +35,7 @@ final class ReleaseFilter {
   }
 
   /** Returns false if it has refused {@code request}. A ping has no effect, and passes. */
-  boolean admitRequest(Connection connection, Envelope request) {
+  boolean acceptRequest(Connection connection, Envelope request) {
     if (request.load() != 0 || request.message() instanceof PingRequest) {
       return true;
     }

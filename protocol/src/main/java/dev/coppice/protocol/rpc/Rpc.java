@@ -333,7 +333,7 @@ public final class Rpc implements Transport.Listener {
 
   @Override
   public void onEnvelope(Connection connection, Envelope envelope) {
-    if (!envelope.isReply() && !releaseFilter.admitRequest(connection, envelope)) {
+    if (!envelope.isReply() && !releaseFilter.acceptRequest(connection, envelope)) {
       return;
     }
     boolean isForeign = isOfOtherCluster(envelope) || isOfOtherHistory(connection, envelope);

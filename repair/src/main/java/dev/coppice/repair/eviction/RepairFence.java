@@ -67,7 +67,7 @@ public final class RepairFence {
     this.context = context;
     map = context.map();
     memberVersion = map.getRecovery().version();
-    isEstablished = !map.getRecovery().isRunning() && isAdmitted();
+    isEstablished = !map.getRecovery().isRunning() && isRegistered();
   }
 
   /** The same for a request that names no collection. */
@@ -136,11 +136,11 @@ public final class RepairFence {
     if (recovery.memberNodeIds().length > 0) {
       memberVersion = recovery.version();
     }
-    isEstablished = isEstablished || (!recovery.isRunning() && isAdmitted());
+    isEstablished = isEstablished || (!recovery.isRunning() && isRegistered());
     return false;
   }
 
-  private boolean isAdmitted() {
+  private boolean isRegistered() {
     NodeRecord node = map.getNode(context.nodeId());
     return node != null
         && (map.isPublished(node)

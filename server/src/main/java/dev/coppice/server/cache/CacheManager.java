@@ -244,7 +244,7 @@ public final class CacheManager {
   }
 
   boolean hasMemoryFor(long byteCount) {
-    return getUsedBytes() + byteCount <= context.tuning().getAdmittedCacheBytes();
+    return getUsedBytes() + byteCount <= context.tuning().getNewCacheLimitBytes();
   }
 
   private long getUsedBytes() {

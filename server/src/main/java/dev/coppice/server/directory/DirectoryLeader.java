@@ -202,7 +202,7 @@ public final class DirectoryLeader implements LeaderRole {
   private NodeRecord refuseLateDowngrade(NodeRecord known, NodeRecord reported) {
     int minLevel =
         known.state() == NodeState.REPLACED && reported.state() != NodeState.REPLACED
-            ? getAdmissionLevel()
+            ? getRequiredFeatureLevel()
             : Math.min(known.featureLevel(), directory.map.getCommittedFeatureLevel());
     return reported.featureLevel() < minLevel && !reported.isEvicted()
         ? known.withVersion(reported.version() + 1, known.state())
@@ -218,7 +218,7 @@ public final class DirectoryLeader implements LeaderRole {
             .allMatch(node -> durableLevelsByNodeId.get(node.nodeId()) >= level);
   }
 
-  private int getAdmissionLevel() {
+  private int getRequiredFeatureLevel() {
     return Math.max(
         FeatureLevel.getClusterLevel(nodes.values()), directory.map.getCommittedFeatureLevel());
   }
@@ -231,14 +231,14 @@ public final class DirectoryLeader implements LeaderRole {
       return;
     }
     if (known == null || known.state() == NodeState.REPLACED) {
-      admitNode(known == null ? reported.withVersion(1, state) : known.withState(state));
+      acceptNode(known == null ? reported.withVersion(1, state) : known.withState(state));
     } else if (known.state() != state) {
       updateNode(known.withState(state));
     }
   }
 
   /** A replaced node that has returned can lead, but no report reaches it, not even its own. */
-  private void admitLocalNode() {
+  private void acceptLocalNode() {
     NodeRecord local = nodes.get(context.nodeId());
     if (local != null && local.state() == NodeState.REPLACED) {
       registerNode(local);
@@ -247,11 +247,11 @@ public final class DirectoryLeader implements LeaderRole {
   }
 
   /** Lists a new node, which replaces any other at its address. */
-  private void admitNode(NodeRecord node) {
+  private void acceptNode(NodeRecord node) {
     List<NodeRecord> predecessors = findNodes(node.address());
     // A delayed report must not displace the node that now reports from this address.
     if (predecessors.stream().allMatch(other -> other.state() == NodeState.DOWN)
-        && node.featureLevel() >= getAdmissionLevel()) {
+        && node.featureLevel() >= getRequiredFeatureLevel()) {
       predecessors.forEach(other -> updateNode(other.withState(NodeState.REPLACED)));
       updateNode(node);
     }
@@ -285,7 +285,7 @@ public final class DirectoryLeader implements LeaderRole {
         .count();
   }
 
-  /** Finds a new node that was not admitted here, because its groups needed it before that. */
+  /** Finds a new node that was not accepted here, because its groups needed it before that. */
   private boolean hasSuccessor(NodeRecord node) {
     NodeRecord holder = findNodes(node.address()).getFirst();
     return holder.state() != NodeState.DOWN && !NodeAnnouncer.hasSupersededRecord(holder);
@@ -364,7 +364,7 @@ public final class DirectoryLeader implements LeaderRole {
     context.scheduler().schedule(PLAN_INTERVAL_NANOS, this::runPlanner);
     long nowNanos = context.nanoTime();
     failureDetector.advanceClock(nowNanos);
-    admitLocalNode();
+    acceptLocalNode();
     catalog.tick();
     for (NodeRecord node : List.copyOf(nodes.values())) {
       boolean isLive = node.state() == NodeState.UP || node.state() == NodeState.DRAINING;

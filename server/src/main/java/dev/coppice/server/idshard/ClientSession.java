@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The admitted requests of one client in one ID shard, in increasing order of sequence. A node can
+ * The accepted requests of one client in one ID shard, in increasing order of sequence. A node can
  * have millions of sessions, so one with a single request consists of two small objects.
  */
 public final class ClientSession {
@@ -26,7 +26,7 @@ public final class ClientSession {
   public long minOpenSequence;
   long lastUseMillis;
 
-  /** The latest start of an admitted request, on its sender's clock. */
+  /** The latest start of an accepted request, on its sender's clock. */
   long maxStartMillis;
 
   /** The interned client id, which the node's shards share. */

@@ -263,11 +263,11 @@ public final class IdShard implements StateMachine {
 
       return ShardRepair.applyRefill(refill.changes(), rows);
     }
-    var admittedIds = new ArrayList<long[]>(batch.admissions().size());
-    for (ShardBatch.Admission admission : batch.admissions()) {
-      admittedIds.add(admission.ids());
+    var acceptedIds = new ArrayList<long[]>(batch.writes().size());
+    for (ShardBatch.AcceptedWrite accepted : batch.writes()) {
+      acceptedIds.add(accepted.ids());
     }
-    order.recordBatch(index, admittedIds);
+    order.recordBatch(index, acceptedIds);
     sessions.advanceClock(batch.elapsedMillis());
     for (long version : batch.completedVersions()) {
       Intent intent =
@@ -280,20 +280,20 @@ public final class IdShard implements StateMachine {
     }
     var deletedIds = new LongArrayList();
     var unchangedIds = new LongArrayList();
-    for (ShardBatch.Admission admission : batch.admissions()) {
-      sessions.recordAdmission(admission);
-      boolean isDelete = admission.vectors().length == 0;
-      for (int row = 0; row < admission.ids().length; row++) {
-        long id = admission.ids()[row];
-        Row old = admission.isAbsent(row) ? null : rows.find(id);
+    for (ShardBatch.AcceptedWrite accepted : batch.writes()) {
+      sessions.recordAcceptance(accepted);
+      boolean isDelete = accepted.vectors().length == 0;
+      for (int row = 0; row < accepted.ids().length; row++) {
+        long id = accepted.ids()[row];
+        Row old = accepted.isAbsent(row) ? null : rows.find(id);
         if (isDelete) {
           writePoint(id, old, null, Row.NO_PAYLOAD);
           deletedIds.add(id);
         } else if (!writePoint(
             id,
             old,
-            Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension),
-            admission.getPayload(row))) {
+            Arrays.copyOfRange(accepted.vectors(), row * dimension, (row + 1) * dimension),
+            accepted.getPayload(row))) {
           unchangedIds.add(id);
         }
       }
@@ -342,12 +342,12 @@ public final class IdShard implements StateMachine {
 
   @Override
   public long[] findLookupIds(byte[] command) {
-    return ShardBatch.CODEC.decode(command).admissions().stream()
+    return ShardBatch.CODEC.decode(command).writes().stream()
         .flatMapToLong(
-            admission ->
-                IntStream.range(0, admission.ids().length)
-                    .filter(row -> !admission.isAbsent(row))
-                    .mapToLong(row -> admission.ids()[row]))
+            accepted ->
+                IntStream.range(0, accepted.ids().length)
+                    .filter(row -> !accepted.isAbsent(row))
+                    .mapToLong(row -> accepted.ids()[row]))
         .toArray();
   }
 
@@ -355,7 +355,7 @@ public final class IdShard implements StateMachine {
   public boolean hasInsertions(byte[] command) {
     ShardBatch batch = ShardBatch.CODEC.decode(command);
     return batch.refill() != null
-        || batch.admissions().stream().anyMatch(admission -> admission.vectors().length > 0);
+        || batch.writes().stream().anyMatch(accepted -> accepted.vectors().length > 0);
   }
 
   @Override

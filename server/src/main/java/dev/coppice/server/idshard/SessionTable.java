@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers the requests that each client has had admitted, so that a retry is applied at most
+ * Remembers the requests that each client has had accepted, so that a retry is applied at most
  * once.
  */
 public final class SessionTable {
@@ -112,7 +112,7 @@ public final class SessionTable {
   }
 
   /**
-   * Returns the {@link RefusedRows} of an admitted request, or null if the request is not known.
+   * Returns the {@link RefusedRows} of an accepted request, or null if the request is not known.
    */
   public long @Nullable [] getRefusedIds(String clientId, long sequence) {
     ClientSession session = sessions.get(clientId);
@@ -120,13 +120,13 @@ public final class SessionTable {
     return session == null || index < 0 ? null : session.getRefusedIds(index);
   }
 
-  /** Returns false if the admitted request is known to have had another {@code contentHash}. */
+  /** Returns false if the accepted request is known to have had another {@code contentHash}. */
   public boolean hasContent(String clientId, long sequence, long contentHash) {
     long knownHash = getContentHash(clientId, sequence);
     return knownHash == 0 || knownHash == contentHash;
   }
 
-  /** Returns the stored hash of an admitted request, or 0. */
+  /** Returns the stored hash of an accepted request, or 0. */
   public long getContentHash(String clientId, long sequence) {
     ClientSession session = sessions.get(clientId);
     int index = session == null ? -1 : session.findRequest(sequence);
@@ -176,19 +176,19 @@ public final class SessionTable {
     return 8 * heapBytes < allowedEighths * limitBytes;
   }
 
-  public void recordAdmission(ShardBatch.Admission admission) {
-    ClientSession known = removeSession(admission.clientId());
+  public void recordAcceptance(ShardBatch.AcceptedWrite accepted) {
+    ClientSession known = removeSession(accepted.clientId());
     ClientSession session = known == null ? new ClientSession() : known;
     if (known == null) {
-      session.minOpenSequence = expiredSessions.findNextSequence(admission.clientId());
+      session.minOpenSequence = expiredSessions.findNextSequence(accepted.clientId());
     }
     session.lastUseMillis = clockMillis;
-    session.maxStartMillis = Math.max(session.maxStartMillis, admission.startMillis());
-    session.minOpenSequence = Math.max(session.minOpenSequence, admission.minOpenSequence());
-    session.putRequest(admission.sequence(), admission.contentHash(), admission.refusedIds());
+    session.maxStartMillis = Math.max(session.maxStartMillis, accepted.startMillis());
+    session.minOpenSequence = Math.max(session.minOpenSequence, accepted.minOpenSequence());
+    session.putRequest(accepted.sequence(), accepted.contentHash(), accepted.refusedIds());
     session.removeClosedPartialRequests();
     session.removeClosedRequests(CLOSED_REQUEST_COUNT);
-    putSession(admission.clientId(), session, /* isNew= */ known == null);
+    putSession(accepted.clientId(), session, /* isNew= */ known == null);
   }
 
   public void advanceClock(long elapsedMillis) {

@@ -15,36 +15,36 @@ import org.jspecify.annotations.Nullable;
  * @param elapsedMillis monotonic time since the leader's previous batch, which ages the sessions
  * @param completedVersions intents that the cells have applied; they close before any new one opens
  * @param refill the only content of an entry of a repair, apart from {@code record}
- * @param record of the collection; it holds for the admissions of later batches
+ * @param record of the collection; it holds for the writes of later batches
  * @param importStep the only content of an entry of an import, which is proposed beside the batches
  */
 public record ShardBatch(
     long elapsedMillis,
     long[] completedVersions,
-    List<Admission> admissions,
+    List<AcceptedWrite> writes,
     @Nullable Refill refill,
     @Added @Nullable CollectionRecord record,
     @Added @Nullable ImportStep importStep) {
   public ShardBatch(
       long elapsedMillis,
       long[] completedVersions,
-      List<Admission> admissions,
+      List<AcceptedWrite> writes,
       @Nullable Refill refill,
       @Nullable CollectionRecord record) {
-    this(elapsedMillis, completedVersions, admissions, refill, record, null);
+    this(elapsedMillis, completedVersions, writes, refill, record, null);
   }
 
-  public ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> admissions) {
-    this(elapsedMillis, completedVersions, admissions, null, null);
+  public ShardBatch(long elapsedMillis, long[] completedVersions, List<AcceptedWrite> writes) {
+    this(elapsedMillis, completedVersions, writes, null, null);
   }
 
   public static final RecordCodec<ShardBatch> CODEC = RecordCodec.of(ShardBatch.class);
 
   /**
-   * The part of a request that is admitted. {@code vectors} is empty for a delete.
+   * The part of a request that is accepted. {@code vectors} is empty for a delete.
    *
    * @param refusedIds the rest as {@link RefusedRows}, which a later batch or a retry of the
-   *     request may still admit
+   *     request may still accept
    * @param contentHash the hash of the whole request; 0 in a log of release 0.5.0 or earlier
    * @param isSequenceWithoutToken ignored; only a log of release 0.6.0 sets it
    * @param payloads one per id, or none
@@ -52,7 +52,7 @@ public record ShardBatch(
    *     replica the lookup; empty below feature level 4
    * @param startMillis that of the request's first attempt; 0 below feature level 4
    */
-  public record Admission(
+  public record AcceptedWrite(
       String clientId,
       long sequence,
       long minOpenSequence,

@@ -6,7 +6,7 @@ import dev.coppice.protocol.message.ImportMessage.ImportPart;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of an ID shard's state that exists while an import fences it. The shard then admits no
+ * The part of an ID shard's state that exists while an import fences it. The shard then accepts no
  * write. Its imported rows are <em>staged</em>, and hidden, until the import is committed.
  */
 public final class ShardImport {

@@ -53,7 +53,7 @@ final class FillSource implements GroupWorker {
     return state != null && state.isCommitted() ? state.getImportId() : 0;
   }
 
-  /** The read shows that the shard had admitted no later write when the cell began its fill. */
+  /** The read shows that the shard had accepted no later write when the cell began its fill. */
   void handlePull(FillPull pull, Request request) {
     term.replica().read(request, () -> context.scheduler().defer(() -> answerPull(pull, request)));
   }

@@ -295,7 +295,7 @@ final class LoadSampler {
             streamReadings().mapToLong(Reading::pointCount).sum(),
             store.getSegments().getTotalBytes(),
             capacityCores,
-            context.tuning().getAdmittedCacheBytes(),
+            context.tuning().getNewCacheLimitBytes(),
             replicas.getCacheRegistry().getCaches().size());
   }
 

@@ -4,10 +4,10 @@ package dev.coppice.server.message;
 public enum WriteRestriction {
   NONE,
 
-  /** New upserts. Those that an ID shard has admitted cannot be aborted, and still complete. */
+  /** New upserts. Those that an ID shard has accepted cannot be aborted, and still complete. */
   UPSERTS,
 
-  /** Also the insertions of admitted upserts. Deletes continue. */
+  /** Also the insertions of accepted upserts. Deletes continue. */
   INSERTIONS,
 
   ALL_WRITES;

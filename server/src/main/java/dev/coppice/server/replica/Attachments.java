@@ -90,7 +90,7 @@ public final class Attachments {
   }
 
   /** Returns whether the replica may step {@code append}, or else starts to copy what it lacks. */
-  boolean admitAppend(RaftMessage.AppendRequest append, long leaderNodeId) {
+  boolean acceptAppend(RaftMessage.AppendRequest append, long leaderNodeId) {
     if (append.term() < replica.getTerm()) {
       return true; // Raft appends none of its entries.
     }

@@ -59,7 +59,7 @@ public final class PeerContacts {
   }
 
   /**
-   * Sends also to a replaced node that has returned. The directory admits it again, but may need
+   * Sends also to a replaced node that has returned. The directory registers it again, but may need
    * its vote first.
    */
   void sendBatch(long nodeId, RaftBatch unstamped) {

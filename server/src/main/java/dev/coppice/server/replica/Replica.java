@@ -345,7 +345,7 @@ public final class Replica implements GroupCopy {
   /** Steps a message, or drops it if it has an entry whose attachment has yet to be copied. */
   void stepRaft(long fromMemberId, RaftMessage message) {
     if (!(message instanceof RaftMessage.AppendRequest append)
-        || attachments.admitAppend(append, Ids.getNodeId(fromMemberId))) {
+        || attachments.acceptAppend(append, Ids.getNodeId(fromMemberId))) {
       updateRaft(node -> node.step(fromMemberId, message));
     }
   }

@@ -437,7 +437,7 @@ public final class ReplicaSet {
     }
     long senderNodeId = Ids.getNodeId(packet.fromMemberId());
     contacts.recordContact(senderNodeId);
-    if (replica != null && !soleVoterCheck.admitMessage(replica, senderNodeId)) {
+    if (replica != null && !soleVoterCheck.acceptMessage(replica, senderNodeId)) {
       return;
     }
     if (replica != null

@@ -45,7 +45,7 @@ public final class Counters {
     POINTS_REFUSED("Points of write requests that were refused."),
     WRITES_FAILED("Write requests with an error, or with refused or unknown ids."),
     WRITES_SHED("Write requests refused because of overload."),
-    WRITES_DEDUPLICATED("Retries of write requests that had already been admitted."),
+    WRITES_DEDUPLICATED("Retries of write requests that had already been accepted."),
     WRITES_ABANDONED("Write requests that arrived after their client had given them up."),
     WRITES_STALE("Write requests refused because their token was too old."),
     WRITE_STALE_ROUTES("Groups of cell writes that were routed again after a failure."),

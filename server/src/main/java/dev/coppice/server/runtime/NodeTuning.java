@@ -88,7 +88,7 @@ public record NodeTuning(
   }
 
   /** Returns the part of that memory which new caches may fill. The rest is for their growth. */
-  public long getAdmittedCacheBytes() {
+  public long getNewCacheLimitBytes() {
     return getMaxCacheBytes() * 3 / 4;
   }
 

@@ -38,11 +38,11 @@ final class CellChecks {
 
   /**
    * The cells whose probes the request waits for. Its rows are not examined again until they end,
-   * or a partial admission is due.
+   * or a partial acceptance is due.
    */
   private final LongSet probedLabels = new LongOpenHashSet(2);
 
-  /** The cells that have shown a majority since the last partial admission. */
+  /** The cells that have shown a majority since the last partial acceptance. */
   private final LongSet availableLabels = new LongOpenHashSet(2);
 
   /** The last leaf for which a row has waited although its cell answers. */
@@ -153,7 +153,7 @@ final class CellChecks {
     return health == Health.AVAILABLE ? checkLeaf(leaf) : health;
   }
 
-  /** Returns whether a row must wait, because the leaf's cell is behind with admitted ones. */
+  /** Returns whether a row must wait, because the leaf's cell is behind with accepted ones. */
   boolean checkBacklog(TreeNode leaf) {
     boolean hasBacklog =
         view.checkCellBacklog(
@@ -215,7 +215,7 @@ final class CellChecks {
   }
 
   /** Records that some rows go ahead alone, so that the others check their cells again. */
-  void startPartialAdmission() {
+  void startPartialAcceptance() {
     availableLabels.clear();
     backloggedLeaf = null;
   }

@@ -90,7 +90,7 @@ public final class CellWriter {
     windows =
         new CellWindows(
             context.scheduler(),
-            label -> AdmissionRound.getMaxRowCount(context, context.map().getCollectionOf(label)));
+            label -> BatchBuilder.getMaxRowCount(context, context.map().getCollectionOf(label)));
   }
 
   CellMonitor getMonitor() {

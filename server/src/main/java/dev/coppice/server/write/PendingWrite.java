@@ -39,15 +39,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The whole state of a write request at a shard's leader, from its arrival until its reply. Its
- * rows may be admitted in several batches. A row that is not admitted when the reply goes out is
+ * rows may be accepted in several batches. A row that is not accepted when the reply goes out is
  * refused.
  */
 public final class PendingWrite implements IdReservations.Attempt {
   private enum State {
-    /** Some rows wait for admission. */
-    ADMITTING,
+    /** Some rows wait for acceptance. */
+    WAITING,
 
-    /** Each row is admitted or refused, and the cells apply the admitted ones. */
+    /** Each row is accepted or refused, and the cells apply the accepted ones. */
     APPLYING,
 
     ANSWERED
@@ -64,8 +64,8 @@ public final class PendingWrite implements IdReservations.Attempt {
   /** The reply goes out at this share of the client's timeout, so that it arrives in time. */
   private static final double REPLY_TIME_SHARE = 0.9;
 
-  /** Rows that could be admitted wait this long for the rest, which saves log entries. */
-  private static final long PARTIAL_ADMISSION_DELAY_NANOS = MILLISECONDS.toNanos(300);
+  /** Rows that could be accepted wait this long for the rest, which saves log entries. */
+  private static final long PARTIAL_ACCEPTANCE_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
   /**
    * A write that waits for this long is handed back to its client, which would otherwise time out
@@ -87,7 +87,7 @@ public final class PendingWrite implements IdReservations.Attempt {
       "the ids may have been written again since the caller was last known to wait";
 
   private static final String DROPPED_WRITES_REASON =
-      "the node admitted more writes than it can track while this one waited, and cannot rule out"
+      "the node accepted more writes than it can track while this one waited, and cannot rule out"
           + " a later write of the ids; repeat the write, lower the rate, or raise the heap size";
 
   public final WriteRequest message;
@@ -103,9 +103,9 @@ public final class PendingWrite implements IdReservations.Attempt {
   private final Set<Refusal> refusals = EnumSet.noneOf(Refusal.class);
 
   /** The rows whose intents are committed. */
-  private final BitSet admittedRows = new BitSet();
+  private final BitSet acceptedRows = new BitSet();
 
-  /** The admitted ids whose intents the cells have not applied yet. */
+  /** The accepted ids whose intents the cells have not applied yet. */
   private final LongSet openIds = new LongOpenHashSet();
 
   /** One instance, so that it can be removed. */
@@ -118,8 +118,8 @@ public final class PendingWrite implements IdReservations.Attempt {
   private final long expiryNanos;
   private final long queueDeadlineNanos;
   private Scheduler.Timer timer;
-  private long partialAdmissionNanos;
-  private State state = State.ADMITTING;
+  private long partialAcceptanceNanos;
+  private State state = State.WAITING;
   private String refusalReason = "";
 
   /**
@@ -148,7 +148,7 @@ public final class PendingWrite implements IdReservations.Attempt {
     resolver = new RowResolver(message);
     contentHash = WriteContent.computeHash(message);
 
-    partialAdmissionNanos = context.nanoTime() + PARTIAL_ADMISSION_DELAY_NANOS;
+    partialAcceptanceNanos = context.nanoTime() + PARTIAL_ACCEPTANCE_DELAY_NANOS;
     long nowNanos = context.nanoTime();
     long remainingNanos = MILLISECONDS.toNanos(message.timeoutMillis());
     expiryNanos = nowNanos + (long) (REPLY_TIME_SHARE * remainingNanos);
@@ -180,7 +180,7 @@ public final class PendingWrite implements IdReservations.Attempt {
 
   @Override
   public boolean isWaitingForWrites() {
-    return state == State.ADMITTING && !cells.isWaitingForCell();
+    return state == State.WAITING && !cells.isWaitingForCell();
   }
 
   /**
@@ -188,7 +188,7 @@ public final class PendingWrite implements IdReservations.Attempt {
    * returns true, if it would delay others and has had no effect. No batch may be in flight.
    */
   boolean refuseIfBlocking() {
-    if (tryMarkBlocked() || hasAdmittedRows()) {
+    if (tryMarkBlocked() || hasAcceptedRows()) {
       return false;
     }
     releaseReservations();
@@ -213,14 +213,14 @@ public final class PendingWrite implements IdReservations.Attempt {
     if (!isOverdue()) {
       return false;
     }
-    if (!hasAdmittedRows()) {
+    if (!hasAcceptedRows()) {
       releaseReservations();
       sendReply(new ErrorReply(ErrorCode.OVERLOADED, OVERLOAD_REASON));
       return true;
     }
     refusals.add(Refusal.OVERLOAD);
     suggestReason(OVERLOAD_REASON);
-    finishAdmission();
+    finishAcceptance();
     return true;
   }
 
@@ -237,7 +237,7 @@ public final class PendingWrite implements IdReservations.Attempt {
   }
 
   private String describeTimeout() {
-    String reason = state == State.ADMITTING ? cells.describeAwaitedLeaf() : null;
+    String reason = state == State.WAITING ? cells.describeAwaitedLeaf() : null;
     return requireNonNullElse(reason, "a cell or the ID shard did not answer before the deadline");
   }
 
@@ -251,12 +251,12 @@ public final class PendingWrite implements IdReservations.Attempt {
     return isAnswered() || !(request instanceof QueuedRequest queued) || queued.tryMarkBlocked();
   }
 
-  boolean isAdmitted(int row) {
-    return admittedRows.get(row);
+  boolean isAccepted(int row) {
+    return acceptedRows.get(row);
   }
 
-  boolean hasAdmittedRows() {
-    return !admittedRows.isEmpty();
+  boolean hasAcceptedRows() {
+    return !acceptedRows.isEmpty();
   }
 
   /** Refuses the row, and returns true, if it could replace a write that started later. */
@@ -351,7 +351,7 @@ public final class PendingWrite implements IdReservations.Attempt {
     if (reason != null) {
       recordConflict(reason);
       releaseReservations();
-      finishAdmission();
+      finishAcceptance();
     }
     return reason != null;
   }
@@ -368,18 +368,18 @@ public final class PendingWrite implements IdReservations.Attempt {
   }
 
   /** Returns whether the rows that are ready should now go ahead alone, and restarts the delay. */
-  boolean pollPartialAdmission() {
+  boolean pollPartialAcceptance() {
     long nowNanos = context.nanoTime();
-    if (nowNanos < partialAdmissionNanos) {
+    if (nowNanos < partialAcceptanceNanos) {
       return false;
     }
-    partialAdmissionNanos = nowNanos + PARTIAL_ADMISSION_DELAY_NANOS;
+    partialAcceptanceNanos = nowNanos + PARTIAL_ACCEPTANCE_DELAY_NANOS;
     return true;
   }
 
   /**
    * Takes over the rows that any attempt of the request has committed. Returns true if no other row
-   * may be admitted, in which case the write is answered or waits only for the cells.
+   * may be accepted, in which case the write is answered or waits only for the cells.
    */
   boolean resolveEarlierAttempts() {
     IdShard shard = view.getShard();
@@ -408,9 +408,9 @@ public final class PendingWrite implements IdReservations.Attempt {
     LongSet remaining = RefusedRows.decodeIds(remainingIds, message.ids(), storedHash);
     BitSet unmatchedRows = RefusedRows.decodeUnmatchedRows(remainingIds, message.ids(), storedHash);
     for (int row = 0; row < message.ids().length; row++) {
-      if (!isAdmitted(row) && !remaining.contains(message.ids()[row])) {
+      if (!isAccepted(row) && !remaining.contains(message.ids()[row])) {
         resolver.setUnmatched(row, unmatchedRows.get(row));
-        markAdmitted(row);
+        markAccepted(row);
       }
     }
     if (!remaining.isEmpty() && !isAbandoned) {
@@ -418,13 +418,13 @@ public final class PendingWrite implements IdReservations.Attempt {
     }
     context.counters().increment(Counter.WRITES_DEDUPLICATED);
     if (!remaining.isEmpty()) {
-      refusalReason = "the client sent a later write before these ids were admitted";
+      refusalReason = "the client sent a later write before these ids were accepted";
     }
-    finishAdmission();
+    finishAcceptance();
     return true;
   }
 
-  /** Returns whether the shard may have admitted an earlier attempt, and lost its record since. */
+  /** Returns whether the shard may have accepted an earlier attempt, and lost its record since. */
   private boolean mayBeForgotten() {
     FirstAttempt first = precondition.getFirstAttempt();
     return first.mayHaveEffect()
@@ -441,12 +441,12 @@ public final class PendingWrite implements IdReservations.Attempt {
 
   /**
    * Refuses the write, and returns true, if a name has left the collection since it was routed.
-   * Earlier attempts must be resolved. A write with an admitted row began before the fence, and
-   * continues. No attempt of any other is admitted from now on, so its client may redirect it.
+   * Earlier attempts must be resolved. A write with an accepted row began before the fence, and
+   * continues. No attempt of any other is accepted from now on, so its client may redirect it.
    */
   boolean refuseIfFenced() {
     CollectionRecord record = view.getShard().getRecord();
-    if (record == null || hasAdmittedRows() || !record.fences(precondition.routeVersion())) {
+    if (record == null || hasAcceptedRows() || !record.fences(precondition.routeVersion())) {
       return false;
     }
     releaseReservations();
@@ -462,7 +462,7 @@ public final class PendingWrite implements IdReservations.Attempt {
     refusalReason =
         "the collection takes no writes while an import fills it; retry when that has ended";
     releaseReservations();
-    finishAdmission();
+    finishAcceptance();
     return true;
   }
 
@@ -475,13 +475,13 @@ public final class PendingWrite implements IdReservations.Attempt {
     refusalReason =
         "ID shard %d holds %d bytes for the clients of the last 30 minutes; reuse clients, or raise the heap size"
             .formatted(message.shardIndex(), sessions.getHeapBytes());
-    finishAdmission();
+    finishAcceptance();
     return true;
   }
 
   /** Records that the row is committed. The reply waits for the id's open task, if any. */
-  void markAdmitted(int row) {
-    admittedRows.set(row);
+  void markAccepted(int row) {
+    acceptedRows.set(row);
     long id = message.ids()[row];
     view.getReservations().releaseId(id, this);
     IntentTask openTask = view.getOpenTask(id);
@@ -496,8 +496,8 @@ public final class PendingWrite implements IdReservations.Attempt {
   }
 
   /** Refuses the remaining rows. The reply follows when the cells have applied the others. */
-  void finishAdmission() {
-    if (state == State.ADMITTING) {
+  void finishAcceptance() {
+    if (state == State.WAITING) {
       state = State.APPLYING;
     }
     replyIfDone();
@@ -520,18 +520,18 @@ public final class PendingWrite implements IdReservations.Attempt {
 
   private void handleTimer(boolean mayDefer, Function<WriteRequest, long[]> getProposedIds) {
     long[] proposedIds = getProposedIds.apply(message);
-    boolean isWaiting = mayDefer && state == State.ADMITTING && !resolveEarlierAttempts();
+    boolean isWaiting = mayDefer && state == State.WAITING && !resolveEarlierAttempts();
     // Only rows that may still be refused need a deferral.
     boolean isDeferred =
         (isWaiting || (mayDefer && refusals.contains(Refusal.OVERLOAD)))
-            && admittedRows.cardinality() + proposedIds.length < message.ids().length;
+            && acceptedRows.cardinality() + proposedIds.length < message.ids().length;
     if (isDeferred) {
       refusals.add(Refusal.DEFERRAL);
     }
     if (isDeferred || !mayDefer) {
       expire(proposedIds);
     } else if (!isAnswered()) {
-      // Its admitted rows may wait for a lost cell until the deadline.
+      // Its accepted rows may wait for a lost cell until the deadline.
       var _ = tryMarkBlocked();
       timer =
           context
@@ -544,21 +544,21 @@ public final class PendingWrite implements IdReservations.Attempt {
 
   /** Replies at the deadline. The rows in {@code proposedIds} are in an uncommitted entry. */
   private void expire(long[] proposedIds) {
-    if (admittedRows.cardinality() < message.ids().length) {
+    if (acceptedRows.cardinality() < message.ids().length) {
       resolveEarlierAttempts();
     }
     var unknownIds = new LongOpenHashSet(proposedIds);
     unknownIds.addAll(openIds);
     sendReply(
         createReply(
-            Arrays.stream(getUnadmittedIds()).filter(id -> !unknownIds.contains(id)).toArray(),
+            Arrays.stream(getUnacceptedIds()).filter(id -> !unknownIds.contains(id)).toArray(),
             unknownIds.toLongArray(),
             refusalReason.isEmpty() ? describeTimeout() : refusalReason));
   }
 
   private void replyIfDone() {
     if (state == State.APPLYING && openIds.isEmpty()) {
-      sendReply(createReply(getUnadmittedIds(), new long[0], refusalReason));
+      sendReply(createReply(getUnacceptedIds(), new long[0], refusalReason));
     }
   }
 
@@ -574,13 +574,13 @@ public final class PendingWrite implements IdReservations.Attempt {
                 || (refusals.contains(Refusal.OVERLOAD) && hasTimeForRetry()))
             && refusedIds.length > 0,
         refusals.contains(Refusal.CONFLICT) && refusedIds.length > 0,
-        resolver.getUnmatchedIds(admittedRows));
+        resolver.getUnmatchedIds(acceptedRows));
   }
 
-  private long[] getUnadmittedIds() {
-    long[] ids = new long[message.ids().length - admittedRows.cardinality()];
+  private long[] getUnacceptedIds() {
+    long[] ids = new long[message.ids().length - acceptedRows.cardinality()];
     for (int index = 0, row = -1; index < ids.length; index++) {
-      row = admittedRows.nextClearBit(row + 1);
+      row = acceptedRows.nextClearBit(row + 1);
       ids[index] = message.ids()[row];
     }
     return ids;

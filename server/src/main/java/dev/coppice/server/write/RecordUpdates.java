@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * payloads against a pending field.
  *
  * <p>A record goes into an ordinary batch, and the leader has one batch in flight. So each payload
- * was either admitted under the record, or is in a snapshot that is taken after the record applies.
+ * was either accepted under the record, or is in a snapshot that is taken after the record applies.
  */
 final class RecordUpdates {
   /** The rows that occupy a worker at a time. */

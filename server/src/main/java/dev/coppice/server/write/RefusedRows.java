@@ -5,10 +5,10 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 
 /**
- * The stored form of the rows of a request that are not admitted. With a content hash, which fixes
+ * The stored form of the rows of a request that are not accepted. With a content hash, which fixes
  * the order of the rows in every attempt, it is the words of a bitmap of rows. Without one it is
- * their ids. Both are empty if all rows are admitted. A second bit per row follows in the bitmap,
- * which is set for the admitted rows that are {@linkplain RowResolver unmatched}.
+ * their ids. Both are empty if all rows are accepted. A second bit per row follows in the bitmap,
+ * which is set for the accepted rows that are {@linkplain RowResolver unmatched}.
  */
 final class RefusedRows {
   private RefusedRows() {}

@@ -23,20 +23,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns the rows of one request into the plain upserts and deletes of a shard's log. A payload
  * update becomes an upsert of the stored vector and the merged payload. A row is <i>unmatched</i>
- * if it updates an absent id, or deletes one that fails the request's condition. It is admitted
+ * if it updates an absent id, or deletes one that fails the request's condition. It is accepted
  * like any other, so that its outcome is committed and a retry gets the same, but writes nothing.
  */
 final class RowResolver {
   private final WriteRequest message;
   private final @Nullable ConditionEvaluator evaluator;
 
-  /** Final for the admitted rows; for the others, the result of the last check. */
+  /** Final for the accepted rows; for the others, the result of the last check. */
   private final BitSet unmatchedRows = new BitSet(0);
 
-  /** The results of the payload updates that the current round has checked. */
+  /** The results of the payload updates that the current batch has checked. */
   private final Int2ObjectMap<Row> mergedRows = new Int2ObjectOpenHashMap<>(0);
 
-  /** The rows whose ids the current round has found absent. */
+  /** The rows whose ids the current batch has found absent. */
   private final BitSet absentRows = new BitSet(0);
 
   private Fields checkedFields = Fields.NONE;
@@ -73,11 +73,11 @@ final class RowResolver {
     unmatchedRows.set(row, isUnmatched);
   }
 
-  long[] getUnmatchedIds(BitSet admittedRows) {
+  long[] getUnmatchedIds(BitSet acceptedRows) {
     return unmatchedRows.isEmpty()
         ? new long[0]
         : unmatchedRows.stream()
-            .filter(admittedRows::get)
+            .filter(acceptedRows::get)
             .mapToLong(row -> message.ids()[row])
             .toArray();
   }
@@ -97,7 +97,7 @@ final class RowResolver {
   }
 
   /** Forgets the merged and absent rows, which hold only for the state that they were read from. */
-  void endRound() {
+  void endBatch() {
     absentRows.clear();
     mergedRows.clear();
   }
@@ -131,8 +131,8 @@ final class RowResolver {
     return old.payload().length > 0 && !Arrays.equals(old.payload(), message.getPayload(row));
   }
 
-  /** Returns the log's form of the checked {@code rows}; {@code remainingRows} are not admitted. */
-  ShardBatch.Admission createAdmission(
+  /** Returns the log's form of the checked {@code rows}; {@code remainingRows} are not accepted. */
+  ShardBatch.AcceptedWrite createAcceptedWrite(
       IntList rows, BitSet remainingRows, int dimension, long contentHash, long startMillis) {
     long[] ids = message.ids();
     float[] vectors = message.vectors();
@@ -156,7 +156,7 @@ final class RowResolver {
         }
       }
     }
-    return new ShardBatch.Admission(
+    return new ShardBatch.AcceptedWrite(
         message.clientId(),
         message.sequence(),
         message.minOpenSequence(),

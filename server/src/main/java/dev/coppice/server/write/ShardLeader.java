@@ -72,18 +72,18 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>();
 
   /** The requests that left the queue and may not have been answered. */
-  private final List<PendingWrite> admittedWrites = new ArrayList<>();
+  private final List<PendingWrite> acceptedWrites = new ArrayList<>();
 
   private final Long2ObjectMap<IntentTask> openTasks = new Long2ObjectOpenHashMap<>();
   private final LongArrayList completedVersions = new LongArrayList();
 
   /** One instance, so that a probe has this leader as a listener only once. */
-  private final Runnable admissionTrigger = this::scheduleAdmission;
+  private final Runnable batchTrigger = this::scheduleBatch;
 
-  private @Nullable AdmissionRound roundInFlight;
+  private @Nullable BatchBuilder batchInFlight;
   private Scheduler.@Nullable Timer completionTimer;
   private long lastBatchNanos;
-  private boolean isAdmissionScheduled;
+  private boolean isBatchScheduled;
   private boolean isCompletionDue;
 
   private boolean refusesUpserts;
@@ -103,7 +103,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     this.shard = (IdShard) replica.getMachine();
     this.cellWriter = cellWriter;
     recordUpdates = new RecordUpdates(context, replica);
-    reservations = new IdReservations(context.scheduler(), admissionTrigger);
+    reservations = new IdReservations(context.scheduler(), batchTrigger);
     lastBatchNanos = context.nanoTime();
 
     context.counters().add(Counter.INTENTS_RESUMED, shard.getOpenIntents().size());
@@ -116,11 +116,11 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     switch (request.getMessage()) {
       case WriteRequest message -> {
         waitingWrites.add(new PendingWrite(context, this, message, request, this::getProposedIds));
-        scheduleAdmission();
+        scheduleBatch();
       }
       case RecordUpdate update -> {
         recordUpdates.addRequest(update, request);
-        scheduleAdmission();
+        scheduleBatch();
       }
       case TokenRefresh _ -> {
         WriteToken token = shard.getOrder().createToken(WriteToken.UNKNOWN_START);
@@ -136,18 +136,18 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public void tick() {
     recordUpdates.tick();
-    admittedWrites.removeIf(PendingWrite::isAnswered);
+    acceptedWrites.removeIf(PendingWrite::isAnswered);
     if (context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS
         // A batch proves to a later repair that the refill has ended.
         && !context.map().getRecovery().isRebuilding(replica.getGroupId())
         && shard.getSessions().getHeapBytes() >= getSessionLimitBytes()) {
       isCompletionDue = true;
-      scheduleAdmission();
+      scheduleBatch();
     }
     if (!waitingWrites.isEmpty()) {
       // A leader that is cut off steps down only if it has something to confirm.
       replica.read(_ -> {});
-      scheduleAdmission();
+      scheduleBatch();
     }
   }
 
@@ -159,9 +159,9 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     openTasks.values().forEach(cellWriter.getBacklog()::removeTask);
     openTasks.values().forEach(cellWriter.getWindows()::removeStep);
     var unknown = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the ID shard's leader changed");
-    admittedWrites.forEach(write -> write.sendReply(unknown));
+    acceptedWrites.forEach(write -> write.sendReply(unknown));
     for (PendingWrite write : waitingWrites) {
-      boolean mayHaveEffect = write.hasAdmittedRows() || getProposedIds(write.message).length > 0;
+      boolean mayHaveEffect = write.hasAcceptedRows() || getProposedIds(write.message).length > 0;
       write.sendReply(mayHaveEffect ? unknown : new RedirectReply(0, null));
     }
   }
@@ -203,7 +203,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
 
   @Override
   public Health checkCellHealth(long label, long arrivalNanos) {
-    return cellWriter.getMonitor().checkHealth(label, arrivalNanos, admissionTrigger);
+    return cellWriter.getMonitor().checkHealth(label, arrivalNanos, batchTrigger);
   }
 
   @Override
@@ -220,7 +220,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
             // Deletes bypass the insertions that wait for disk space.
             && !cellWriter.getMonitor().refusesUpserts(label);
     if (hasBacklog) {
-      windows.addListener(label, admissionTrigger);
+      windows.addListener(label, batchTrigger);
     }
     return hasBacklog;
   }
@@ -232,7 +232,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
 
   @Override
   public Health checkLeafHealth(TreeNode leaf) {
-    Health health = cellWriter.checkLeafHealth(leaf, admissionTrigger);
+    Health health = cellWriter.checkLeafHealth(leaf, batchTrigger);
     return health == Health.AVAILABLE && !budget.hasRoom(leaf) ? Health.UNDECIDED : health;
   }
 
@@ -246,14 +246,14 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
                     RECONNECT_NANOS,
                     () -> {
                       onDone.accept(hasQuorum);
-                      scheduleAdmission();
+                      scheduleBatch();
                     }));
   }
 
-  private void scheduleAdmission() {
-    if (!isAdmissionScheduled) {
-      isAdmissionScheduled = true;
-      batchExecutor.execute(this::admitWrites);
+  private void scheduleBatch() {
+    if (!isBatchScheduled) {
+      isBatchScheduled = true;
+      batchExecutor.execute(this::buildBatch);
     }
   }
 
@@ -270,7 +270,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
                   COMPLETION_DELAY_NANOS,
                   () -> {
                     isCompletionDue = true;
-                    scheduleAdmission();
+                    scheduleBatch();
                   });
     }
     completedVersions.add(task.intent.version());
@@ -279,9 +279,9 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
         openTasks.isEmpty()
             && (budget.hasWaitingShards()
                 || 2 * completedVersions.size()
-                    >= AdmissionRound.getMaxRowCount(context, getCollection()));
+                    >= BatchBuilder.getMaxRowCount(context, getCollection()));
     if (isCompletionDue || !waitingWrites.isEmpty()) {
-      scheduleAdmission();
+      scheduleBatch();
     }
   }
 
@@ -317,27 +317,27 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   }
 
   private long[] getProposedIds(WriteRequest message) {
-    return roundInFlight == null ? new long[0] : roundInFlight.getAdmittedIds(message);
+    return batchInFlight == null ? new long[0] : batchInFlight.getAcceptedIds(message);
   }
 
   private void startTask(Intent intent) {
     var task = new IntentTask(this, intent, context.nanoTime());
-    if (roundInFlight != null && task.isInsertionDue) {
-      task.leaf = roundInFlight.newLeaves.get(intent.id());
+    if (batchInFlight != null && task.isInsertionDue) {
+      task.leaf = batchInFlight.newLeaves.get(intent.id());
     }
     openTasks.put(intent.id(), task);
     cellWriter.submitTask(task);
   }
 
-  private void admitWrites() {
-    isAdmissionScheduled = false;
-    if (isClosed || roundInFlight != null) {
+  private void buildBatch() {
+    isBatchScheduled = false;
+    if (isClosed || batchInFlight != null) {
       return;
     }
-    var round = new AdmissionRound(context, this);
+    var batch = new BatchBuilder(context, this);
     try {
-      if (waitingWrites.isEmpty() || budget.checkRoom(admissionTrigger)) {
-        offerWaitingWrites(round);
+      if (waitingWrites.isEmpty() || budget.checkRoom(batchTrigger)) {
+        offerWaitingWrites(batch);
       } else {
         waitingWrites.removeIf(PendingWrite::isAnswered);
         waitingWrites.forEach(write -> write.cells.markWaitingForCell());
@@ -347,26 +347,26 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
       replica.dropAsCorrupt(corruption);
       return;
     }
-    if (!round.admissions.isEmpty() || isCompletionDue || recordUpdates.findDueRecord() != null) {
-      proposeBatch(round);
+    if (!batch.writes.isEmpty() || isCompletionDue || recordUpdates.findDueRecord() != null) {
+      proposeBatch(batch);
     }
   }
 
-  private void offerWaitingWrites(AdmissionRound round) {
+  private void offerWaitingWrites(BatchBuilder batch) {
     refusesUpserts = replica.isRestricted(WriteRestriction.UPSERTS);
     for (int count = waitingWrites.size(); count > 0; count--) {
       // The write stays queued during the offer, so that close() answers it after an exception.
       PendingWrite write = waitingWrites.element();
       if (write.isAnswered()
-          || (round.isFull() ? round.refuseIfOverdue(write) : round.offerWrite(write))) {
-        admittedWrites.add(waitingWrites.remove());
+          || (batch.isFull() ? batch.refuseIfOverdue(write) : batch.offerWrite(write))) {
+        acceptedWrites.add(waitingWrites.remove());
       } else {
         waitingWrites.add(waitingWrites.remove());
       }
     }
   }
 
-  private void proposeBatch(AdmissionRound round) {
+  private void proposeBatch(BatchBuilder batch) {
     long elapsedMillis = NANOSECONDS.toMillis(context.nanoTime() - lastBatchNanos);
     lastBatchNanos += MILLISECONDS.toNanos(elapsedMillis);
     byte[] command =
@@ -374,7 +374,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
             new ShardBatch(
                 elapsedMillis,
                 completedVersions.toLongArray(),
-                round.admissions,
+                batch.writes,
                 null,
                 recordUpdates.findDueRecord()));
     completedVersions.clear();
@@ -382,30 +382,30 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     if (completionTimer != null) {
       completionTimer.cancel();
     }
-    roundInFlight = round;
-    budget.chargeProposal(round.getMaxIntentBytes());
+    batchInFlight = batch;
+    budget.chargeProposal(batch.getMaxIntentBytes());
     replica.propose(
         command,
         _ -> {
-          roundInFlight = null;
-          budget.releaseProposal(round.getMaxIntentBytes());
+          batchInFlight = null;
+          budget.releaseProposal(batch.getMaxIntentBytes());
           if (!isClosed) {
-            for (int index = 0; index < round.admittedRows.size(); index++) {
-              AdmissionRound.AdmittedRows admitted = round.admittedRows.get(index);
-              shard.getOrder().setStartCounter(index, admitted.startCounter());
-              onCommitted(admitted);
+            for (int index = 0; index < batch.acceptedRows.size(); index++) {
+              BatchBuilder.AcceptedRows accepted = batch.acceptedRows.get(index);
+              shard.getOrder().setStartCounter(index, accepted.startCounter());
+              onCommitted(accepted);
             }
-            admittedWrites.removeIf(PendingWrite::isAnswered);
+            acceptedWrites.removeIf(PendingWrite::isAnswered);
             recordUpdates.answerRequests();
-            scheduleAdmission();
+            scheduleBatch();
           }
         });
   }
 
-  private void onCommitted(AdmissionRound.AdmittedRows admitted) {
-    admitted.rows().forEach((int row) -> admitted.write().markAdmitted(row));
-    if (admitted.isLast()) {
-      admitted.write().finishAdmission();
+  private void onCommitted(BatchBuilder.AcceptedRows accepted) {
+    accepted.rows().forEach((int row) -> accepted.write().markAccepted(row));
+    if (accepted.isLast()) {
+      accepted.write().finishAcceptance();
     }
   }
 }

@@ -9,7 +9,7 @@ import dev.coppice.server.write.order.IdReservations;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the admission of a write needs to know of its shard and of the cells. */
+/** What the acceptance of a write needs to know of its shard and of the cells. */
 interface ShardView {
   IdShard getShard();
 

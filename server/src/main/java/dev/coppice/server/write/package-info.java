@@ -1,5 +1,5 @@
 /**
- * The leader of an ID shard, which admits writes, commits their intents and applies them to the
+ * The leader of an ID shard, which accepts writes, commits their intents and applies them to the
  * cells.
  */
 @NullMarked

@@ -18,10 +18,10 @@ final class IdShardTest {
   @Test
   void sessionsThatFitTheMemoryLast30Minutes() {
     SessionTable sessions = shard.getSessions();
-    SessionTableTest.admit(sessions, "writer", 1);
-    SessionTableTest.admit(sessions, "writer", 2);
+    SessionTableTest.accept(sessions, "writer", 1);
+    SessionTableTest.accept(sessions, "writer", 2);
     for (int index = 0; index < 20_500; index++) {
-      SessionTableTest.admit(sessions, "client-" + index, 1);
+      SessionTableTest.accept(sessions, "client-" + index, 1);
     }
 
     sessions.advanceClock(MINUTES.toMillis(30));

@@ -9,13 +9,13 @@ import org.junit.jupiter.api.Test;
 
 class SessionTableTest {
 
-  static void admit(SessionTable table, String clientId, long sequence) {
-    admit(table, clientId, sequence, /* startMillis= */ 0);
+  static void accept(SessionTable table, String clientId, long sequence) {
+    accept(table, clientId, sequence, /* startMillis= */ 0);
   }
 
-  private static void admit(SessionTable table, String clientId, long sequence, long startMillis) {
-    table.recordAdmission(
-        new ShardBatch.Admission(
+  private static void accept(SessionTable table, String clientId, long sequence, long startMillis) {
+    table.recordAcceptance(
+        new ShardBatch.AcceptedWrite(
             clientId,
             sequence,
             sequence,
@@ -32,9 +32,9 @@ class SessionTableTest {
   @Test
   void manyClientsDoNotEvictARequestThatMayStillBeRetried() {
     var table = new SessionTable(0);
-    admit(table, "first", 1);
+    accept(table, "first", 1);
     for (int index = 0; index < 30_000; index++) {
-      admit(table, "client-" + index, 1);
+      accept(table, "client-" + index, 1);
     }
     table.advanceClock(Limits.MAX_TIMEOUT_MILLIS);
     assertThat(table.getRefusedIds("first", 1)).isEmpty();
@@ -46,7 +46,7 @@ class SessionTableTest {
   void clockAloneRemovesNoSmallSession() {
     var table = new SessionTable(0);
     for (int index = 0; index < 33; index++) {
-      admit(table, "client-" + index, 1);
+      accept(table, "client-" + index, 1);
     }
 
     table.advanceClock(MINUTES.toMillis(1000));
@@ -59,7 +59,7 @@ class SessionTableTest {
   void expiredSequenceStaysAbandonedAfterARestoreAndALaterWrite() {
     var original = new SessionTable(0);
     for (int index = 0; index < 33 + ExpiredSessions.CAPACITY; index++) {
-      admit(original, "client-" + index, 6);
+      accept(original, "client-" + index, 6);
     }
     original.advanceClock(MINUTES.toMillis(31));
     SessionTable table = restoreTable(original);
@@ -67,8 +67,8 @@ class SessionTableTest {
     assertThat(table.isAbandoned("client-0", 6)).isFalse();
     assertThat(table.isAbandoned("client-1", 6)).isTrue();
     assertThat(table.isAbandoned("client-1", 7)).isFalse();
-    table.recordAdmission(
-        new ShardBatch.Admission(
+    table.recordAcceptance(
+        new ShardBatch.AcceptedWrite(
             "client-1",
             7,
             /* minOpenSequence= */ 6,
@@ -86,9 +86,9 @@ class SessionTableTest {
   @Test
   void forgottenStartSurvivesARestoreAndIgnoresAClockThatIsFarAhead() {
     var original = new SessionTable(0);
-    admit(original, "ahead", 1, Long.MAX_VALUE);
+    accept(original, "ahead", 1, Long.MAX_VALUE);
     for (int index = 0; index < 32 + ExpiredSessions.CAPACITY; index++) {
-      admit(original, "client-" + index, 1, 1000 + index);
+      accept(original, "client-" + index, 1, 1000 + index);
     }
     SessionTable expired = restoreTable(original);
     expired.advanceClock(MINUTES.toMillis(31));
@@ -105,8 +105,8 @@ class SessionTableTest {
     var table = new SessionTable(0);
     for (int index = 0; index < 100; index++) {
       long[] ids = {1};
-      table.recordAdmission(
-          new ShardBatch.Admission(
+      table.recordAcceptance(
+          new ShardBatch.AcceptedWrite(
               "client-" + index,
               1,
               1,
@@ -145,8 +145,8 @@ class SessionTableTest {
   @Test
   void contentHashSurvivesARestoreAndIsUnknownForAnEarlierRelease() {
     var original = new SessionTable(0);
-    admit(original, "client", 6);
-    admit(original, "earlier", 0);
+    accept(original, "client", 6);
+    accept(original, "earlier", 0);
     SessionTable table = restoreTable(original);
 
     assertThat(table.hasContent("client", 6, 6)).isTrue();
@@ -164,7 +164,7 @@ class SessionTableTest {
   @Test
   void aSequenceBelowALaterWriteIsAbandonedAfterARestore() {
     var table = new SessionTable(0);
-    admit(table, "client", 6);
+    accept(table, "client", 6);
     var restored = new SessionTable(0);
     restored.load(table.save());
     assertThat(restored.isAbandoned("client", 5)).isTrue();

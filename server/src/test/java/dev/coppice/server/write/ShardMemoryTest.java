@@ -80,8 +80,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
     assertThat(tryWrite("client", 1)).isTrue();
     for (long sequence = 2; sequence <= 3; sequence++) {
       long[] refusedIds = new long[SESSION_LIMIT_BYTES / Long.BYTES * 11 / 8];
-      sessions.recordAdmission(
-          new ShardBatch.Admission(
+      sessions.recordAcceptance(
+          new ShardBatch.AcceptedWrite(
               "client",
               sequence,
               sequence,
@@ -110,8 +110,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
     long[] refusedIds = new long[SESSION_LIMIT_BYTES / Long.BYTES * 11 / 8];
     shard
         .getSessions()
-        .recordAdmission(
-            new ShardBatch.Admission(
+        .recordAcceptance(
+            new ShardBatch.AcceptedWrite(
                 "client",
                 1,
                 1,
@@ -124,9 +124,9 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
                 new long[0],
                 /* startMillis= */ 0));
     shard.getSessions().advanceClock(5 * 60_000);
-    boolean isAdmitted = tryWrite("new", 1);
+    boolean isAccepted = tryWrite("new", 1);
 
-    assertThatThrownBy(() -> assertThat(isAdmitted).isTrue(), "the known issue no longer shows")
+    assertThatThrownBy(() -> assertThat(isAccepted).isTrue(), "the known issue no longer shows")
         .isInstanceOf(AssertionError.class);
   }
 
@@ -136,11 +136,11 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
     for (int sequence = 1; sequence <= 10; sequence++) {
       assertThat(tryWrite("established", sequence)).isTrue();
     }
-    // A leader of 0.5.0 logs admissions without a byte limit.
+    // A leader of 0.5.0 logs writes without a byte limit.
     SessionTable sessions = shard.getSessions();
     for (int index = 0; index < 2000; index++) {
-      sessions.recordAdmission(
-          new ShardBatch.Admission(
+      sessions.recordAcceptance(
+          new ShardBatch.AcceptedWrite(
               "client-" + index,
               1,
               1,
@@ -154,9 +154,9 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
               /* startMillis= */ 0));
     }
     assertThat(sessions.getHeapBytes()).isGreaterThan(2L * SESSION_LIMIT_BYTES);
-    boolean isAdmitted = tryWrite("established", 11);
+    boolean isAccepted = tryWrite("established", 11);
 
-    assertThatThrownBy(() -> assertThat(isAdmitted).isTrue(), "the known issue no longer shows")
+    assertThatThrownBy(() -> assertThat(isAccepted).isTrue(), "the known issue no longer shows")
         .isInstanceOf(AssertionError.class);
     assertThat(((WriteReply) replies.getLast()).reason()).contains("reuse clients");
   }
@@ -188,16 +188,16 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
 
   private WeakReference<PendingWrite> waitForStuckIntent() {
     PendingWrite write = createWrite("client", 1, STUCK_ID);
-    write.markAdmitted(0);
-    write.finishAdmission();
+    write.markAccepted(0);
+    write.finishAcceptance();
     return new WeakReference<>(write);
   }
 
   private boolean tryWrite(String clientId, long sequence) {
-    var round = new AdmissionRound(fixture.context, this);
+    var round = new BatchBuilder(fixture.context, this);
     assertThat(round.offerWrite(createWrite(clientId, sequence, 1))).isTrue();
-    round.admissions.forEach(shard.getSessions()::recordAdmission);
-    return !round.admissions.isEmpty();
+    round.writes.forEach(shard.getSessions()::recordAcceptance);
+    return !round.writes.isEmpty();
   }
 
   private PendingWrite createWrite(String clientId, long sequence, long id) {

@@ -75,7 +75,7 @@ public final class RecoveryMonitor {
     logWaitingGroups();
   }
 
-  /** Other nodes send no request to a node that has returned until the directory admits it. */
+  /** Other nodes send no request to a node that has returned until the directory registers it. */
   private boolean isReplaced() {
     NodeRecord known = context.map().getNode(self.nodeId());
     return known != null && known.state() == NodeState.REPLACED;

@@ -117,12 +117,12 @@ public final class SoleVoterCheck {
   }
 
   /** Returns whether {@code replica} may take a Raft message from the node. */
-  public boolean admitMessage(Replica replica, long nodeId) {
-    boolean isAdmitted = maySend(replica, nodeId);
-    if (!isAdmitted) {
+  public boolean acceptMessage(Replica replica, long nodeId) {
+    boolean isAccepted = maySend(replica, nodeId);
+    if (!isAccepted) {
       extendListening(nodeId);
     }
-    return isAdmitted;
+    return isAccepted;
   }
 
   /**

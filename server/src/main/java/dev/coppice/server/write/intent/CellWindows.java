@@ -14,9 +14,9 @@ import java.util.function.LongToIntFunction;
 
 /**
  * Flow control between the shards that this node leads and each cell. An intent cannot be aborted,
- * so a row that its cell could not apply in time must wait before its admission, where it can still
- * be refused. A cell's window is the number of steps that it has answered in about its last busy
- * second.
+ * so a row that its cell could not apply in time must wait before its acceptance, where it can
+ * still be refused. A cell's window is the number of steps that it has answered in about its last
+ * busy second.
  */
 public final class CellWindows {
   private static final double TARGET_DELAY_NANOS = SECONDS.toNanos(1);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the turn of each stale write of a contended id while it fetches a new token. Otherwise the
- * writes that started later would be admitted meanwhile, and make the new token stale too. The
+ * writes that started later would be accepted meanwhile, and make the new token stale too. The
  * timeouts decide only who goes first, never whether a row is stale.
  */
 public final class IdReservations {

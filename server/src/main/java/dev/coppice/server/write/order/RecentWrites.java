@@ -3,7 +3,7 @@ package dev.coppice.server.write.order;
 import dev.coppice.protocol.runtime.Scheduler;
 
 /**
- * What a node knows of the order of recent writes, for all its ID shards. It has the last admitted
+ * What a node knows of the order of recent writes, for all its ID shards. It has the last accepted
  * write of each id. The writes that leave no version in a row are also in tables of their own,
  * which other writes do not displace.
  */

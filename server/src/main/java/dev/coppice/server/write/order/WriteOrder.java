@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one replica of an ID shard knows of the order in which the admitted writes started. It
+ * What one replica of an ID shard knows of the order in which the accepted writes started. It
  * issues tokens and checks them. It is not replicated state: a replica that knows less only finds
  * more rows stale.
  */
@@ -109,16 +109,16 @@ public final class WriteOrder {
   }
 
   /**
-   * Records an applied batch, given the ids of each of its admissions. {@code logIndex} 0 stands
-   * for a trial on a copy of the shard.
+   * Records an applied batch, given the ids of each of its writes. {@code logIndex} 0 stands for a
+   * trial on a copy of the shard.
    */
-  public void recordBatch(long logIndex, List<long[]> admittedIds) {
+  public void recordBatch(long logIndex, List<long[]> acceptedIds) {
     if (logIndex == 0) {
       return;
     }
     unrecordedLogIndex = Math.min(unrecordedLogIndex, logIndex - 1);
     lastLogIndex = logIndex;
-    if (!admittedIds.isEmpty()) {
+    if (!acceptedIds.isEmpty()) {
       writeEndIndex = logIndex + 1;
     }
     Map.Entry<Long, Long> append = appendCountersByIndex.floorEntry(logIndex);
@@ -127,9 +127,9 @@ public final class WriteOrder {
     }
     // Any other entry was in the log when the replica started.
     lastAppendCounter = append == null ? creationCounter : append.getValue();
-    lastBatchIds = admittedIds;
-    for (long[] ids : admittedIds) {
-      recentWrites.allWrites.recordAdmission(collectionId, logIndex, lastAppendCounter, ids);
+    lastBatchIds = acceptedIds;
+    for (long[] ids : acceptedIds) {
+      recentWrites.allWrites.recordAcceptance(collectionId, logIndex, lastAppendCounter, ids);
     }
     // The node's HTTP tokens then cover this batch, whichever node its writes came through.
     recentWrites.getShardTokens().mergeToken(shardIndex, createToken(WriteToken.UNKNOWN_START));
@@ -157,18 +157,18 @@ public final class WriteOrder {
     }
     positionsByVersion.addSample(lastVersion, new Position(lastAppendCounter, logIndex));
     // Every earlier write of these ids had started by the append, also one that has been dropped.
-    recentWrites.deletes.recordAdmission(collectionId, logIndex, lastAppendCounter, deletedIds);
-    recentWrites.unchangedUpserts.recordAdmission(
+    recentWrites.deletes.recordAcceptance(collectionId, logIndex, lastAppendCounter, deletedIds);
+    recentWrites.unchangedUpserts.recordAcceptance(
         collectionId, logIndex, lastAppendCounter, unchangedIds);
   }
 
   /**
-   * Replaces the append of an admission of the last batch by the earlier bound that its leader
+   * Replaces the append of an acceptance of the last batch by the earlier bound that its leader
    * knows, so that the writes that queued behind it are not stale.
    */
-  public void setStartCounter(int admissionIndex, long startCounter) {
+  public void setStartCounter(int writeIndex, long startCounter) {
     recentWrites.allWrites.setStartCounter(
-        collectionId, lastLogIndex, startCounter, lastBatchIds.get(admissionIndex));
+        collectionId, lastLogIndex, startCounter, lastBatchIds.get(writeIndex));
   }
 
   /** Returns a counter by which a request that arrives now had started. */

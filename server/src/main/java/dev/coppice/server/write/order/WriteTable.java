@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteTable {
   /**
-   * The position of an id's last admission.
+   * The position of an id's last acceptance.
    *
    * @param startCounter this write, and every earlier one of its id, had started by this value of
    *     the write counter
@@ -121,8 +121,8 @@ final class WriteTable {
     return entry == null ? previousEntries.findEntry(collectionId, id) : entry;
   }
 
-  /** Records that the batch at {@code logIndex} admits a write of {@code ids}. */
-  void recordAdmission(int collectionId, long logIndex, long startCounter, long[] ids) {
+  /** Records that the batch at {@code logIndex} accepts a write of {@code ids}. */
+  void recordAcceptance(int collectionId, long logIndex, long startCounter, long[] ids) {
     for (long id : ids) {
       if (currentEntries.getIdCount() * ID_BYTES >= maxGenerationBytes) {
         startGeneration();

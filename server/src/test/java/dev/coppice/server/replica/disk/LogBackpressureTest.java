@@ -63,7 +63,7 @@ final class LogBackpressureTest {
   }
 
   @Test
-  void fullBufferAdmitsEntriesWithoutACommand() {
+  void fullBufferAcceptsEntriesWithoutACommand() {
     replica.isBufferFull = true;
     assertThat(shouldDropCommand(new byte[0])).isFalse();
     assertThat(shouldDropCommand(REMOVAL)).isTrue();

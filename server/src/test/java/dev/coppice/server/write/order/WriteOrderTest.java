@@ -25,20 +25,20 @@ final class WriteOrderTest {
 
   @Test
   void onlyALaterWriteOfTheSameIdMakesATokenStale() {
-    admit(ID);
+    accept(ID);
     WritePrecondition precondition = createPrecondition(leader);
-    admit(ID + 1);
+    accept(ID + 1);
     assertThat(List.of(leader, follower)).noneMatch(order -> order.isStale(precondition, ID));
 
-    admit(ID);
+    accept(ID);
     assertThat(List.of(leader, follower)).allMatch(order -> order.isStale(precondition, ID));
   }
 
   @Test
   void writeOfTheSameIdInAnotherCollectionHidesNoLaterWrite() {
-    admit(ID + 1);
+    accept(ID + 1);
     WritePrecondition precondition = createPrecondition(follower);
-    admit(ID);
+    accept(ID);
 
     createShardOfOtherCollection().recordBatch(/* logIndex= */ 1, List.of(new long[] {ID}));
 
@@ -67,7 +67,7 @@ final class WriteOrderTest {
     long startCounter = leader.recordArrival(WritePrecondition.create(WriteToken.NONE));
 
     WritePrecondition precondition = createPrecondition(leader);
-    admit(ID);
+    accept(ID);
     leader.setStartCounter(0, startCounter);
 
     assertThat(leader.isStale(precondition, ID)).isFalse();
@@ -75,7 +75,7 @@ final class WriteOrderTest {
 
   @Test
   void lateTokenOfRelease060IsDatedUntilTheUpgradeEnds() {
-    admit(ID);
+    accept(ID);
     fixture.scheduler.advanceMillis(999);
     WriteToken token = leader.createToken(0);
 
@@ -88,7 +88,7 @@ final class WriteOrderTest {
 
   @Test
   void gatewayOfRelease060CannotWriteWithoutATokenAfterTheUpgrade() {
-    admit(ID);
+    accept(ID);
     WriteToken token = leader.createToken(0);
     var guessed =
         new WritePrecondition(
@@ -131,7 +131,7 @@ final class WriteOrderTest {
   @Test
   void restoredReplicaAssumesWritesUpToItsCreation() {
     WritePrecondition precondition = createPrecondition(leader);
-    admit(ID);
+    accept(ID);
     WriteOrder restored = createReplica();
     restored.recordSnapshot(leader.getWriteEndIndex());
 
@@ -142,9 +142,9 @@ final class WriteOrderTest {
   @Test
   void restoredReplicaAcceptsATokenFromAfterTheLastWrite() {
     fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
-    admit(ID);
+    accept(ID);
     WritePrecondition earlier = createPrecondition(leader);
-    admit(ID);
+    accept(ID);
     WritePrecondition later = createPrecondition(leader);
     leader.recordBatch(++logIndex, List.of());
     WriteOrder restored = createReplica();
@@ -156,8 +156,8 @@ final class WriteOrderTest {
 
   @Test
   void rebuiltShardIgnoresTheLogIndexOfItsPredecessor() {
-    admit(ID);
-    admit(ID);
+    accept(ID);
+    accept(ID);
     WritePrecondition precondition = createPrecondition(leader);
     fixture.context.map().learnFacts(List.of(new Recovery(4, new long[0], new long[0])));
     WriteOrder rebuilt = createReplica();
@@ -169,7 +169,7 @@ final class WriteOrderTest {
   @Test
   void fullTableForgetsAWriteButStillRejectsEarlierTokens() {
     WritePrecondition precondition = createPrecondition(leader);
-    admit(ID);
+    accept(ID);
     long maxIdCount = fixture.context.tuning().writeMemoryBytes() / 4 / 32;
     long[] otherIds = LongStream.rangeClosed(ID + 1, ID + maxIdCount).toArray();
     leader.recordAppend(++logIndex);
@@ -184,7 +184,7 @@ final class WriteOrderTest {
     return new WriteOrder(0, fixture.context.map(), createRecentWrites());
   }
 
-  private void admit(long id) {
+  private void accept(long id) {
     logIndex++;
 
     for (WriteOrder order : List.of(leader, follower)) {

@@ -33,25 +33,25 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, from the applied state of a shard, which waiting rows go into the next batch. */
-final class AdmissionRound {
+final class BatchBuilder {
   /**
    * The rows of one request in the batch.
    *
-   * @param isLast no other row of the request waits for admission
+   * @param isLast no other row of the request waits for acceptance
    * @param startCounter the request, and each earlier write of these rows' ids, had started by then
    */
-  record AdmittedRows(PendingWrite write, IntList rows, boolean isLast, long startCounter) {}
+  record AcceptedRows(PendingWrite write, IntList rows, boolean isLast, long startCounter) {}
 
-  /** The least that a round takes of a request, however small the chunks are. */
+  /** The least that a batch takes of a request, however small the chunks are. */
   private static final int MIN_SLICE_ROW_COUNT = 64;
 
   /** In a wide tree the first vector of a cluster can take milliseconds to route. */
   private static final long MAX_DURATION_NANOS = MILLISECONDS.toNanos(5);
 
-  final List<ShardBatch.Admission> admissions = new ArrayList<>();
-  final List<AdmittedRows> admittedRows = new ArrayList<>();
+  final List<ShardBatch.AcceptedWrite> writes = new ArrayList<>();
+  final List<AcceptedRows> acceptedRows = new ArrayList<>();
 
-  /** The leaf of each admitted vector, which saves routing it again. */
+  /** The leaf of each accepted vector, which saves routing it again. */
   final Long2ObjectMap<TreeNode> newLeaves = new Long2ObjectOpenHashMap<>();
 
   private final NodeContext context;
@@ -70,7 +70,7 @@ final class AdmissionRound {
   /** The size of the old and new payloads of the rows that have passed their checks. */
   private long payloadBytes;
 
-  AdmissionRound(NodeContext context, ShardView view) {
+  BatchBuilder(NodeContext context, ShardView view) {
     this.context = context;
     this.view = view;
     deadlineNanos = context.nanoTime() + MAX_DURATION_NANOS;
@@ -98,23 +98,25 @@ final class AdmissionRound {
     return rowCount >= maxRowCount;
   }
 
-  /** Returns the ids that the batch admits for any attempt of {@code message}. */
-  long[] getAdmittedIds(WriteRequest message) {
-    return admissions.stream()
+  /** Returns the ids that the batch accepts for any attempt of {@code message}. */
+  long[] getAcceptedIds(WriteRequest message) {
+    return writes.stream()
         .filter(
-            admission ->
-                admission.sequence() == message.sequence()
-                    && admission.clientId().equals(message.clientId()))
-        .flatMapToLong(admission -> Arrays.stream(admission.ids()))
+            accepted ->
+                accepted.sequence() == message.sequence()
+                    && accepted.clientId().equals(message.clientId()))
+        .flatMapToLong(accepted -> Arrays.stream(accepted.ids()))
         .toArray();
   }
 
-  /** Admits or refuses rows of {@code write}. Returns false if some must wait for a later round. */
+  /**
+   * Accepts or refuses rows of {@code write}. Returns false if some must wait for a later batch.
+   */
   boolean offerWrite(PendingWrite write) {
     boolean isWaiting = write.cells.pollProbes() || write.cells.pollBacklog(write.isOverdue());
-    boolean isPartialAdmissionDue = write.pollPartialAdmission();
+    boolean isPartialAcceptanceDue = write.pollPartialAcceptance();
     WriteRequest message = write.message;
-    if ((isWaiting && !isPartialAdmissionDue)
+    if ((isWaiting && !isPartialAcceptanceDue)
         || write.awaitsFeatureLevel()
         || !requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
@@ -125,27 +127,27 @@ final class AdmissionRound {
             || write.refuseIfImporting()
             || write.refuseSessionGrowth()
             || write.refuseIfInvalid()
-            || admitRows(write, isPartialAdmissionDue);
-    write.resolver.endRound();
+            || acceptRows(write, isPartialAcceptanceDue);
+    write.resolver.endBatch();
     return isDone;
   }
 
-  /** Ends the wait of a write for which the round has no room, if it is overdue. */
+  /** Ends the wait of a write for which the batch has no room, if it is overdue. */
   boolean refuseIfOverdue(PendingWrite write) {
     return write.isOverdue()
         && requestKeys.add(new RequestKey(write.message.clientId(), write.message.sequence()))
         && (write.resolveEarlierAttempts() || write.refuseIfOverdue());
   }
 
-  private boolean admitRows(PendingWrite write, boolean isPartialAdmissionDue) {
+  private boolean acceptRows(PendingWrite write, boolean isPartialAcceptanceDue) {
     long[] ids = write.message.ids();
     var rows = new IntArrayList(ids.length);
     var remainingRows = new BitSet();
     boolean mustWait = false;
     boolean areAllWaitsBlocked = true;
-    boolean mayAdmitPart = isPartialAdmissionDue;
+    boolean mayAcceptPart = isPartialAcceptanceDue;
     for (int row = 0; row < ids.length; row++) {
-      if (!write.isAdmitted(row)) {
+      if (!write.isAccepted(row)) {
         Health health;
         boolean isContended = true;
         if (write.message.isConditional() && rows.size() >= maxRowCount) {
@@ -160,7 +162,7 @@ final class AdmissionRound {
         } else if (!view.getReservations().claimTurn(ids[row], write)) {
           health = Health.UNDECIDED;
           // The write whose turn it is may in turn wait for an id that this one holds.
-          mayAdmitPart = true;
+          mayAcceptPart = true;
         } else if (!reservedIds.add(ids[row])) {
           health = Health.UNDECIDED;
         } else {
@@ -189,25 +191,25 @@ final class AdmissionRound {
       if (!isSliceFull && write.refuseIfOverdue()) {
         return true;
       }
-      if (rows.isEmpty() || (!mayAdmitPart && rows.size() < maxRowCount)) {
+      if (rows.isEmpty() || (!mayAcceptPart && rows.size() < maxRowCount)) {
         return rows.isEmpty() && areAllWaitsBlocked && write.refuseIfBlocking();
       }
-      write.cells.startPartialAdmission();
+      write.cells.startPartialAcceptance();
     } else if (!write.needsNewToken()) {
       context.counters().add(Counter.POINTS_REFUSED, remainingRows.cardinality());
     }
     if (rows.isEmpty()) {
-      write.finishAdmission();
+      write.finishAcceptance();
     } else {
-      admissions.add(
-          write.resolver.createAdmission(
+      writes.add(
+          write.resolver.createAcceptedWrite(
               rows,
               remainingRows,
               view.getShard().getCollection().dimension(),
               write.contentHash,
               write.getLoggedStartMillis()));
-      admittedRows.add(
-          new AdmittedRows(write, rows, !mustWait, findLatestStartCounter(write, rows)));
+      acceptedRows.add(
+          new AcceptedRows(write, rows, !mustWait, findLatestStartCounter(write, rows)));
       rowCount += rows.size();
     }
     return !mustWait;

@@ -19,8 +19,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Rounds on a shard whose cells are all available, and where a row takes {@code rowMillis}. */
-final class AdmissionRoundTest implements ShardView {
+/** Batches of a shard whose cells are all available, and where a row takes {@code rowMillis}. */
+final class BatchBuilderTest implements ShardView {
   private final CellFixture fixture = new CellFixture();
   private final IdShard shard =
       new IdShard(fixture.context, fixture.getCollection(), 0, new byte[0], List.of());
@@ -31,78 +31,78 @@ final class AdmissionRoundTest implements ShardView {
 
   @Test
   void fastRowsShareOneRound() {
-    var round = new AdmissionRound(fixture.context, this);
-    assertThat(round.offerWrite(createWrite(0, 100))).isTrue();
-    assertThat(round.offerWrite(createWrite(100, 200))).isTrue();
-    assertThat(round.isFull()).isFalse();
-    assertThat(round.admissions).extracting(admission -> admission.ids().length).containsOnly(100);
+    var batch = new BatchBuilder(fixture.context, this);
+    assertThat(batch.offerWrite(createWrite(0, 100))).isTrue();
+    assertThat(batch.offerWrite(createWrite(100, 200))).isTrue();
+    assertThat(batch.isFull()).isFalse();
+    assertThat(batch.writes).extracting(accepted -> accepted.ids().length).containsOnly(100);
   }
 
   @Test
-  void largeRequestIsCutAtTheFirstRowAfter20Milliseconds() {
-    rowMillis = 3;
-    var round = new AdmissionRound(fixture.context, this);
+  void largeRequestIsCutAtTheFirstRowAfter5Milliseconds() {
+    rowMillis = 2;
+    var batch = new BatchBuilder(fixture.context, this);
     long startMillis = fixture.scheduler.currentTimeMillis();
 
-    assertThat(round.offerWrite(createWrite(0, 100))).isFalse();
+    assertThat(batch.offerWrite(createWrite(0, 100))).isFalse();
 
-    assertThat(fixture.scheduler.currentTimeMillis() - startMillis).isEqualTo(21);
-    assertThat(round.isFull()).isTrue();
-    assertThat(round.admissions.getFirst().ids()).containsExactly(0, 1, 2, 3, 4, 5, 6);
-    assertThat(BitSet.valueOf(round.admissions.getFirst().refusedIds()).stream().toArray())
-        .isEqualTo(LongStream.range(7, 100).mapToInt(Math::toIntExact).toArray());
-    assertThat(round.admittedRows.getFirst().isLast()).isFalse();
+    assertThat(fixture.scheduler.currentTimeMillis() - startMillis).isEqualTo(6);
+    assertThat(batch.isFull()).isTrue();
+    assertThat(batch.writes.getFirst().ids()).containsExactly(0, 1, 2);
+    assertThat(BitSet.valueOf(batch.writes.getFirst().refusedIds()).stream().toArray())
+        .isEqualTo(LongStream.range(3, 100).mapToInt(Math::toIntExact).toArray());
+    assertThat(batch.acceptedRows.getFirst().isLast()).isFalse();
   }
 
   @Test
-  void singleRowRequestsFillTheRoundAfter20Milliseconds() {
-    rowMillis = 3;
-    var round = new AdmissionRound(fixture.context, this);
-    for (int id = 0; id < 100 && !round.isFull(); id++) {
-      assertThat(round.offerWrite(createWrite(id, id + 1))).isTrue();
+  void singleRowRequestsFillTheBatchAfter5Milliseconds() {
+    rowMillis = 2;
+    var batch = new BatchBuilder(fixture.context, this);
+    for (int id = 0; id < 100 && !batch.isFull(); id++) {
+      assertThat(batch.offerWrite(createWrite(id, id + 1))).isTrue();
     }
-    assertThat(round.admissions).hasSize(7);
+    assertThat(batch.writes).hasSize(3);
   }
 
   @Test
-  void rowsSlowerThanTheBoundProgressOnePerRound() {
+  void rowsSlowerThanTheBoundProgressOnePerBatch() {
     rowMillis = 50;
     PendingWrite write = createWrite(0, 3);
     for (int row = 0; row < 3; row++) {
-      var round = new AdmissionRound(fixture.context, this);
-      assertThat(round.offerWrite(write)).isEqualTo(row == 2);
-      assertThat(round.admissions.getFirst().ids()).containsExactly(row);
-      write.markAdmitted(row);
+      var batch = new BatchBuilder(fixture.context, this);
+      assertThat(batch.offerWrite(write)).isEqualTo(row == 2);
+      assertThat(batch.writes.getFirst().ids()).containsExactly(row);
+      write.markAccepted(row);
     }
   }
 
   @Test
-  void retryAdmitsExactlyTheRemainingRows() {
-    rowMillis = 3;
+  void retryAcceptsExactlyTheRemainingRows() {
+    rowMillis = 2;
 
     PendingWrite write = createWrite(1000, 1100);
-    var round = new AdmissionRound(fixture.context, this);
-    assertThat(round.offerWrite(write)).isFalse();
-    shard.getSessions().recordAdmission(round.admissions.getFirst());
+    var batch = new BatchBuilder(fixture.context, this);
+    assertThat(batch.offerWrite(write)).isFalse();
+    shard.getSessions().recordAcceptance(batch.writes.getFirst());
 
     rowMillis = 0;
 
     sequence--;
-    var retryRound = new AdmissionRound(fixture.context, this);
-    assertThat(retryRound.offerWrite(createWrite(1000, 1100))).isTrue();
+    var retryBatch = new BatchBuilder(fixture.context, this);
+    assertThat(retryBatch.offerWrite(createWrite(1000, 1100))).isTrue();
 
-    assertThat(retryRound.admissions.getFirst().ids())
-        .isEqualTo(LongStream.range(1007, 1100).toArray());
-    assertThat(retryRound.admissions.getFirst().refusedIds()).isEmpty();
+    assertThat(retryBatch.writes.getFirst().ids())
+        .isEqualTo(LongStream.range(1003, 1100).toArray());
+    assertThat(retryBatch.writes.getFirst().refusedIds()).isEmpty();
   }
 
   @Test
-  void partlyAdmittedRequestsLeaveRoomForOtherWrites() {
+  void partlyAcceptedRequestsLeaveRoomForOtherWrites() {
     rowMillis = 50;
     for (int count = 0; count < 20; count++) {
-      var round = new AdmissionRound(fixture.context, this);
-      assertThat(round.offerWrite(createWrite(0, 20_000))).isFalse();
-      shard.getSessions().recordAdmission(round.admissions.getFirst());
+      var batch = new BatchBuilder(fixture.context, this);
+      assertThat(batch.offerWrite(createWrite(0, 20_000))).isFalse();
+      shard.getSessions().recordAcceptance(batch.writes.getFirst());
     }
     assertThat(shard.getSessions().getHeapBytes()).isLessThan(20 * 20_000 / 4);
   }
@@ -129,7 +129,7 @@ final class AdmissionRoundTest implements ShardView {
     return reservations;
   }
 
-  /** A round calls this once for each row that it examines. */
+  /** A batch calls this once for each row that it examines. */
   @Override
   public @Nullable IntentTask getOpenTask(long id) {
     fixture.scheduler.advanceMillis(rowMillis);
