@@ -22,3 +22,26 @@ The development machine has neither the disk nor the cores for more than one suc
 
 **Size.** 16 nodes and 4 generators of four cores each, for at most 20 minutes. 120 million points in 32 ID shards give each node, shard and generator the share that it has in the large run.
 Two constants of the build differ: `drives` has 4 scenes instead of 32, so that a scene is as dense as at a billion points, and stripes start at 16 nodes instead of 20.
+
+**Result.** One run of build d4f2e001, on AMD EPYC 9004 virtual machines, which took 24 core-hours.
+
+The import took 221 s: 120 s for the ID shards, with the nodes 36% busy and writing 100 MB/s each, and 101 s for the 1,465 cells. That is 8,500 points/s per core of the nodes.
+A node then held 15.4 to 17.4 GiB, and had 13 GiB of page cache. A query visited 23 cells and scanned 21,000 vectors, as it does at a billion points.
+
+| Load, with 580 writes/s | p50, p99 (ms) | TCP echo | Node's CPU; its machine's | Steal: mean, highest | Generators' machines | CPU per answer (ms) |
+|---|---|---|---|---|---|---|
+| 10,000 queries/s, the share of 83,000 | 15, 170 | 2.3, 12 | 33%; 56% | 12%, 49% | 26% | 2.1 |
+| A jump of 40%, with 1,700 more writes/s | 20, 142 | 4.0, 42 | 33%; 58% | 12%, 48% | 25% | 2.1 |
+| The same, and a node killed | 24, 241 | 3.5, 26 | 35%; 55% | 12%, 30% | 29% | 2.1 |
+| 2,500 queries/s | 9, 57 | 2.0, 13 | 19%; 33% | 11%, 40% | 14% | 4.7 |
+| 20,000 queries/s | 69, 463 | 4.0, 34 | 43%; 72% | 12%, 38% | 40% | 1.4 |
+| 10,000 queries/s after a restart, with a read-ahead of 128 KiB | 20, 126 | 2.8, 25 | 36%; 63% | 8%, 22% | 28% | 2.3 |
+| The same with two query loops instead of four | 31, 243 | 3.0, 28 | 33%; 55% | 14%, 42% | 29% | 2.1 |
+
+No measured request failed. The answers of the first three rows and the ramp were checked, and none of about 1,000 was wrong. The p99 followed the steal more than any setting, so the last two rows prove nothing about latency.
+
+- **Messages cost most.** A node sent 12,000 to 17,000 packets/s for 625 queries/s, and the tunnel took 0.9 cores for them. In the node's profile, scans had 5% and the tests of pruned cells 12%.
+  Stripes on only 16 nodes add to that, because callers [mistake the striped voter](stripes.md#recognizing-the-striped-voter) there.
+- **A write to an existing id read 8 MiB.** That is these disks' read-ahead. The ID shards do not fit the page cache, so one node read 150 MB/s, which displaces pages of the cells.
+  The prefetch of lookups now goes through a second mapping without read-ahead. With cold files on one machine, a lookup reads 8 KiB instead of 4,650 to 5,180, in 0.29 to 0.35 ms instead of 3.2 to 3.7 (three runs each).
+  Turning read-ahead off on the only mapping was not tried: checksums, merges and copies read whole files through it.

@@ -17,6 +17,7 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -234,6 +235,18 @@ def report_environment(output: Path, start_at: int, phases: list[dict[str, Any]]
         print(f"     {phase['name']}", *figures)
 
 
+def find_down_addresses(output: Path, start_time: float, end_time: float) -> set[str]:
+    """The directory's leader logs each change of a node's state."""
+    return {
+        line.split()[-3]
+        for log_file in output.rglob("node-*.log")
+        for line in log_file.read_text(errors="replace").splitlines()
+        if "NODE_STATE" in line
+        and line.endswith(" is DOWN.")
+        and start_time <= datetime.fromisoformat(line.split()[0]).timestamp() <= end_time
+    }
+
+
 def report_results(arguments: Arguments) -> None:
     """On one machine, with all output directories copied below its own: check the run that had --start-at."""
     output = arguments.output_directory
@@ -247,13 +260,8 @@ def report_results(arguments: Arguments) -> None:
     killed_addresses = {
         f"{arguments.hosts[host]}:{get_port(arguments, local)}" for host, local in choose_killed_nodes(arguments)
     }
-    # The directory's leader logs each change of a node's state.
-    down_addresses = {
-        line.split()[-3]
-        for log_file in output.rglob("node-*.log")
-        for line in log_file.read_text(errors="replace").splitlines()
-        if "NODE_STATE" in line and line.endswith(" is DOWN.")
-    }
+    start_time = arguments.start_at / 1000
+    down_addresses = find_down_addresses(output, start_time, start_time + sum(phase["duration_s"] for phase in phases))
     print(f"killed={sorted(killed_addresses)} others_marked_down={sorted(down_addresses - killed_addresses)}")
     sys.exit(0 if merge.returncode == 0 and all(results) and down_addresses <= killed_addresses else 1)
 
