@@ -21,6 +21,9 @@ public final class SegmentCatalog {
     final Segment segment;
     int referenceCount;
 
+    /** See {@link SegmentCatalog#getPrefetchView}. */
+    volatile @Nullable Segment prefetchView;
+
     Entry(Segment segment) {
       this.segment = segment;
     }
@@ -108,6 +111,28 @@ public final class SegmentCatalog {
   void prepareForScans(Segment segment) {
     storage.expectScans(segment.getFileId());
     segment.computeVectorChecksums();
+    // Scans need all pages of the file, so read-ahead wastes nothing.
+    getEntry(segment).prefetchView = segment;
+  }
+
+  /**
+   * Returns a segment with the rows of the retained {@code segment}, whose lookups bring few other
+   * pages into memory. Merges, copies and checksums read whole files, so {@code segment} itself
+   * keeps its read-ahead.
+   */
+  Segment getPrefetchView(Segment segment) {
+    Entry entry = getEntry(segment);
+    Segment view = entry.prefetchView;
+    if (view == null) {
+      try {
+        view =
+            new Segment(segment.getFileId(), storage.mapWithoutReadAhead(segment.getFileId()), 0);
+      } catch (RuntimeException _) {
+        view = segment; // The file cannot be mapped again, or has been damaged since it was opened.
+      }
+      entry.prefetchView = view;
+    }
+    return view;
   }
 
   /** Undoes {@link #openSegment} without deleting the file, which other manifests may name. */
@@ -173,7 +198,7 @@ public final class SegmentCatalog {
     return isLast;
   }
 
-  private Entry getEntry(Segment segment) {
+  private synchronized Entry getEntry(Segment segment) {
     Entry entry = entries.get(segment.getFileId());
     if (entry == null) {
       throw new IllegalStateException("fileId=%d has no references".formatted(segment.getFileId()));

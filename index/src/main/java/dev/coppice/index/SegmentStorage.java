@@ -17,6 +17,14 @@ public interface SegmentStorage {
    */
   MemorySegment map(long fileId);
 
+  /**
+   * Like {@link #map}, but a page fault reads only its own page. Otherwise it reads up to the
+   * device's read-ahead, which can be megabytes, and evicts as much of the files that are scanned.
+   */
+  default MemorySegment mapWithoutReadAhead(long fileId) {
+    return map(fileId);
+  }
+
   /** Announces that a mapped file will be scanned, and not only read row by row. */
   default void expectScans(long fileId) {}
 

@@ -82,7 +82,8 @@ public final class Snapshot {
   public void prefetchRows(long[] ids) {
     var checksum = new RowChecksum();
     for (RowView view : views) {
-      if (view.source() instanceof Segment segment) {
+      if (view.source() instanceof Segment source) {
+        Segment segment = catalog.getPrefetchView(source);
         for (long id : ids) {
           // Verifying a row reads its vector.
           int row = segment.findRow(id, Long.MAX_VALUE, view.deletions(), checksum);

@@ -28,6 +28,7 @@ public final class Linux {
   static final int CURRENT_THREAD = 0;
 
   private static final int PRIO_PROCESS = 0;
+  private static final int MADV_RANDOM = 1;
   private static final int MADV_HUGEPAGE = 14;
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final long CACHE_LINE_BYTES = 64;
@@ -173,6 +174,13 @@ public final class Linux {
   public static void adviseHugePages(MemorySegment mapping) {
     if (IS_LINUX) {
       invoke(Libc.MADVISE, mapping, mapping.byteSize(), MADV_HUGEPAGE);
+    }
+  }
+
+  /** Makes a page fault in a file mapping read only its own page. */
+  public static void adviseRandomAccess(MemorySegment mapping) {
+    if (IS_LINUX) {
+      invoke(Libc.MADVISE, mapping, mapping.byteSize(), MADV_RANDOM);
     }
   }
 

@@ -44,6 +44,9 @@ public interface Disk {
     /** Asks for huge pages, which speed up scans but make a page fault read megabytes. */
     default void adviseHugePages() {}
 
+    /** Turns off read-ahead, for this mapping only. */
+    default void adviseRandomAccess() {}
+
     @Override
     void close();
   }

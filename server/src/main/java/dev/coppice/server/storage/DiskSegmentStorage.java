@@ -37,6 +37,7 @@ public final class DiskSegmentStorage implements SegmentStorage {
   private final Disk disk;
   private final NavigableMap<Long, Long> fileSizes = new TreeMap<>();
   private final Map<Long, Disk.Mapping> mappings = new HashMap<>();
+  private final Map<Long, Disk.Mapping> randomAccessMappings = new HashMap<>();
   private final Set<Long> preservedFileIds = ConcurrentHashMap.newKeySet();
   private long lastFileId;
   private long totalBytes;
@@ -146,6 +147,14 @@ public final class DiskSegmentStorage implements SegmentStorage {
   }
 
   @Override
+  public synchronized MemorySegment mapWithoutReadAhead(long fileId) {
+    Disk.Mapping mapping =
+        randomAccessMappings.computeIfAbsent(fileId, _ -> disk.map(getFileName(fileId)));
+    mapping.adviseRandomAccess();
+    return mapping.getContents();
+  }
+
+  @Override
   public synchronized void expectScans(long fileId) {
     Disk.Mapping mapping = mappings.get(fileId);
     if (mapping != null) {
@@ -179,9 +188,14 @@ public final class DiskSegmentStorage implements SegmentStorage {
   }
 
   private void unmap(long fileId) {
+    closeMapping(mappings, fileId);
+    closeMapping(randomAccessMappings, fileId);
+  }
+
+  private void closeMapping(Map<Long, Disk.Mapping> mappingsByFileId, long fileId) {
     Disk.Mapping mapping;
     synchronized (this) {
-      mapping = mappings.remove(fileId);
+      mapping = mappingsByFileId.remove(fileId);
     }
     if (mapping != null) {
       mapping.close();

@@ -387,6 +387,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public void adviseRandomAccess() {
+      Linux.adviseRandomAccess(contents);
+    }
+
+    @Override
     public void close() {
       arena.close();
     }
