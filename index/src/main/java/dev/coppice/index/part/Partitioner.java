@@ -27,6 +27,9 @@ final class Partitioner {
   /** A cluster below {@link #MIN_PART_ROW_COUNT} is cheaper as a part than in the pool. */
   private static final int MIN_CLUSTER_ROW_COUNT = 12;
 
+  /** A cluster of up to this many rows may share a part with others; see {@link CoplanarClusters}. */
+  private static final int MAX_SMALL_CLUSTER_ROW_COUNT = 256;
+
   /** The time for the neighbor graph grows with the square of its sample. */
   private static final int ROWS_PER_GRAPH_SAMPLE = 20;
 
@@ -144,9 +147,10 @@ final class Partitioner {
         new SampledClusters(
             sampleVectors(rows, sampleCount),
             dimension,
-            MIN_CLUSTER_ROW_COUNT * sampleCount / rows.length);
+            MIN_CLUSTER_ROW_COUNT * sampleCount / rows.length,
+ MAX_SMALL_CLUSTER_ROW_COUNT * sampleCount / rows.length);
     if (clusters.getCount() < 2) {
-      return !clusters.isOneResolvedCluster()
+      return !clusters.isOneResolvedCluster() && !clusters.hasDroppedClusters()
           && sampleCount < Math.min(rows.length, denseSampleCount)
           && tryDivideByClusters(rows, depth, denseSampleCount);
     }
@@ -158,6 +162,7 @@ final class Partitioner {
       int[] group = groups.get(cluster).toIntArray();
       if (group.length > rows.length / 5 * 4
           && clusters.getCount() >= MIN_RESAMPLED_CLUSTER_COUNT
+          && !clusters.hasDroppedClusters()
           && sampleCount < Math.min(group.length, MAX_GRAPH_SAMPLE_COUNT)) {
         // Where a sample has found many clusters, the rest probably holds smaller ones.
         if (tryDivideByClusters(group, depth + 1, 4 * sampleCount)) {
@@ -169,7 +174,8 @@ final class Partitioner {
           && group.length < MIN_PART_ROW_COUNT) {
         addWithoutOutliers(group);
       } else {
-        divideOrPoolRows(group, depth, rows.length / 5 * 4);
+        divideOrPoolRows(
+ group, depth, clusters.hasDroppedClusters() ? rows.length / 8 : rows.length / 5 * 4);
       }
     }
     return true;

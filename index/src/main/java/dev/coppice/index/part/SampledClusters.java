@@ -1,5 +1,6 @@
 package dev.coppice.index.part;
 
+import java.util.ArrayList;
 import dev.coppice.geometry.clustering.DisjointSets;
 import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -35,6 +36,9 @@ final class SampledClusters {
   /** Subtracted from every vector, because distances come from dot products. */
   private final float[] origin;
 
+  /** By column of {@link #centerColumns}: its component. Dropped components have no column. */
+  private final int[] componentsByColumn;
+
   private final float[] centerColumns;
   private final float[] centerSquaredNorms;
   private final float[] variances;
@@ -45,6 +49,7 @@ final class SampledClusters {
   private final int[] clustersByComponent;
   private final int clusterCount;
   private final boolean isResolved;
+  private final boolean hasDroppedClusters;
 
   private final float[] dots;
 
@@ -52,8 +57,9 @@ final class SampledClusters {
    * Finds the clusters of the row-major {@code sample}, which it centers in place.
    *
    * @param minRowCount the fewest sampled rows of a cluster
+   * @param maxSmallRowCount the most sampled rows of a cluster that {@link CoplanarClusters} drops
    */
-  SampledClusters(float[] sample, int dimension, int minRowCount) {
+  SampledClusters(float[] sample, int dimension, int minRowCount, int maxSmallRowCount) {
     this.dimension = dimension;
     origin = Matrices.centerRows(sample, dimension);
     var edges = new NearestEdges(sample, dimension);
@@ -81,9 +87,16 @@ final class SampledClusters {
           Matrices.computeSquaredNorm(members, 0, members.length) / (rows.size() - 1);
     }
 
-    centerColumns = Matrices.transpose(centers, components.size(), dimension);
-    dots = new float[Matrices.padColumnCount(components.size())];
-    List<IntList> clusters = mergeOverlappingComponents(centers);
+    List<IntList> clusters = new ArrayList<>(mergeOverlappingComponents(centers));
+    hasDroppedClusters =
+ dropCoplanarClusters(clusters, components, maxSmallRowCount, sample, centers);
+    componentsByColumn = clusters.stream().flatMapToInt(IntList::intStream).sorted().toArray();
+    for (int column = 0; column < componentsByColumn.length; column++) {
+      System.arraycopy(
+          centers, componentsByColumn[column] * dimension, centers, column * dimension, dimension);
+    }
+    centerColumns = Matrices.transpose(centers, componentsByColumn.length, dimension);
+    dots = new float[Matrices.padColumnCount(componentsByColumn.length)];
     clusterCount = clusters.size();
     isResolved =
         clusterCount == 1
@@ -109,6 +122,11 @@ final class SampledClusters {
     return isResolved;
   }
 
+  /** Returns whether the sample has coplanar clusters, of which a denser one would find more. */
+  boolean hasDroppedClusters() {
+    return hasDroppedClusters;
+  }
+
   /** Returns the cluster of {@code vector}, which it modifies, or {@link #getCount} for none. */
   int findCluster(float[] vector) {
     for (int column = 0; column < dimension; column++) {
@@ -118,8 +136,9 @@ final class SampledClusters {
     float squaredNorm = Matrices.computeSquaredNorm(vector, 0, dimension);
     int cluster = clusterCount;
     float minSquaredDistance = Float.POSITIVE_INFINITY;
-    for (int component = 0; component < variances.length; component++) {
-      float squaredDistance = squaredNorm + centerSquaredNorms[component] - 2 * dots[component];
+    for (int column = 0; column < componentsByColumn.length; column++) {
+      int component = componentsByColumn[column];
+      float squaredDistance = squaredNorm + centerSquaredNorms[component] - 2 * dots[column];
       if (squaredDistance < MAX_VARIANCE_RATIO * variances[component]
           && squaredDistance < minSquaredDistance) {
         minSquaredDistance = squaredDistance;
@@ -127,6 +146,37 @@ final class SampledClusters {
       }
     }
     return cluster;
+  }
+
+  /** Removes the small clusters that are coplanar with many others; returns whether any was. */
+  private boolean dropCoplanarClusters(
+      List<IntList> clusters,
+      List<IntList> components,
+      int maxSmallRowCount,
+      float[] sample,
+      float[] centers) {
+    int[] smallComponents =
+        clusters.stream()
+            .filter(cluster -> cluster.size() == 1)
+            .mapToInt(cluster -> cluster.getInt(0))
+            .filter(component -> components.get(component).size() <= maxSmallRowCount)
+            .toArray();
+    boolean[] isCoplanar =
+        CoplanarClusters.findClusters(
+            copyRows(centers, Arrays.stream(smallComponents)),
+            copyRows(
+                sample,
+                Arrays.stream(smallComponents).map(index -> components.get(index).getInt(0))));
+    boolean[] isDropped = new boolean[variances.length];
+    for (int index = 0; index < smallComponents.length; index++) {
+      isDropped[smallComponents[index]] = isCoplanar[index];
+    }
+    return clusters.removeIf(cluster -> isDropped[cluster.getInt(0)]);
+  }
+
+  private float[][] copyRows(float[] matrix, IntStream rows) {
+    return rows.mapToObj(row -> Arrays.copyOfRange(matrix, row * dimension, (row + 1) * dimension))
+        .toArray(float[][]::new);
   }
 
   private List<IntList> mergeOverlappingComponents(float[] centers) {

@@ -76,15 +76,8 @@ class SearcherTest {
   void takesRadiusFromAllOverlappingSegments() {
     Supplier<float[]> sampler = VectorFamily.DECAYING.createSampler(64, 1, SEED);
     List<float[]> sources = Stream.generate(sampler).limit(1400).toList();
-    var index = new AtomicInteger();
-    Supplier<float[]> nearCopies =
-        () -> {
-          float[] vector = sources.get(index.getAndIncrement() % sources.size()).clone();
-          vector[0] += 1e-6f * (float) index.get();
-          return vector;
-        };
     List<Row> rows = new ArrayList<>();
-    Snapshot snapshot = createSegments(nearCopies, 8, 3 * sources.size(), rows).acquireSnapshot();
+    Snapshot snapshot = createSegments(createNearCopies(sources), 8, 3 * sources.size(), rows).acquireSnapshot();
 
     long scannedCount = 0;
     for (float[] query : sources.subList(0, 10)) {
@@ -256,11 +249,36 @@ class SearcherTest {
   }
 
   @Test
+  void keepsGroupsOfNearDuplicatesInThePartOfTheirCluster() {
+    Supplier<float[]> sampler = VectorFamily.SHEETS.createSampler(64, 1, SEED);
+    List<float[]> sources = Stream.generate(sampler).limit(300).toList();
+    List<Row> rows = new ArrayList<>();
+    Snapshot snapshot = createSegments(createNearCopies(sources), 1, 18_000, rows).acquireSnapshot();
+
+    assertThat(snapshot.getViews().getFirst().source().getPartCount()).isLessThan(20);
+    assertThat(checkSearch(searcher, snapshot, rows, new ScanQuery(sources.getFirst(), 20)))
+        .isLessThan(2000);
+  }
+
+  @Test
   void rejectsQueryOfWrongDimension() {
     Snapshot snapshot = new PointStore(3, true, catalog).acquireSnapshot();
 
     assertThatThrownBy(() -> countScannedRows(snapshot, new ScanQuery(new float[2], 1)))
         .hasMessage("queries[0] has dimension=2, expected 3");
+  }
+
+  /** Returns distinct vectors, each near the next of {@code sources} in turn. */
+  private static Supplier<float[]> createNearCopies(List<float[]> sources) {
+    var random = new SplittableRandom(SEED);
+    var index = new AtomicInteger();
+    return () -> {
+      float[] vector = sources.get(index.getAndIncrement() % sources.size()).clone();
+      for (int component = 0; component < vector.length; component++) {
+        vector[component] += random.nextFloat(0.01f);
+      }
+      return vector;
+    };
   }
 
   /** Returns a store of segments that are never merged, and adds their rows to {@code rows}. */
