@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.RowView;
 import dev.coppice.payload.Fields;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -125,6 +126,12 @@ final class MaintenancePolicy {
     return null;
   }
 
+  /** Returns whether a searched store would compact a segment that has only these live rows. */
+  static boolean isWorthCompacting(RowView view) {
+    return view.rowCount() - view.getLiveRowCount()
+        >= Mode.SEARCHED.maxDeletedFraction * view.rowCount();
+  }
+
   private Mode getMode(boolean isIdle) {
     boolean isSearched =
         isSearchable && scanCount + scanCountAtLastFlush >= MIN_SEARCHED_SCAN_COUNT;
@@ -132,15 +139,16 @@ final class MaintenancePolicy {
   }
 
   /**
-   * One more segment costs a scan about as much as rewriting two rows does, so a store that has
-   * fewer scans than writes merges less eagerly.
+   * One more segment costs a scan about as much as rewriting one row does. A merge pays once the
+   * scans have lost as much to its inputs as it costs, so a store with few scans per write merges
+   * more segments at a time.
    */
   private double getMergeRatio(Mode mode) {
     if (!isSearchable) {
       return Mode.WRITE_ONLY.mergeRatio;
     }
     return mode == Mode.SEARCHED
-        ? Math.clamp(2 * scansPerWrite, MIN_SEARCHED_MERGE_RATIO, mode.mergeRatio)
+        ? Math.clamp(scansPerWrite / 2, MIN_SEARCHED_MERGE_RATIO, mode.mergeRatio)
         : mode.mergeRatio;
   }
 

@@ -10,6 +10,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,12 +98,19 @@ public final class MaintenanceTask implements Runnable {
     }
     // Before, since damaged values can derail the build; after, for damage done meanwhile.
     verifyInputs();
-    var writer = new SegmentWriter(dimension, views);
+    var writer = new SegmentWriter(dimension, views, () -> isCancelled);
     // The automatic arena would free the memory late, and closing a shared one stops every thread.
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment contents;
       try {
-        contents = writer.buildFile(plan.hasCodes(), hasSectionTable, columnFields, arena);
+        contents =
+            writer.buildFile(
+                plan.hasCodes(),
+                hasSectionTable,
+                columnFields,
+                byteCount -> catalog.getStorage().allocateContents(arena, byteCount));
+      } catch (CancellationException _) {
+        return;
       } finally {
         verifyInputs();
       }
@@ -140,7 +148,7 @@ public final class MaintenanceTask implements Runnable {
     return false;
   }
 
-  /** Records that the inputs have left the store, so that the result is of no use. */
+  /** Discards the result. A running task ends when it reads its next row. */
   void cancel() {
     isCancelled = true;
   }

@@ -38,6 +38,7 @@ public final class PointStore {
     FLUSH_OR_SMALL_REWRITE,
     LARGE_REWRITE,
     SEPARATE_FLUSH,
+    EARLY_COMPACTION,
     PURGE
   }
 
@@ -298,6 +299,17 @@ public final class PointStore {
   }
 
   /**
+   * Makes an outstanding task that {@link #setDefersLargeRewrites} would have postponed end soon,
+   * without a result. It must still be finished.
+   */
+  public void cancelLargeRewrite() {
+    MaintenanceTask task = tasks.get(TaskKind.LARGE_REWRITE);
+    if (task != null && task.getInputs().stream().allMatch(StoreMember::hasCodes)) {
+      task.cancel();
+    }
+  }
+
+  /**
    * Sets whether {@link #startMaintenance} postpones merges and compactions of more than a few
    * flushes' worth of rows. Flushes, and the building of missing codes, are never postponed.
    */
@@ -462,23 +474,21 @@ public final class PointStore {
   }
 
   /**
-   * Returns a task that rewrites the large segments without the rows of a precomputed {@code
-   * selection}, or null if there is nothing to gain. Scans then need not skip those rows after the
-   * extraction. The task runs beside those of {@link #startMaintenance}; pass it to {@link
-   * #finishEarlyCompaction}.
+   * Returns a task that merges the segments that a precomputed {@code selection} thins out, without
+   * its rows. Scans then need not skip those rows after the extraction. Returns null if there is
+   * nothing to gain, or if such a task is outstanding. Pass it to {@link #finishEarlyCompaction};
+   * until then no other task takes its segments.
    */
   public @Nullable MaintenanceTask startEarlyCompaction(Selection selection) {
     var inputs = new ArrayList<StoreMember>();
     var views = new ArrayList<RowView>();
     long keptWeight = 0;
-    for (StoreMember member : members) {
-      if (member.hasCodes()
-          && policy.isLarge(member.getLiveRowCount())
-          && selection.hasResults(member.source)) {
+    for (StoreMember member : listIdleMembers()) {
+      if (member.hasCodes() && selection.hasResults(member.source)) {
         RowView kept = selection.excludeMatches(member.getView());
         int weight = StoreMember.getWeight(member.source, kept.getLiveRowCount());
         if (kept.getLiveRowCount() > 0
-            && kept.getLiveRowCount() < member.getLiveRowCount()
+            && MaintenancePolicy.isWorthCompacting(kept)
             && keptWeight + weight <= options.maxSegmentRowCount()) {
           keptWeight += weight;
           inputs.add(member);
@@ -486,28 +496,24 @@ public final class PointStore {
         }
       }
     }
-    return inputs.isEmpty()
-        ? null
-        : new MaintenanceTask(
-            dimension,
-            isSearchable,
-            catalog,
-            fields,
-            new MaintenancePolicy.Plan(inputs, true),
-            views);
+    if (inputs.isEmpty() || tasks.containsKey(TaskKind.EARLY_COMPACTION)) {
+      return null;
+    }
+    var plan = new MaintenancePolicy.Plan(inputs, true);
+    var task = new MaintenanceTask(dimension, isSearchable, catalog, fields, plan, views);
+    tasks.put(TaskKind.EARLY_COMPACTION, task);
+    return task;
   }
 
   /**
    * Installs the result of an early compaction that is not running. It is discarded instead if the
-   * selected rows have not been extracted, or if another task has taken one of its segments.
+   * selected rows have not been extracted.
    */
   public void finishEarlyCompaction(MaintenanceTask task) {
-    if (!members.containsAll(task.getInputs())
-        || task.getInputs().stream().anyMatch(this::isTaskInput)
-        || task.omitsLiveRows()) {
+    if (task.omitsLiveRows()) {
       task.cancel();
     }
-    installResult(task);
+    finishMaintenance(task);
   }
 
   /** Moves the rows that match now into a new store, which shares files with this one. */

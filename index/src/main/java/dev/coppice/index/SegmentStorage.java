@@ -1,9 +1,15 @@
 package dev.coppice.index;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
 /** Immutable files that hold segments. Implementations are thread-safe. */
 public interface SegmentStorage {
+  /** Returns zeroed memory, aligned to 64 bytes, in which to build the contents of a file. */
+  default MemorySegment allocateContents(Arena arena, long byteCount) {
+    return arena.allocate(byteCount, 64);
+  }
+
   /**
    * Stores a copy of {@code contents} durably and returns its file id, unique on this node.
    *

@@ -3,8 +3,14 @@ package dev.coppice.index;
 import static dev.coppice.index.StoreFixtures.insertRows;
 import static dev.coppice.index.StoreFixtures.runMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.index.segment.RowView;
+import dev.coppice.index.segment.SegmentWriter;
+import java.lang.foreign.Arena;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,13 +105,7 @@ class MaintenancePolicyTest {
 
   @Test
   void flushesContinueBesideLargeMerge() {
-    var store = new PointStore(DIMENSION, true, catalog, new StoreOptions(64, 8192));
-    store.setDefersLargeRewrites(true);
-    for (int first = 0; first < 1024; first += 256) {
-      insertRows(store, sampler, first, 256);
-      runMaintenance(store, true);
-    }
-    store.setDefersLargeRewrites(false);
+    var store = createStoreOfSmallSegments();
     MaintenanceTask merge = store.startMaintenance(true);
 
     for (int first = 1024; first < 2048; first += 64) {
@@ -118,6 +118,62 @@ class MaintenancePolicyTest {
 
     assertThat(merge.getRowCount()).isEqualTo(1024);
     assertThat(store.getRowCount()).isEqualTo(2048);
+  }
+
+  @Test
+  void cancelledMergeStopsAndLeavesItsInputs() {
+    var store = createStoreOfSmallSegments();
+    MaintenanceTask merge = store.startMaintenance(true);
+    long[] fileIds = storage.getFileIds();
+
+    store.cancelLargeRewrite();
+    merge.run();
+    store.finishMaintenance(merge);
+
+    assertThat(storage.getFileIds()).containsExactlyInAnyOrder(fileIds);
+    assertThat(store.isLargeRewriteRunning()).isFalse();
+    assertThat(runMaintenance(store, true)).isEqualTo(1024);
+  }
+
+  @Test
+  void buildEndsAtTheRowAfterItsCancellation() {
+    List<RowView> views = createStoreOfSmallSegments().acquireSnapshot().getViews();
+    var readCount = new AtomicInteger();
+    var writer = new SegmentWriter(DIMENSION, views, () -> readCount.incrementAndGet() > 1500);
+
+    assertThatThrownBy(() -> writer.buildFile(true, true, List.of(), Arena.ofAuto()::allocate))
+        .isInstanceOf(CancellationException.class);
+    assertThat(readCount).hasValue(1501);
+  }
+
+  @Test
+  void earlyCompactionMergesSmallSegmentsThatNoOtherTaskTakes() {
+    var store = createStoreOfSmallSegments();
+    Selection selection = store.select((vector, _) -> Float.floatToIntBits(vector[0]) % 2 == 0);
+    selection.precomputeRows();
+    MaintenanceTask compaction = store.startEarlyCompaction(selection);
+
+    assertThat(runMaintenance(store, true)).isZero();
+    compaction.run();
+    store.extract(selection).close();
+    selection.release();
+    store.finishEarlyCompaction(compaction);
+
+    assertThat(store.acquireSnapshot().getViews())
+        .singleElement()
+        .matches(view -> view.rowCount() == store.getRowCount());
+  }
+
+  /** Returns a store of four segments, whose merge is large and due. */
+  private PointStore createStoreOfSmallSegments() {
+    var store = new PointStore(DIMENSION, true, catalog, new StoreOptions(64, 8192));
+    store.setDefersLargeRewrites(true);
+    for (int first = 0; first < 1024; first += 256) {
+      insertRows(store, sampler, first, 256);
+      runMaintenance(store, true);
+    }
+    store.setDefersLargeRewrites(false);
+    return store;
   }
 
   @Test

@@ -8,8 +8,8 @@ import java.util.Arrays;
  * the groups of near-duplicates within one larger cluster do. The boxes and stages of one part
  * separate such clusters at less cost than a part for each.
  *
- * <p>It compares a direction within each cluster with the edges between neighboring centers.
- * If they share {@code d} dimensions, their mean squared cosine is {@code 1 / d}.
+ * <p>It compares a direction within each cluster with the edges between neighboring centers. If
+ * they share {@code d} dimensions, their mean squared cosine is {@code 1 / d}.
  */
 final class CoplanarClusters {
   /** Fewer clusters cost little as parts, and their cosines are too noisy. */
@@ -45,7 +45,8 @@ final class CoplanarClusters {
     int[] neighbors = new int[centers.length];
     Arrays.setAll(neighbors, cluster -> findNearestCenter(centers, cluster));
     float[][] edges = new float[centers.length][];
-    Arrays.setAll(edges, cluster -> computeDirection(centers[cluster], centers[neighbors[cluster]]));
+    Arrays.setAll(
+        edges, cluster -> computeDirection(centers[cluster], centers[neighbors[cluster]]));
     double[] meanSquares = new double[centers.length];
     for (int cluster = 0; cluster < centers.length; cluster++) {
       float[] center = centers[cluster];

@@ -27,7 +27,9 @@ final class Partitioner {
   /** A cluster below {@link #MIN_PART_ROW_COUNT} is cheaper as a part than in the pool. */
   private static final int MIN_CLUSTER_ROW_COUNT = 12;
 
-  /** A cluster of up to this many rows may share a part with others; see {@link CoplanarClusters}. */
+  /**
+   * A cluster of up to this many rows may share a part with others; see {@link CoplanarClusters}.
+   */
   private static final int MAX_SMALL_CLUSTER_ROW_COUNT = 256;
 
   /** The time for the neighbor graph grows with the square of its sample. */
@@ -148,9 +150,10 @@ final class Partitioner {
             sampleVectors(rows, sampleCount),
             dimension,
             MIN_CLUSTER_ROW_COUNT * sampleCount / rows.length,
- MAX_SMALL_CLUSTER_ROW_COUNT * sampleCount / rows.length);
+            MAX_SMALL_CLUSTER_ROW_COUNT * sampleCount / rows.length);
     if (clusters.getCount() < 2) {
-      return !clusters.isOneResolvedCluster() && !clusters.hasDroppedClusters()
+      return !clusters.isOneResolvedCluster()
+          && !clusters.hasDroppedClusters()
           && sampleCount < Math.min(rows.length, denseSampleCount)
           && tryDivideByClusters(rows, depth, denseSampleCount);
     }
@@ -175,7 +178,7 @@ final class Partitioner {
         addWithoutOutliers(group);
       } else {
         divideOrPoolRows(
- group, depth, clusters.hasDroppedClusters() ? rows.length / 8 : rows.length / 5 * 4);
+            group, depth, clusters.hasDroppedClusters() ? rows.length / 8 : rows.length / 5 * 4);
       }
     }
     return true;

@@ -1,9 +1,9 @@
 package dev.coppice.index.part;
 
-import java.util.ArrayList;
 import dev.coppice.geometry.clustering.DisjointSets;
 import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -89,7 +89,7 @@ final class SampledClusters {
 
     List<IntList> clusters = new ArrayList<>(mergeOverlappingComponents(centers));
     hasDroppedClusters =
- dropCoplanarClusters(clusters, components, maxSmallRowCount, sample, centers);
+        dropCoplanarClusters(clusters, components, maxSmallRowCount, sample, centers);
     componentsByColumn = clusters.stream().flatMapToInt(IntList::intStream).sorted().toArray();
     for (int column = 0; column < componentsByColumn.length; column++) {
       System.arraycopy(

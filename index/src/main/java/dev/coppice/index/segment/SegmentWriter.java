@@ -5,17 +5,20 @@ import dev.coppice.index.part.PartEncoder;
 import dev.coppice.index.part.PartEncoder.EncodedPart;
 import dev.coppice.index.part.SupportTable;
 import dev.coppice.payload.Field;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 
 /** Builds one segment file (see {@link SegmentHeader}) from the live rows of some views. */
 public final class SegmentWriter {
   private final List<RowView> views;
   private final int dimension;
+  private final BooleanSupplier isCancelled;
 
   // The origin of each input row. Input rows are the live rows of all views, in order.
   private final int[] viewIndexes;
@@ -24,8 +27,14 @@ public final class SegmentWriter {
   /** The input row that each row of the file holds. */
   private final int[] order;
 
-  /** Prepares to write the live rows of {@code views}. */
-  public SegmentWriter(int dimension, List<RowView> views) {
+  /**
+   * Prepares to write the live rows of {@code views}.
+   *
+   * @param isCancelled once it returns true, {@link #buildFile} throws {@link
+   *     CancellationException}
+   */
+  public SegmentWriter(int dimension, List<RowView> views, BooleanSupplier isCancelled) {
+    this.isCancelled = isCancelled;
     this.views = views;
     int rowCount = views.stream().mapToInt(RowView::getLiveRowCount).sum();
     this.dimension = dimension;
@@ -45,14 +54,17 @@ public final class SegmentWriter {
   }
 
   /**
-   * Returns the contents of the file, allocated in {@code arena}.
+   * Returns the contents of the file, in memory from {@code allocateZeros}.
    *
    * @param hasSectionTable whether to write the current format version, instead of the version that
    *     release 0.6.0 reads; rows with payloads need the current one
    * @param columnFields those that get a column, if any row has a payload
    */
   public MemorySegment buildFile(
-      boolean hasCodes, boolean hasSectionTable, List<Field> columnFields, Arena arena) {
+      boolean hasCodes,
+      boolean hasSectionTable,
+      List<Field> columnFields,
+      LongFunction<MemorySegment> allocateZeros) {
     List<EncodedPart> parts = hasCodes ? encodeParts() : List.of();
     Map<SectionType, Long> sizes = new EnumMap<>(getRowSectionSizes(dimension, order.length));
     sizes.putAll(PartSections.getSizes(parts));
@@ -79,7 +91,7 @@ public final class SegmentWriter {
     }
     long fileBytes =
         hasSectionTable ? SectionTable.getFileBytes(sizes) : SectionTable.getEndOffset(sizes);
-    MemorySegment file = arena.allocate(fileBytes, FileLayouts.LINE_BYTES);
+    MemorySegment file = allocateZeros.apply(fileBytes);
     int version = hasSectionTable ? SegmentHeader.CURRENT_VERSION : LegacyFormat.MAX_VERSION;
     SectionTable table =
         hasSectionTable
@@ -136,6 +148,9 @@ public final class SegmentWriter {
   }
 
   private RowSource getSource(int input) {
+    if (isCancelled.getAsBoolean()) {
+      throw new CancellationException();
+    }
     return views.get(viewIndexes[input]).source();
   }
 

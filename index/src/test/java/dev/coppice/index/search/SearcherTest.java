@@ -77,7 +77,8 @@ class SearcherTest {
     Supplier<float[]> sampler = VectorFamily.DECAYING.createSampler(64, 1, SEED);
     List<float[]> sources = Stream.generate(sampler).limit(1400).toList();
     List<Row> rows = new ArrayList<>();
-    Snapshot snapshot = createSegments(createNearCopies(sources), 8, 3 * sources.size(), rows).acquireSnapshot();
+    Snapshot snapshot =
+        createSegments(createNearCopies(sources), 8, 3 * sources.size(), rows).acquireSnapshot();
 
     long scannedCount = 0;
     for (float[] query : sources.subList(0, 10)) {
@@ -253,7 +254,8 @@ class SearcherTest {
     Supplier<float[]> sampler = VectorFamily.SHEETS.createSampler(64, 1, SEED);
     List<float[]> sources = Stream.generate(sampler).limit(300).toList();
     List<Row> rows = new ArrayList<>();
-    Snapshot snapshot = createSegments(createNearCopies(sources), 1, 18_000, rows).acquireSnapshot();
+    Snapshot snapshot =
+        createSegments(createNearCopies(sources), 1, 18_000, rows).acquireSnapshot();
 
     assertThat(snapshot.getViews().getFirst().source().getPartCount()).isLessThan(20);
     assertThat(checkSearch(searcher, snapshot, rows, new ScanQuery(sources.getFirst(), 20)))

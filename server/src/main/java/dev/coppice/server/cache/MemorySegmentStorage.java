@@ -85,6 +85,11 @@ final class MemorySegmentStorage implements SegmentStorage {
   }
 
   @Override
+  public MemorySegment allocateContents(Arena arena, long byteCount) {
+    return Linux.allocateZeros(arena, byteCount);
+  }
+
+  @Override
   public MemorySegment map(long fileId) {
     Allocation allocation = allocationsByFileId.get(fileId);
     if (allocation == null) {

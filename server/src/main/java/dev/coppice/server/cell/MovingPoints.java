@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Prepares one replica of a donor for the seal, off the owner thread. It affects only latency.
  *
  * <p>The points are classified when the handoff begins and new ones at intervals, so that applying
- * the seal has almost none left. A cell with caches also rewrites its large segments without the
- * moving points, because scanning them as deleted rows would add half to its load.
+ * the seal has almost none left. A cell with caches also merges its segments without the moving
+ * points, because scanning them as deleted rows would add half to its load.
  */
 public final class MovingPoints {
   private static final long CLASSIFICATION_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
@@ -65,6 +65,8 @@ public final class MovingPoints {
         collection.partitionKey() == null
             ? (vector, _) -> isMoved.test(vector)
             : (vector, payload) -> isMoved.test(collection.getRoutingVector(vector, payload.get()));
+    // The seal would wait for the merge, and then leave a part of its result deleted.
+    store.cancelLargeRewrite();
     selection = store.select(predicate);
     compactionStartNanos =
         context.nanoTime() + stagger.chooseDelayNanos(MAX_COMPACTION_DELAY_NANOS);
@@ -107,7 +109,7 @@ public final class MovingPoints {
     selection.release();
     selection = current;
     isSelectionInUse = true;
-    // A merge from before the handoff replaces segments, which then need classifying again.
+    // A rewrite that was not cancelled replaces segments, which then need classifying again.
     boolean areSegmentsFinal = !store.isLargeRewriteRunning();
     runTask(
         Workers.Lane.CLASSIFICATION, current::precomputeRows, () -> onClassified(areSegmentsFinal));

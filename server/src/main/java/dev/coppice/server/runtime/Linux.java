@@ -30,6 +30,7 @@ public final class Linux {
   private static final int PRIO_PROCESS = 0;
   private static final int MADV_RANDOM = 1;
   private static final int MADV_HUGEPAGE = 14;
+  private static final long ZEROED_STEP_BYTES = 1 << 18;
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final long CACHE_LINE_BYTES = 64;
   private static final int POSIX_FADV_DONTNEED = 4;
@@ -202,6 +203,18 @@ public final class Linux {
       }
     }
     return arena.allocate(byteCount, CACHE_LINE_BYTES);
+  }
+
+  /**
+   * Does as {@link #allocateHugePages}, and zeroes the memory in steps. {@link Arena#allocate} has
+   * no safepoint, so a collection, and with it every thread, would wait for all its page faults.
+   */
+  public static MemorySegment allocateZeros(Arena arena, long byteCount) {
+    MemorySegment memory = allocateHugePages(arena, byteCount);
+    for (long offset = 0; offset < byteCount; offset += ZEROED_STEP_BYTES) {
+      memory.asSlice(offset, Math.min(ZEROED_STEP_BYTES, byteCount - offset)).fill((byte) 0);
+    }
+    return memory;
   }
 
   /** Drops the clean pages of {@code file} from the page cache. */

@@ -2,8 +2,10 @@ package dev.coppice.server.storage;
 
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.SegmentStorage;
+import dev.coppice.server.runtime.Linux;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,6 +137,11 @@ public final class DiskSegmentStorage implements SegmentStorage {
   /** Starts a file that arrives in chunks. This call does no I/O. */
   public synchronized Incoming createIncoming() {
     return new Incoming(++lastFileId);
+  }
+
+  @Override
+  public MemorySegment allocateContents(Arena arena, long byteCount) {
+    return Linux.allocateZeros(arena, byteCount);
   }
 
   @Override
