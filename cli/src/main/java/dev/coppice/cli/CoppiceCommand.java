@@ -12,6 +12,7 @@ import dev.coppice.cli.common.StandardOutput;
 import dev.coppice.cli.demo.DemoCommand;
 import dev.coppice.cli.points.CountCommand;
 import dev.coppice.cli.points.DeleteCommand;
+import dev.coppice.cli.points.EstimateCommand;
 import dev.coppice.cli.points.ExportCommand;
 import dev.coppice.cli.points.GetCommand;
 import dev.coppice.cli.points.ImportCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.ScopeType;
       RecoverCommand.class,
       PurgeCommand.class,
       CredentialsCommand.class,
+      EstimateCommand.class,
       WorkloadCommand.class,
       BenchCommand.class,
       BenchMergeCommand.class,

@@ -64,6 +64,8 @@ class CoppiceCommandTest {
         "status --token-file absent | needs --ca-certificate",
         "workload steady absent --base absent --queries absent | no such file",
         "bench-merge absent | no such file",
+        "estimate absent --dimension 2 --point-count 5 --query-rate 1 | --point-count=5",
+        "estimate absent --dimension 2 --point-count 1000000 --query-rate 1 | no such file",
         "query | --vector",
         "query --id 1 --vector 1 | mutually exclusive",
         "query --id 1 -k 0 | -k=0"

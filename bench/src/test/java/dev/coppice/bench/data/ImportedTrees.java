@@ -3,7 +3,6 @@ package dev.coppice.bench.data;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.geometry.routing.RoutingTree;
-import java.util.List;
 import java.util.SplittableRandom;
 
 /** Plans routing trees as an import does. */
@@ -22,12 +21,6 @@ public final class ImportedTrees {
             targetCellSize,
             maxCellSize,
             new SplittableRandom(seed));
-    RoutingTree tree = RoutingTree.create(base.dimension(), plan.nodes());
-    for (int group = 0; group < plan.leafGroups().size(); group++) {
-      for (long id : plan.leafGroups().get(group)) {
-        tree.merge(List.of(tree.getNode(id).withOwner(group + 1)));
-      }
-    }
-    return tree;
+    return plan.createTree(base.dimension());
   }
 }

@@ -59,9 +59,9 @@ final class FileOptions {
               + " refuse them if the two differ).")
   private @Nullable ComponentOrder componentOrder;
 
-  /** A query stores nothing, so it may drop ids and columns, and round integers. */
-  ReadOptions toQueryOptions(int dimension) {
-    return toReadOptions(dimension, null, true, "test", true, true, PayloadOptions.DEFAULT);
+  /** A command that stores nothing may drop ids and columns, and round integers. */
+  ReadOptions toVectorOptions(int dimension, String defaultDataset) {
+    return toReadOptions(dimension, null, true, defaultDataset, true, true, PayloadOptions.DEFAULT);
   }
 
   ReadOptions toReadOptions(

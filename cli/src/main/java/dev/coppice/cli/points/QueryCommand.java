@@ -122,7 +122,7 @@ public final class QueryCommand implements Callable<Integer> {
     int dimension = client.getSettings().dimension();
     SearchWindow window = SearchWindow.createForTimeout(client.getTimeout());
     Deque<CompletableFuture<SearchResult>> results = new ArrayDeque<>();
-    try (var reader = new PointReader(file, fileOptions.toQueryOptions(dimension))) {
+    try (var reader = new PointReader(file, fileOptions.toVectorOptions(dimension, "test"))) {
       reader.forEachBatch(
           0,
           batch -> {

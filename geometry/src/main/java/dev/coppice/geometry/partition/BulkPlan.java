@@ -1,6 +1,9 @@
 package dev.coppice.geometry.partition;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -12,6 +15,17 @@ import java.util.function.LongUnaryOperator;
  * @param leafGroups the leaves of each future cell; groups that share queries are adjacent
  */
 public record BulkPlan(List<TreeNode> nodes, List<long[]> leafGroups) {
+  /** Returns the planned tree, whose cells have consecutive labels from 1. */
+  public RoutingTree createTree(int dimension) {
+    RoutingTree tree = RoutingTree.create(dimension, nodes);
+    for (int group = 0; group < leafGroups.size(); group++) {
+      for (long id : leafGroups.get(group)) {
+        tree.merge(List.of(requireNonNull(tree.getNode(id)).withOwner(group + 1)));
+      }
+    }
+    return tree;
+  }
+
   /**
    * Returns this plan, as {@link BulkPlanner#createPlan} made it, as a refinement of {@code leaf}.
    * The root becomes the next version of {@code leaf}, the other {@code nodes().size() - 1} nodes
