@@ -24,6 +24,7 @@ always lists its ids as unknown. All the guesses are deleted.
 |---|---|
 | Without `-L`, curl exits with 0 on a 307, even with `--fail` | For `User-Agent: curl/`, the body ends one byte before `Content-Length`. curl 7.88 prints it and exits with 18; with `-L` it ignores the body. |
 | Through nginx 1.22 and HAProxy 2.6 over HTTP/1.1, curl does the same. Over HTTP/2 both reset the stream, and `curl -L` exits with 92. | Kept; `--http1.1` avoids it. Not truncating behind a proxy would let a script lose its writes with exit code 0, and would need proxy detection again. |
+| `fetch` of Node.js 20.20 throws after any 307 if the body is a `Buffer` or a typed array, because it has detached the body's memory. It fails against a mock too; 26.10 follows. | Documented. The write stores nothing and the caller gets an exception, and no response of a server can avoid that. |
 | The JDK resolves a `Location` that is only a query by RFC 2396, and drops the path's last segment | The query also holds the path, which the node restores |
 | The clients of the earlier bug scripts send `Location` unresolved, with no path. The first version answered 404, and four scripts failed in their set-up. | The same. Only an empty path or the parent path is replaced, so a proxy can still filter by path. |
 

@@ -8,6 +8,7 @@ import dev.coppice.cli.estimate.Estimator;
 import dev.coppice.cli.estimate.Range;
 import dev.coppice.cli.estimate.Sample;
 import dev.coppice.client.collection.Cosine;
+import dev.coppice.client.ingest.RowSampler;
 import dev.coppice.formats.Table;
 import dev.coppice.formats.reader.PointReader;
 import dev.coppice.index.PointStore;
