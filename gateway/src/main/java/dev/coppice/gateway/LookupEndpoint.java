@@ -28,7 +28,8 @@ final class LookupEndpoint {
   /** The id in the sets of the lookup, and in the list of missing ids. */
   private static final int BYTES_PER_REQUESTED_ID = 64;
 
-  private record HttpLookupCaller(Request request) implements LookupCaller {
+  /** {@code baseBytes} is the memory that the lookup holds apart from its points. */
+  private record HttpLookupCaller(Request request, long baseBytes) implements LookupCaller {
     @Override
     public boolean isAbandoned() {
       return request.isCancelled();
@@ -36,9 +37,15 @@ final class LookupEndpoint {
 
     @Override
     public void reserveMemory(long byteCount) {
-      request.reserveMemory(
-          byteCount
-              * (acceptsBinary(request) ? BINARY_BYTES_PER_POINT_BYTE : JSON_BYTES_PER_POINT_BYTE));
+      int factor = acceptsBinary(request) ? BINARY_BYTES_PER_POINT_BYTE : JSON_BYTES_PER_POINT_BYTE;
+      try {
+        request.reserveMemory(factor * byteCount);
+      } catch (RuntimeException refusal) {
+        // The lookup drops its points now, but ends only after its shards have answered. If it kept
+        // their memory until then, the concurrent lookups could all be refused too.
+        request.releaseExcessMemory(baseBytes);
+        throw refusal;
+      }
     }
   }
 
@@ -64,11 +71,12 @@ final class LookupEndpoint {
   }
 
   CompletableFuture<Response> getPoints(Request request, PointJson.Get get) {
-    request.reserveMemory((long) get.ids().length * BYTES_PER_REQUESTED_ID);
+    long idBytes = (long) get.ids().length * BYTES_PER_REQUESTED_ID;
+    request.reserveMemory(idBytes);
     return callCollection(
             request,
             cluster ->
-                cluster.getPoints(get.ids(), get.projection(), new HttpLookupCaller(request)))
+                cluster.getPoints(get.ids(), get.projection(), new HttpLookupCaller(request, idBytes)))
         .thenApplyAsync(
             points ->
                 createResponse(
@@ -81,13 +89,13 @@ final class LookupEndpoint {
 
   CompletableFuture<Response> countPoints(Request request, PointJson.Count count) {
     return callCollection(
-            request, cluster -> cluster.countPoints(count.filter(), new HttpLookupCaller(request)))
+            request, cluster -> cluster.countPoints(count.filter(), new HttpLookupCaller(request, 0)))
         .thenApply(pointCount -> Response.createJson(PointJson.encodeCount(pointCount)));
   }
 
   CompletableFuture<Response> scrollPoints(Request request, Scroll scroll) {
     return callCollection(
-            request, cluster -> cluster.scrollPoints(scroll, new HttpLookupCaller(request)))
+            request, cluster -> cluster.scrollPoints(scroll, new HttpLookupCaller(request, 0)))
         .thenApplyAsync(
             page ->
                 createResponse(

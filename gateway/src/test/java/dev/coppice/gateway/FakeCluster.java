@@ -73,6 +73,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   volatile long[] refreshedIds = {};
   volatile Function<Search, CompletableFuture<SearchResult>> searchHandler = this::scanPoints;
   volatile Function<Write, CompletableFuture<Void>> writeHandler = this::applyWrite;
+  volatile Function<LookupCaller, CompletableFuture<PointPage>> scrollHandler;
   volatile FirstAttempt date = FirstAttempt.UNDATED;
 
   @Override
@@ -244,7 +245,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
 
   @Override
   public CompletableFuture<PointPage> scrollPoints(Scroll scroll, LookupCaller caller) {
-    throw new UnsupportedOperationException();
+    return scrollHandler.apply(caller);
   }
 
   @Override

@@ -5,6 +5,11 @@ import static dev.coppice.gateway.TestConnection.formatRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
+import dev.coppice.client.lookup.LookupCaller;
+import java.util.concurrent.LinkedBlockingQueue;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import dev.coppice.gateway.TestConnection.Reply;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.message.HttpLimits;
@@ -142,6 +147,38 @@ class HttpConnectionTest {
       writeCompletion.complete(null);
       assertThat(first.readReply().status()).isEqualTo(200);
       assertThat(first.call(DELETE, LARGEST_BODY).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void refusedScrollFreesItsMemoryBeforeItsShardsHaveAnswered() throws Exception {
+    var callers = new LinkedBlockingQueue<LookupCaller>();
+    var page = new CompletableFuture<PointPage>();
+    cluster.scrollHandler =
+        caller -> {
+          callers.add(caller);
+          return page;
+        };
+    try (var server = startServer(LONG_TIMEOUT);
+        var first = new TestConnection(server);
+        var second = new TestConnection(server)) {
+      first.send(formatRequest("POST /v1/points/scroll", "{}"));
+      LookupCaller firstCaller = callers.take();
+      second.send(formatRequest("POST /v1/points/scroll", "{}"));
+      LookupCaller secondCaller = callers.take();
+      try {
+        // The budget holds both partial pages, but only one complete page.
+        firstCaller.reserveMemory(100_000);
+        secondCaller.reserveMemory(100_000);
+        assertThatThrownBy(() -> firstCaller.reserveMemory(200_000))
+            .hasMessageContaining("free request memory");
+
+        assertThatNoException().isThrownBy(() -> secondCaller.reserveMemory(200_000));
+      } finally {
+        page.complete(new PointPage(new PointBatch(new long[0], new float[0]), null));
+      }
+      assertThat(second.readReply().status()).isEqualTo(200);
+      waitUntilMemoryInUse(second, false);
     }
   }
 

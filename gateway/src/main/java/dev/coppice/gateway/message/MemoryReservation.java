@@ -58,8 +58,11 @@ public final class MemoryReservation {
     reservedBytes = byteCount;
   }
 
-  synchronized void release() {
-    budget.release(reservedBytes);
-    reservedBytes = 0;
+  /** Lowers the reservation to at most {@code byteCount}. */
+  synchronized void shrinkTo(long byteCount) {
+    if (byteCount < reservedBytes) {
+      budget.release(reservedBytes - byteCount);
+      reservedBytes = byteCount;
+    }
   }
 }

@@ -86,6 +86,11 @@ public final class Request {
     reservation.growTo(byteCount);
   }
 
+  /** Releases the reserved memory beyond {@code byteCount}. */
+  public void releaseExcessMemory(long byteCount) {
+    reservation.shrinkTo(byteCount);
+  }
+
   /**
    * Returns the response for a failure that precedes any effect. A write that fails with 429 must
    * list its refused ids, which an unread body does not reveal. So a write that lacks memory gets
@@ -143,6 +148,6 @@ public final class Request {
 
   public void release() {
     releaseBody();
-    reservation.release();
+    reservation.shrinkTo(0);
   }
 }
