@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.collection.CollectionRouter;
+import dev.coppice.client.ingest.ImportSession;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
@@ -68,6 +69,8 @@ final class AdminSender {
 
   /** The caller waits for a release, and the cursor expires without one. */
   private static final long CURSOR_RELEASE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private static final long PLAN_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -184,19 +187,37 @@ final class AdminSender {
     return getRoot().isLeaf();
   }
 
-  /** Grafts {@code plan} at the root. It has no effect if the root has been divided. */
+  /**
+   * Grafts {@code plan} at the root. It has no effect if the root has been divided. Like the other
+   * steps of an import, it outlasts an outage of {@link ImportSession#MAX_STALL_NANOS}.
+   */
   CompletableFuture<@Nullable Void> partition(BulkPlan plan) {
-    if (!isUndivided()) {
-      return CompletableFuture.completedFuture(null); // The root's last owner may have retired.
-    }
     var future = new CompletableFuture<@Nullable Void>();
+    sendPlan(plan, rpc.getScheduler().nanoTime() + ImportSession.MAX_STALL_NANOS, future);
+    return future;
+  }
+
+  private void sendPlan(
+      BulkPlan plan, long retryDeadlineNanos, CompletableFuture<@Nullable Void> future) {
+    if (!isUndivided()) {
+      future.complete(null); // The root's last owner may have retired.
+      return;
+    }
     long label = getRoot().owner();
     caller.callLeader(
         label,
         () -> new PartitionRequest(label, plan.nodes(), plan.leafGroups()),
         createDeadline(),
-        outcome -> Replies.complete(future, outcome.reply(), OkReply.class, _ -> null));
-    return future;
+        outcome -> {
+          if (outcome.reply() instanceof OkReply
+              || Replies.isFinal(Replies.toError(outcome.reply()).code())
+              || rpc.getScheduler().nanoTime() > retryDeadlineNanos) {
+            Replies.complete(future, outcome.reply(), OkReply.class, _ -> null);
+          } else {
+            rpc.getScheduler()
+                .schedule(PLAN_RETRY_DELAY_NANOS, () -> sendPlan(plan, retryDeadlineNanos, future));
+          }
+        });
   }
 
   /** Reads the page of an ID shard after {@code previous}, or the first page of a new snapshot. */

@@ -76,7 +76,8 @@ final class LookupEndpoint {
     return callCollection(
             request,
             cluster ->
-                cluster.getPoints(get.ids(), get.projection(), new HttpLookupCaller(request, idBytes)))
+                cluster.getPoints(
+                    get.ids(), get.projection(), new HttpLookupCaller(request, idBytes)))
         .thenApplyAsync(
             points ->
                 createResponse(
@@ -89,7 +90,8 @@ final class LookupEndpoint {
 
   CompletableFuture<Response> countPoints(Request request, PointJson.Count count) {
     return callCollection(
-            request, cluster -> cluster.countPoints(count.filter(), new HttpLookupCaller(request, 0)))
+            request,
+            cluster -> cluster.countPoints(count.filter(), new HttpLookupCaller(request, 0)))
         .thenApply(pointCount -> Response.createJson(PointJson.encodeCount(pointCount)));
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.client.AdminCalls;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.ingest.ImportOptions;
 import dev.coppice.geometry.TreeNode;
@@ -13,6 +14,7 @@ import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
 import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
 import dev.coppice.protocol.status.RecoveryReport;
@@ -61,6 +63,24 @@ final class ImportTest {
     importers.add(startImporter.apply(2));
 
     assertThat(importers).allMatch(test::awaitResult);
+    test.checkPoints();
+  }
+
+  @Test
+  void importOutlastsAnOutageThatBeginsWhenItSubmitsItsTree() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    SimulatedNetwork network = test.cluster.network;
+    network.setSendListener(
+        (_, _, envelope) -> {
+          if (envelope.message() instanceof PartitionRequest) {
+            network.setSendListener((_, _, _) -> {});
+            network.addRule((_, _, _) -> SimulatedNetwork.Rule.DROP, SECONDS.toNanos(50));
+          }
+        });
+
+    assertThat(test.awaitResult(test.startImporter())).isTrue();
+
+    assertThat(test.cluster.await(() -> AdminCalls.countCells(test.client))).isGreaterThan(1);
     test.checkPoints();
   }
 

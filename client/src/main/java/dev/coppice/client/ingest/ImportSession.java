@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ImportSession {
   /** Outlasts the restart of a node, and the repair of a group. */
-  static final long MAX_STALL_NANOS = SECONDS.toNanos(160);
+  public static final long MAX_STALL_NANOS = SECONDS.toNanos(160);
 
   private static final long MAX_RENEWAL_INTERVAL_NANOS = SECONDS.toNanos(5);
   private static final int RENEWALS_PER_TIMEOUT = 8;
