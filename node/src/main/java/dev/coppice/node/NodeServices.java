@@ -50,6 +50,7 @@ import dev.coppice.server.collection.CollectionFence;
 import dev.coppice.server.condition.NodeCondition;
 import dev.coppice.server.confirmation.OwnerReadBarriers;
 import dev.coppice.server.confirmation.ProbeResponder;
+import dev.coppice.server.confirmation.RpcProbeSender;
 import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.directory.Directory;
 import dev.coppice.server.directory.DirectoryLeader;
@@ -209,7 +210,11 @@ final class NodeServices implements GroupFactory {
     store.getWal().setCommitExecutor(pacer::scheduleCommit);
     writeBudget = new AdmissionBudget(replicas, cellWriter.getBacklog(), this::getLoad);
     writeQueue = new WriteQueue(context, pacer, writeBudget, replicas::handleClientWrite);
-    var confirmer = new ScanConfirmer(context, new OwnerReadBarriers(replicas));
+    var confirmer =
+        new ScanConfirmer(
+            context,
+            new OwnerReadBarriers(replicas),
+            new RpcProbeSender(context, replicas.getProbeStates().getInstanceCheck()));
     var scanScheduler = new ScanScheduler(context, confirmer, replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);

@@ -3,15 +3,11 @@ package dev.coppice.server.confirmation;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.Limits;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.HedgePolicy;
 import dev.coppice.protocol.rpc.PeerState;
 import dev.coppice.raft.probe.ProbeAnswer;
 import dev.coppice.raft.probe.ProbeRound;
 import dev.coppice.raft.probe.ProbeState;
-import dev.coppice.server.message.ScanMessage.ReadProbe;
-import dev.coppice.server.message.ScanMessage.ReadProbeReply;
 import dev.coppice.server.replica.restart.InstanceCheck;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
@@ -68,10 +64,16 @@ final class ReadProber {
   private final NodeContext context;
   private final HedgePolicy hedgePolicy;
   private final InstanceCheck instanceCheck;
+  private final ProbeSender sender;
   private final Long2ObjectMap<Peer> peersByNodeId = new Long2ObjectOpenHashMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
 
-  ReadProber(NodeContext context, HedgePolicy hedgePolicy, InstanceCheck instanceCheck) {
+  ReadProber(
+      NodeContext context,
+      HedgePolicy hedgePolicy,
+      InstanceCheck instanceCheck,
+      ProbeSender sender) {
+    this.sender = sender;
     this.instanceCheck = instanceCheck;
     this.context = context;
     this.hedgePolicy = hedgePolicy;
@@ -112,16 +114,14 @@ final class ReadProber {
       for (int index = 0; index < labels.length; index++) {
         labels[index] = probes.get(index).label;
       }
-      context
-          .rpc()
-          .call(
-              requireNonNull(peer.state).getAddress(),
-              new ReadProbe(labels, instanceCheck.createProbeStamp(peer.nodeId)),
-              Limits.MAX_CELL_WAIT_NANOS,
-              reply -> handleReply(peer, probes, reply));
+      sender.sendProbe(
+          peer.nodeId,
+          requireNonNull(peer.state).getAddress(),
+          labels,
+          answers -> handleAnswers(peer, probes, answers));
     }
     duePeers.clear();
-    context.counters().add(Counter.READ_PROBES, messageCount);
+
     return messageCount;
   }
 
@@ -174,17 +174,12 @@ final class ReadProber {
     return peer.state == null ? null : peer;
   }
 
-  private void handleReply(Peer peer, List<CellProbe> probes, Message reply) {
+  private void handleAnswers(Peer peer, List<CellProbe> probes, List<ProbeAnswer> answers) {
     long nowNanos = context.nanoTime();
     peer.unansweredSinceNanos = NOT_WAITING;
-    ReadProbeReply answers = reply instanceof ReadProbeReply probeReply ? probeReply : null;
-    if (answers != null) {
-      instanceCheck.checkStamp(answers.stamp());
-    }
-
     for (int index = 0; index < probes.size(); index++) {
       CellProbe probe = probes.get(index);
-      ProbeAnswer answer = answers == null ? ProbeAnswer.NONE : answers.answers().get(index);
+      ProbeAnswer answer = answers.get(index);
       if (probe.isDone) {
         continue;
       }

@@ -95,12 +95,12 @@ public final class ScanConfirmer {
   private boolean isTickDeferred;
   private boolean isCheckScheduled;
 
-  public ScanConfirmer(NodeContext context, ReadBarriers barriers) {
+  public ScanConfirmer(NodeContext context, ReadBarriers barriers, ProbeSender sender) {
     this.context = context;
     this.barriers = barriers;
     states = barriers.getProbeStates();
     hedgePolicy = new HedgePolicy(context.rpc());
-    prober = new ReadProber(context, hedgePolicy, states.getInstanceCheck());
+    prober = new ReadProber(context, hedgePolicy, states.getInstanceCheck(), sender);
     tick = new ProbeTick(context);
     tickTimer = new DeadlineTimer(context.scheduler(), this::deferTick);
   }

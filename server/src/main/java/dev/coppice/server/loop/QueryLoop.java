@@ -12,6 +12,7 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Loop;
+import dev.coppice.server.confirmation.ProbeSender;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters;
@@ -77,6 +78,11 @@ final class QueryLoop {
 
   void startServices(OwnerServices owner, NodeRecord self, MapDelta wholeMap, Counters counters) {
     services = new QueryServices(this, transport, owner, self, wholeMap, counters);
+  }
+
+  /** Returns a sender whose probes share messages with those of the other loops. */
+  ProbeSender createMergingSender(ProbeSender sender) {
+    return new MergingProbeSender(loop, outbox, group.probedPeers, sender);
   }
 
   void mergeMap(MapDelta delta) {

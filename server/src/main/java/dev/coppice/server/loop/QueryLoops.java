@@ -21,6 +21,7 @@ public final class QueryLoops {
   final Outbox ownerOutbox;
   final InterceptedTransport ownerTransport;
   final List<QueryLoop> loops;
+  final MergingProbeSender.Peers probedPeers = new MergingProbeSender.Peers();
 
   /**
    * Takes over the listeners of the transports of {@code threads}, of which there is at least one.

@@ -22,6 +22,7 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.confirmation.ProbeResponder;
+import dev.coppice.server.confirmation.RpcProbeSender;
 import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
@@ -86,7 +87,12 @@ final class QueryServices {
     var scheduler =
         new ScanScheduler(
             context,
-            new ScanConfirmer(context, new ForwardedReadBarriers(queryLoop, owner.barriers())),
+            new ScanConfirmer(
+                context,
+                new ForwardedReadBarriers(queryLoop, owner.barriers()),
+                queryLoop.createMergingSender(
+                    new RpcProbeSender(
+                        context, owner.barriers().getProbeStates().getInstanceCheck()))),
             fileId -> queryLoop.submitToOwner(() -> owner.onCorruptFile().accept(fileId)));
     var admission = new Admission(thread.loop(), scheduler);
     scanner =
