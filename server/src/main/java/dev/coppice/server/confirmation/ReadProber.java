@@ -1,7 +1,10 @@
 package dev.coppice.server.confirmation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.HedgePolicy;
 import dev.coppice.protocol.rpc.PeerState;
@@ -37,6 +40,9 @@ final class ReadProber {
     /** One bit for each index into the voters. */
     private long askedMask;
 
+    /** Any voter's answer will probably do, because no write is in flight or the reader leads. */
+    private boolean acceptsFollower;
+
     private boolean isDone;
 
     CellProbe(long label, ProbeState reader, ProbeRound answers, Listener listener) {
@@ -49,12 +55,27 @@ final class ReadProber {
 
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
+  /** For up to this long after a probe has met a write, the cell's probes prefer its leader. */
+  private static final long WRITE_MEMORY_NANOS = SECONDS.toNanos(10);
+
+  // The criteria for choosing a voter, the most important first.
+  private static final int HEALTHY_RANK = 1 << 30;
+  private static final int TIMELY_RANK = 1 << 29;
+  private static final int NEEDED_LEADER_RANK = 1 << 28;
+  private static final int SHARED_MESSAGE_RANK = 1 << 27;
+  private static final int RANK_PER_HOSTED_CELL = 4;
+  private static final int LEADER_RANK = 2;
+  private static final int BLOCK_VOTER_RANK = 1;
+
   private static final class Peer {
     final long nodeId;
     List<CellProbe> unsentProbes = new ArrayList<>();
     @Nullable PeerState state;
     long checkNanos = Long.MIN_VALUE;
     long unansweredSinceNanos = NOT_WAITING;
+
+    /** The due probes that this node could answer, of those that accept a follower. */
+    int hostedCount;
 
     Peer(long nodeId) {
       this.nodeId = nodeId;
@@ -68,6 +89,12 @@ final class ReadProber {
   private final Long2ObjectMap<Peer> peersByNodeId = new Long2ObjectOpenHashMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
 
+  /** The probes that accept a follower. They get their voters together, just before sending. */
+  private final List<CellProbe> dueProbes = new ArrayList<>();
+
+  private final LongSet writtenLabels = new LongOpenHashSet();
+  private long writtenLabelsExpiryNanos;
+
   ReadProber(
       NodeContext context,
       HedgePolicy hedgePolicy,
@@ -80,10 +107,41 @@ final class ReadProber {
   }
 
   /** Queues probes for as few voters as complete a majority. */
-  void askMajority(CellProbe probe, long nowNanos) {
+  void askMajority(CellProbe probe, long appliedIndex, long nowNanos) {
+    if (nowNanos >= writtenLabelsExpiryNanos) {
+      writtenLabelsExpiryNanos = nowNanos + WRITE_MEMORY_NANOS;
+      writtenLabels.clear();
+    }
+    ProbeAnswer ownAnswer = probe.reader.answer();
+    probe.acceptsFollower =
+        ownAnswer.isLeader()
+            || (appliedIndex >= ownAnswer.index() && !writtenLabels.contains(probe.label));
     if (probe.answers.getMissingCount() == 0) {
       completeProbe(probe);
+    } else if (probe.acceptsFollower) {
+      dueProbes.add(probe);
+    } else {
+      askMissingVoters(probe, nowNanos);
     }
+  }
+
+  /** Approximates the smallest set of nodes that can answer the due probes. */
+  private void assignDueProbes(long nowNanos) {
+    dueProbes.forEach(probe -> addHostedCounts(probe, 1));
+    for (CellProbe probe : dueProbes) {
+      askMissingVoters(probe, nowNanos);
+      addHostedCounts(probe, -1);
+    }
+    dueProbes.clear();
+  }
+
+  private void addHostedCounts(CellProbe probe, int addend) {
+    for (long voter : probe.reader.configuration().voters()) {
+      peersByNodeId.computeIfAbsent(Ids.getNodeId(voter), Peer::new).hostedCount += addend;
+    }
+  }
+
+  private void askMissingVoters(CellProbe probe, long nowNanos) {
     for (int count = probe.answers.getMissingCount(); count > 0 && !probe.isDone; count--) {
       if (!askBestVoter(probe, nowNanos)) {
         failProbe(probe);
@@ -103,6 +161,7 @@ final class ReadProber {
 
   /** Sends the queued probes, and returns the number of messages. */
   int sendProbes(long nowNanos) {
+    assignDueProbes(nowNanos);
     int messageCount = duePeers.size();
     for (Peer peer : duePeers) {
       List<CellProbe> probes = peer.unsentProbes;
@@ -126,9 +185,9 @@ final class ReadProber {
   }
 
   /**
-   * Prefers a voter that is not slow or cold, and answers in time; then the leader, because the
-   * index of another voter may be uncommitted; then a block voter, which has many of this node's
-   * cells; then a node that gets a message anyway.
+   * Prefers a voter that is not slow or cold, and answers in time. If writes are likely, the leader
+   * comes next, because the index of another voter may be uncommitted. Then comes a node that gets
+   * a message anyway, and then the one that can answer most of the other probes.
    */
   private boolean askBestVoter(CellProbe probe, long nowNanos) {
     long[] voters = probe.reader.configuration().voters();
@@ -141,12 +200,16 @@ final class ReadProber {
           (probe.askedMask & 1L << index) == 0 && voters[index] != probe.reader.answer().memberId();
       Peer peer = isOpen ? findResponsivePeer(Ids.getNodeId(voters[index]), nowNanos) : null;
       if (peer != null) {
+        int leaderRank = probe.acceptsFollower ? LEADER_RANK : NEEDED_LEADER_RANK;
         int rank =
-            (context.rpc().shouldAvoid(requireNonNull(peer.state)) ? 0 : 16)
-                + (nowNanos - peer.unansweredSinceNanos < hedgePolicy.getDelayNanos() ? 8 : 0)
-                + (voters[index] == probe.reader.leaderId() ? 4 : 0)
-                + (peer.nodeId != stripedNodeId ? 2 : 0)
-                + (peer.unsentProbes.isEmpty() ? 0 : 1);
+            (context.rpc().shouldAvoid(requireNonNull(peer.state)) ? 0 : HEALTHY_RANK)
+                + (nowNanos - peer.unansweredSinceNanos < hedgePolicy.getDelayNanos()
+                    ? TIMELY_RANK
+                    : 0)
+                + (voters[index] == probe.reader.leaderId() ? leaderRank : 0)
+                + (peer.unsentProbes.isEmpty() ? 0 : SHARED_MESSAGE_RANK)
+                + peer.hostedCount * RANK_PER_HOSTED_CELL
+                + (peer.nodeId == stripedNodeId ? 0 : BLOCK_VOTER_RANK);
         if (best == null || rank > bestRank) {
           best = peer;
           bestIndex = index;
@@ -197,7 +260,10 @@ final class ReadProber {
     sendProbes(nowNanos);
   }
 
-  private static void completeProbe(CellProbe probe) {
+  private void completeProbe(CellProbe probe) {
+    if (probe.answers.getTargetIndex() != probe.reader.answer().index()) {
+      writtenLabels.add(probe.label);
+    }
     probe.isDone = true;
     probe.listener.onMajority(probe.answers);
   }

@@ -306,9 +306,8 @@ public final class ScanConfirmer {
       if (state == null || answers == null) {
         startReadIndex();
       } else {
-
         probe = new CellProbe(cell.label, state, answers, this);
-        prober.askMajority(probe, nowNanos);
+        prober.askMajority(probe, reads.isEmpty() ? 0 : reads.getLast().getAppliedIndex(), nowNanos);
       }
     }
 
