@@ -40,6 +40,10 @@ final class ProbeTick {
     return nextTickNanos;
   }
 
+  boolean isLoopIdle() {
+    return intervalShare == 0;
+  }
+
   void recordTick(int messageCount, long nowNanos) {
     if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
       sampleUtilization(nowNanos);

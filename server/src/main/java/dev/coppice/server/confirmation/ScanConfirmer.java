@@ -128,6 +128,11 @@ public final class ScanConfirmer {
     return (cell == null ? states.getSlot(label) : refreshSlot(cell)).isCached();
   }
 
+  /** Returns whether a new read of a voter would probably get a message of its own. */
+  public boolean isProbingAtOnce() {
+    return tick.isLoopIdle() && dueRounds.isEmpty();
+  }
+
   /** Returns how many rounds have started, which is the number of the latest one. */
   public long getRoundCount() {
     return roundCount;

@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class HomeScan implements Consumer<Message>, OwnerVisitor {
   private static final double[] LOWER_BOUNDS = {0};
 
+  /**
+   * From this share of queries with further cells on, the probes that they save outweigh the round
+   * trip that the others then make after their scan instead of during it.
+   */
+  private static final double MIN_MULTI_CELL_SHARE = 1.0 / 3;
+
   final QueryAttempt attempt;
   final TreeNode leaf;
   final LeafSet expectedLeaves;
@@ -70,6 +76,8 @@ final class HomeScan implements Consumer<Message>, OwnerVisitor {
 
   private void startScan() {
     SearchRequest message = attempt.message();
+    provisionalReply.setExpectsFurtherCells(
+        attempt.shared().multiCellShare().getMean() >= MIN_MULTI_CELL_SHARE);
     var _ =
         attempt
             .shared()
@@ -101,6 +109,7 @@ final class HomeScan implements Consumer<Message>, OwnerVisitor {
       return;
     }
     attempt.region().findOwners(attempt.getTree(), getSquaredRadius(scan), leaf.id(), this);
+    attempt.shared().multiCellShare().addSample(otherCells == null ? 0 : 1, 1);
     if (otherCells != null) {
       QueryExecution.continueQuery(this, scan, otherCells);
     } else if (provisionalReply.isPending()) {

@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.runtime.MovingAverage;
 import com.sun.management.ThreadMXBean;
 import dev.coppice.index.InMemorySegmentStorage;
 import dev.coppice.index.SegmentCatalog;
@@ -461,7 +462,7 @@ class QueryExecutionTest {
         };
     HomeScan.start(
         QueryAttempt.create(
-            new CoordinatorState(context, localScanner, peerCursors, prunedShares),
+            new CoordinatorState(context, localScanner, peerCursors, prunedShares, new MovingAverage(0, 1)),
             CollectionSpec.DEFAULT_ID,
             0,
             request,

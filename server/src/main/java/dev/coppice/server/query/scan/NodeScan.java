@@ -60,6 +60,9 @@ final class NodeScan {
      */
     boolean isPostponed;
 
+    /** The confirmation has yet to start, which it does after the scan. */
+    boolean isConfirmationDeferred;
+
     @Nullable ClientMessage failure;
 
     /** The changes after the view of the latest scan, if that has preceded the confirmation. */
@@ -213,6 +216,12 @@ final class NodeScan {
             || (confirmer.isCached(label) && target.getLoad().getRescanRate().shouldPostponeScan());
     if (provisionalReply != null && provisionalReply.hasConfirmed(target)) {
       cell.onConfirmed(Long.MAX_VALUE);
+    } else if (provisionalReply != null
+        && provisionalReply.expectsFurtherCells()
+        && confirmer.isProbingAtOnce()
+        && !cell.isPostponed
+        && !confirmer.isCached(label)) {
+      cell.isConfirmationDeferred = true;
     } else {
       confirmer.addRead(label, cell, earlierRoundCount);
     }
@@ -363,6 +372,10 @@ final class NodeScan {
     if (!isViewConfirmed) {
       cell.laterChanges = view.laterChanges();
       provisionalCount += cell.isConfirmed || cell.failure != null ? 0 : 1;
+    }
+    if (cell.isConfirmationDeferred) {
+      cell.isConfirmationDeferred = false;
+      scheduler.getConfirmer().addRead(view.label(), cell);
     }
     departures.addFromLog(
         view.departures(), request.query(), getSquaredRadius(), qualifier::qualifies);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * not end before then, and must repeat its scans if the reply turns out to be outdated.
  */
 public final class ProvisionalReply {
+  private boolean expectsFurtherCells;
   private boolean isPending;
   private boolean isOutdated;
   private @Nullable ScanTarget confirmedTarget;
@@ -14,6 +15,18 @@ public final class ProvisionalReply {
   private Runnable onResolved = () -> {};
 
   public ProvisionalReply() {}
+
+  /**
+   * Makes the confirmation start after the scan, so that one probe also carries the other cells
+   * that the query will probably need.
+   */
+  public void setExpectsFurtherCells(boolean newExpectsFurtherCells) {
+    expectsFurtherCells = newExpectsFurtherCells;
+  }
+
+  boolean expectsFurtherCells() {
+    return expectsFurtherCells;
+  }
 
   public boolean isPending() {
     return isPending;
