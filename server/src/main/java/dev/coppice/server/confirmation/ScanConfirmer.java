@@ -312,7 +312,8 @@ public final class ScanConfirmer {
         startReadIndex();
       } else {
         probe = new CellProbe(cell.label, state, answers, this);
-        prober.askMajority(probe, reads.isEmpty() ? 0 : reads.getLast().getAppliedIndex(), nowNanos);
+        prober.askMajority(
+            probe, reads.isEmpty() ? 0 : reads.getLast().getAppliedIndex(), nowNanos);
       }
     }
 

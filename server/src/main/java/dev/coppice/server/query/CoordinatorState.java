@@ -19,6 +19,11 @@ record CoordinatorState(
   private static final double SMOOTHING_QUERY_COUNT = 64;
 
   CoordinatorState(NodeContext context, LocalScanner localScanner) {
-    this(context, localScanner, new PeerCursors(), new PrunedShares(), new MovingAverage(0, SMOOTHING_QUERY_COUNT));
+    this(
+        context,
+        localScanner,
+        new PeerCursors(),
+        new PrunedShares(),
+        new MovingAverage(0, SMOOTHING_QUERY_COUNT));
   }
 }

@@ -2,7 +2,6 @@ package dev.coppice.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.protocol.runtime.MovingAverage;
 import com.sun.management.ThreadMXBean;
 import dev.coppice.index.InMemorySegmentStorage;
 import dev.coppice.index.SegmentCatalog;
@@ -19,6 +18,7 @@ import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.departure.PeerCursors;
 import dev.coppice.server.message.Departure;
@@ -462,7 +462,8 @@ class QueryExecutionTest {
         };
     HomeScan.start(
         QueryAttempt.create(
-            new CoordinatorState(context, localScanner, peerCursors, prunedShares, new MovingAverage(0, 1)),
+            new CoordinatorState(
+                context, localScanner, peerCursors, prunedShares, new MovingAverage(0, 1)),
             CollectionSpec.DEFAULT_ID,
             0,
             request,
