@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Several importers share the backup's ID shards, because one of those fills few of the cluster's.
  */
 final class CollectionImport {
-  private static final int MAX_IMPORTER_COUNT = 8;
+  private static final int MAX_PART_COUNT = 8;
   private static final int MIN_POINTS_PER_IMPORTER = 100_000;
 
   private final CoppiceClient client;
@@ -44,11 +44,15 @@ final class CollectionImport {
     this.collection = collection;
     this.onStored = onStored;
     reader = new BackupReader(repository, collection);
+    int shardCount = collection.shards().size();
+    // An importer's temporary files have a part for each ID shard that it is filling.
+    int partCount = Math.ceilDiv(client.getSpec().shardCount(), shardCount);
     importerCount =
         Math.clamp(
-            collection.getPointCount() / MIN_POINTS_PER_IMPORTER,
+            Math.min(
+                collection.getPointCount() / MIN_POINTS_PER_IMPORTER, MAX_PART_COUNT / partCount),
             1,
-            Math.min(MAX_IMPORTER_COUNT, collection.shards().size()));
+            shardCount);
   }
 
   /** Begins or resumes the import {@code key}. Returns false if the collection is not empty. */

@@ -1,6 +1,5 @@
 package dev.coppice.cli;
 
-import static dev.coppice.cli.Launcher.runCoppice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.CoppiceClient;
@@ -13,6 +12,8 @@ import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import dev.coppice.protocol.message.CollectionOptions;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,10 +62,10 @@ final class BackupIT {
         root.declareField(TENANT.key(), TENANT.type());
         tiles.upsert(createPoints(POINT_COUNT, 1));
         root.upsert(createPoints(20, 2));
-        source.run("backup", "create", target).checkSuccess();
+        runBackup(source, "create", target).checkSuccess();
         tiles.upsert(createPoints(50, 3));
         tiles.delete(70, 71);
-        source.run("backup", "create", target).checkSuccess();
+        runBackup(source, "create", target).checkSuccess();
         expectedTiles = readPoints(tiles);
         expectedDefault = readPoints(root);
         expectedCollections = root.listCollections();
@@ -72,16 +73,16 @@ final class BackupIT {
     } finally {
       source.destroy();
     }
-    assertThat(runCoppice("backup", "prune", target, "--keep", 1).checkSuccess())
+    assertThat(runBackupCommand("prune", target, "--keep", 1).checkSuccess())
         .contains("Deleted 1 backup");
 
     var destination = new TestCluster(directory.resolve("destination"));
     try {
-      destination.create(3, "--dimension", 3, "--id-shards", 2, "--max-cell-size", 1000);
+      destination.create(2, "--dimension", 3, "--id-shards", 2, "--max-cell-size", 1000);
       try (CoppiceClient root = destination.connect()) {
         checkDamagedBackupStoresNothing(destination, root, target);
         killRestoreDuringImport(destination, root, target);
-        assertThat(destination.run("backup", "restore", target).checkSuccess())
+        assertThat(runBackup(destination, "restore", target).checkSuccess())
             .contains("the points of default were already stored");
 
         assertThat(readPoints(root)).isEqualTo(expectedDefault);
@@ -93,7 +94,7 @@ final class BackupIT {
             .isEqualTo(expectedCollections.getLast());
 
         root.upsert(1, new float[] {9, 9, 9});
-        assertThat(destination.run("backup", "restore", target).errorOutput())
+        assertThat(runBackup(destination, "restore", target).errorOutput())
             .contains("CONFLICT", "differs from the backup");
         assertThat(root.get(1).orElseThrow()).containsExactly(9, 9, 9);
       }
@@ -114,18 +115,17 @@ final class BackupIT {
       cluster.create(1, "--dimension", 3, "--id-shards", 2);
       try (CoppiceClient root = cluster.connect()) {
         root.upsert(createPoints(POINT_COUNT, 1));
-        cluster.run("backup", "create", target).checkSuccess();
+        runBackup(cluster, "create", target).checkSuccess();
         root.upsert(createPoints(POINT_COUNT / 50, 2));
-        cluster.run("backup", "create", target).checkSuccess();
+        runBackup(cluster, "create", target).checkSuccess();
         JsonNode backups =
-            Json.MAPPER.readTree(runCoppice("backup", "list", target, "--json").checkSuccess());
+            Json.MAPPER.readTree(runBackupCommand("list", target, "--json").checkSuccess());
         assertThat(backups.get(1).get("uploaded_bytes").asLong())
             .isBetween(1L, backups.get(0).get("uploaded_bytes").asLong() / 10);
 
-        assertThat(runCoppice("backup", "prune", target, "--keep", 1).checkSuccess())
+        assertThat(runBackupCommand("prune", target, "--keep", 1).checkSuccess())
             .contains("Deleted 1 backup");
-        cluster
-            .run("backup", "restore", target, "--collection", "default", "--as", "copy")
+        runBackup(cluster, "restore", target, "--collection", "default", "--as", "copy")
             .checkSuccess();
         assertThat(readPoints(root.getCollection("copy"))).isEqualTo(readPoints(root));
       }
@@ -141,6 +141,30 @@ final class BackupIT {
     }
   }
 
+  private static Launcher.Result runBackup(TestCluster cluster, Object... arguments) {
+    return runBackupCommand(
+        Stream.concat(Stream.of(arguments), Stream.of("--seeds", getSeed(cluster))).toArray());
+  }
+
+  /** Runs a subcommand of {@code backup} in this process, which saves the start of a JVM. */
+  private static Launcher.Result runBackupCommand(Object... arguments) {
+    var output = new StringWriter();
+    var errorOutput = new StringWriter();
+    int exitCode =
+        CoppiceCommand.createCommandLine()
+            .setOut(new PrintWriter(output, true))
+            .setErr(new PrintWriter(errorOutput, true))
+            .execute(
+                Stream.concat(Stream.of("backup"), Stream.of(arguments))
+                    .map(Object::toString)
+                    .toArray(String[]::new));
+    return new Launcher.Result(exitCode, output.toString(), errorOutput.toString());
+  }
+
+  private static String getSeed(TestCluster cluster) {
+    return cluster.readNodes().get(0).get("address").asString();
+  }
+
   private static void checkDamagedBackupStoresNothing(
       TestCluster cluster, CoppiceClient root, Path target) throws Exception {
     Path largest;
@@ -150,8 +174,8 @@ final class BackupIT {
     byte[] bytes = Files.readAllBytes(largest);
     bytes[0] ^= 1;
     Files.write(largest, bytes);
-    assertThat(runCoppice("backup", "verify", target).exitCode()).isOne();
-    assertThat(cluster.run("backup", "restore", target).errorOutput())
+    assertThat(runBackupCommand("verify", target).exitCode()).isOne();
+    assertThat(runBackup(cluster, "restore", target).errorOutput())
         .contains("collection tiles is not restored", largest.getFileName() + " is damaged");
     assertThat(root.getCollection("tiles").countPoints(null)).isZero();
     bytes[0] ^= 1;
@@ -163,9 +187,7 @@ final class BackupIT {
     var builder =
         new ProcessBuilder(
             System.getProperty("coppice.launcher"), "backup", "restore", target.toString());
-    builder
-        .environment()
-        .put("COPPICE_SEEDS", cluster.readNodes().get(0).get("address").asString());
+    builder.environment().put("COPPICE_SEEDS", getSeed(cluster));
     Process process =
         builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
     try {
