@@ -3,6 +3,7 @@ package dev.coppice.geometry;
 import dev.coppice.geometry.routing.RoutingTree;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some leaves of the routing tree and their ancestors, in a size that does not grow with the number
@@ -36,18 +37,90 @@ public record LeafPaths(List<TreeNode> nodes, List<PartialNode> partialNodes) {
     return merge(of(List.of()), isKept);
   }
 
-  /** Returns the ids of the leaves, sorted. */
+  /** Returns the ids of the leaves that are not forwarded, sorted. */
   public long[] getLeafIds() {
-    return nodes.stream().filter(TreeNode::isLeaf).mapToLong(TreeNode::id).sorted().toArray();
+    return nodes.stream().filter(TreeNode::isActiveLeaf).mapToLong(TreeNode::id).sorted().toArray();
   }
 
-  /** Returns the leaves at or below the node {@code subtreeId}. */
-  public long[] findLeavesBelow(long subtreeId) {
-    return new PathIndex(List.of(this))
-        .listSubtree(subtreeId).stream()
-            .filter(branch -> branch.childCount() == 0)
-            .mapToLong(PathIndex.Branch::id)
-            .toArray();
+  /** Returns the version of the root, or 0 if there are no paths. */
+  public long getRootVersion() {
+    TreeNode root = findCompleteRoot();
+    return root != null
+        ? root.version()
+        : partialNodes.isEmpty() ? 0 : partialNodes.getFirst().version();
+  }
+
+  /** Returns the {@link TreeNode#successorId} of the root. */
+  public long getSuccessorId() {
+    TreeNode root = findCompleteRoot();
+    return root != null
+        ? root.successorId()
+        : partialNodes.isEmpty() ? 0 : partialNodes.getFirst().successorId();
+  }
+
+  /** Returns how many of the {@link #getLeafIds} are in the root's successor. */
+  public int countNewLeaves() {
+    return getSuccessorId() == 0
+        ? 0
+        : (int)
+            new PathIndex(List.of(this))
+                .listSubtree(getSuccessorId()).stream()
+                    .filter(branch -> branch.childCount() == 0)
+                    .count();
+  }
+
+  /** Returns whether the paths have leaves with points both in the old tree and in the new one. */
+  public boolean spansBothTrees() {
+    int newLeafCount = countNewLeaves();
+    return newLeafCount > 0 && newLeafCount < getLeafIds().length;
+  }
+
+  /** Returns whether the paths include the last leaf of the node {@code topId}. */
+  public boolean hasLastLeaf(long topId) {
+    long id = topId;
+    for (TreeNode node : nodes) {
+      if (node.id() == id && node.isLeaf()) {
+        return true;
+      } else if (node.id() == id) {
+        id = node.firstChildId() + node.getChildCount() - 1;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the change that ends a rebuild: the next version of the root, with the division and the
+   * children of its successor. Neither node changes during a rebuild, so all cells derive the same
+   * record.
+   */
+  public LeafPaths createPromotion() {
+    long successorId = getSuccessorId();
+    long version = getRootVersion() + 1;
+    return new LeafPaths(
+        nodes.stream()
+            .filter(node -> node.id() == successorId)
+            .map(
+                node ->
+                    new TreeNode(
+                        TreeNode.ROOT_ID,
+                        version,
+                        node.owner(),
+                        node.division(),
+                        node.firstChildId()))
+            .toList(),
+        partialNodes.stream()
+            .filter(node -> node.id() == successorId)
+            .map(
+                node ->
+                    new PartialNode(
+                        TreeNode.ROOT_ID,
+                        version,
+                        node.firstChildId(),
+                        node.childCount(),
+                        node.centerChildIds(),
+                        node.division(),
+                        0))
+            .toList());
   }
 
   /** Returns these paths with the next version of each leaf, owned by {@code label}. */
@@ -55,5 +128,9 @@ public record LeafPaths(List<TreeNode> nodes, List<PartialNode> partialNodes) {
     return new LeafPaths(
         nodes.stream().map(node -> node.isLeaf() ? node.withOwner(label) : node).toList(),
         partialNodes);
+  }
+
+  private @Nullable TreeNode findCompleteRoot() {
+    return !nodes.isEmpty() && nodes.getFirst().id() == TreeNode.ROOT_ID ? nodes.getFirst() : null;
   }
 }

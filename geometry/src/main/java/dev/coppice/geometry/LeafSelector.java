@@ -1,5 +1,7 @@
 package dev.coppice.geometry;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.coppice.geometry.routing.RoutingTree;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -35,6 +37,18 @@ public final class LeafSelector {
    * @throws IllegalArgumentException if a selected id is not owned
    */
   public static Predicate<float[]> create(int dimension, LeafPaths paths, long[] selectedLeafIds) {
+    return create(dimension, paths, selectedLeafIds, List.of());
+  }
+
+  /**
+   * The same for paths that may {@linkplain LeafPaths#spansBothTrees span both trees} of a rebuild.
+   * Their own centers cannot tell in which of the two a vector is.
+   *
+   * @param oldRegion a complete tree whose leaves with an owner make up the old leaves of {@code
+   *     paths}; unused unless those span both trees
+   */
+  public static Predicate<float[]> create(
+      int dimension, LeafPaths paths, long[] selectedLeafIds, List<TreeNode> oldRegion) {
     Long2ObjectOpenHashMap<Step> stepsById = new Long2ObjectOpenHashMap<>();
     for (long id : paths.getLeafIds()) {
       stepsById.put(id, Result.UNSELECTED);
@@ -44,14 +58,37 @@ public final class LeafSelector {
         throw new IllegalArgumentException("selected id=%d is not a leaf of paths".formatted(id));
       }
     }
-    PathIndex index = new PathIndex(List.of(paths));
+    long successorId = paths.getSuccessorId();
+    PathIndex index =
+        new PathIndex(List.of(successorId == 0 ? paths : paths.select(TreeNode::isActiveLeaf)));
     for (PathIndex.Branch branch : index.listSubtree(TreeNode.ROOT_ID).reversed()) {
-      if (branch.childCount() > 0) {
+      if (index.findChildIds(branch).length > 0) {
         stepsById.put(branch.id(), createStep(dimension, index, branch, stepsById));
       }
     }
-    Step root = stepsById.getOrDefault(TreeNode.ROOT_ID, Result.UNSELECTED);
-    return vector -> isSelected(root, vector);
+    Step oldRoot = stepsById.get(TreeNode.ROOT_ID);
+    Step newRoot = successorId == 0 ? null : stepsById.get(successorId);
+    if (oldRoot == null || newRoot == null) {
+      Step root = requireNonNullElse(oldRoot == null ? newRoot : oldRoot, Result.UNSELECTED);
+      return vector -> isSelected(root, vector);
+    }
+    if (oldRegion.isEmpty()) {
+      throw new IllegalArgumentException("paths span both trees, but oldRegion is empty");
+    }
+    Predicate<float[]> isInOldLeaf =
+        create(
+            dimension,
+            LeafPaths.of(oldRegion),
+            oldRegion.stream()
+                .filter(node -> node.isLeaf() && node.owner() != TreeNode.NO_OWNER)
+                .mapToLong(TreeNode::id)
+                .toArray());
+    return vector -> {
+      boolean isOldSelected = isSelected(oldRoot, vector);
+      return isOldSelected == isSelected(newRoot, vector)
+          ? isOldSelected
+          : isOldSelected == isInOldLeaf.test(vector);
+    };
   }
 
   private static Step createStep(

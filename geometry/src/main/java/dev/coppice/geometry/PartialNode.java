@@ -7,6 +7,7 @@ package dev.coppice.geometry;
  * @param childCount the number of children of the complete node
  * @param centerChildIds the children whose centers are present, ascending
  * @param division the complete node's division, restricted to those centers
+ * @param successorId see {@link TreeNode#successorId}
  */
 public record PartialNode(
     long id,
@@ -14,4 +15,5 @@ public record PartialNode(
     long firstChildId,
     int childCount,
     long[] centerChildIds,
-    Division division) {}
+    Division division,
+    @Added long successorId) {}

@@ -25,6 +25,7 @@ final class PathIndex {
       long firstChildId,
       int childCount,
       @Nullable Division division,
+      long successorId,
       @Nullable TreeNode completeNode) {
     boolean isBetterThan(Branch other) {
       return version > other.version
@@ -49,6 +50,7 @@ final class PathIndex {
                 node.firstChildId(),
                 node.getChildCount(),
                 node.division(),
+                node.hasSuccessor() ? node.successorId() : 0,
                 node));
       }
       for (PartialNode node : paths.partialNodes()) {
@@ -59,6 +61,7 @@ final class PathIndex {
                 node.firstChildId(),
                 node.childCount(),
                 node.division(),
+                node.successorId(),
                 null));
         for (int row = 0; row < node.centerChildIds().length; row++) {
           centersById.put(node.centerChildIds()[row], new Center(node.division(), row));
@@ -79,7 +82,10 @@ final class PathIndex {
     }
   }
 
-  /** Returns a node and its descendants, parents first; empty if there is no such id. */
+  /**
+   * Returns a node, its descendants and those of its successor, parents first; empty if there is no
+   * such id.
+   */
   List<Branch> listSubtree(long topId) {
     List<Branch> branches = new ArrayList<>();
     if (branchesById.containsKey(topId)) {
@@ -89,8 +95,12 @@ final class PathIndex {
       if (index >= sortedIds.length) {
         throw new IllegalArgumentException("a child id below id=%d is used twice".formatted(topId));
       }
-      for (long id : findChildIds(branches.get(index))) {
+      Branch branch = branches.get(index);
+      for (long id : findChildIds(branch)) {
         branches.add(branchesById.get(id));
+      }
+      if (branch.successorId != 0 && branchesById.containsKey(branch.successorId)) {
+        branches.add(branchesById.get(branch.successorId));
       }
     }
     return branches;
@@ -109,7 +119,9 @@ final class PathIndex {
     for (Branch branch : branches.reversed()) {
       boolean isKeptLeaf =
           branch.childCount == 0 && isKept.test(requireNonNull(branch.completeNode));
-      if (isKeptLeaf || Arrays.stream(findChildIds(branch)).anyMatch(keptIds::contains)) {
+      if (isKeptLeaf
+          || Arrays.stream(findChildIds(branch)).anyMatch(keptIds::contains)
+          || (branch.successorId != 0 && keptIds.contains(branch.successorId))) {
         keptIds.add(branch.id);
       }
       if (isKeptLeaf
@@ -162,7 +174,13 @@ final class PathIndex {
             ? new Division.Balls(rows, radii, balls.isCover())
             : new Division.NearestCenter(rows, ids.length);
     return new PartialNode(
-        branch.id, branch.version, branch.firstChildId, branch.childCount, ids, division);
+        branch.id,
+        branch.version,
+        branch.firstChildId,
+        branch.childCount,
+        ids,
+        division,
+        branch.successorId);
   }
 
   private void addBranch(Branch branch) {

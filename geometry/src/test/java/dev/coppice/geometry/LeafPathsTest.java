@@ -64,7 +64,7 @@ class LeafPathsTest {
     LeafPaths paths = tree.select(leaf -> leaf.id() == 7 || leaf.id() == 9);
     assertThat(paths.nodes()).map(TreeNode::id).containsExactly(7L, 9L);
     assertThat(paths.partialNodes().getFirst().division().centers()).containsExactly(70, 90);
-    assertThat(paths.findLeavesBelow(TreeNode.ROOT_ID)).containsExactly(7, 9);
+    assertThat(paths.getLeafIds()).containsExactly(7, 9);
     assertThat(tree.select(leaf -> leaf.id() == WIDE_COUNT + 1).partialNodes()).isEmpty();
   }
 

@@ -1,8 +1,6 @@
 package dev.coppice.planner;
 
-import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.routing.RoutingTree;
-import dev.coppice.planner.message.Operation.RebuildSubtree;
 import dev.coppice.planner.model.ClusterModel;
 import dev.coppice.planner.model.ClusterView;
 import dev.coppice.planner.model.GroupModel;
@@ -19,7 +17,6 @@ final class ChurnPolicy {
   private static final String REASON = "The operation was chosen at random.";
   private static final int MAX_ATTEMPTS_PER_ROUND = 8;
   private static final int MAX_CACHE_COUNT = 3;
-  private static final int MAX_REBUILD_OWNER_COUNT = 4;
 
   /** Random splits stop at this relative size, so the cell count stays bounded. */
   private static final double MIN_SPLIT_SIZE = 0.2;
@@ -29,7 +26,8 @@ final class ChurnPolicy {
   private final CacheTracker caches;
   private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
-  private final TreePolicy treePolicy;
+  private final UnusedBallPolicy ballPolicy;
+  private final RebuildPolicy rebuildPolicy;
   private long lastOperationNanos;
 
   ChurnPolicy(
@@ -38,13 +36,15 @@ final class ChurnPolicy {
       CacheTracker caches,
       SplitPolicy splitPolicy,
       MergePolicy mergePolicy,
-      TreePolicy treePolicy) {
+      UnusedBallPolicy ballPolicy,
+      RebuildPolicy rebuildPolicy) {
     this.model = model;
     this.tracker = tracker;
     this.caches = caches;
     this.splitPolicy = splitPolicy;
     this.mergePolicy = mergePolicy;
-    this.treePolicy = treePolicy;
+    this.ballPolicy = ballPolicy;
+    this.rebuildPolicy = rebuildPolicy;
   }
 
   void planChurn(ClusterView view) {
@@ -72,9 +72,9 @@ final class ChurnPolicy {
           model.getRelativeSize(group) >= MIN_SPLIT_SIZE
               && splitPolicy.trySplit(group, Priority.OPTIONAL, view, REASON);
       case 4 -> tryMerge(group, view.getTree(Ids.getCollectionId(group.id)));
-      case 5 -> tryRebuild(group, view.getTree(Ids.getCollectionId(group.id)));
+      case 5 -> rebuildPolicy.tryForceRebuild(group, view);
       default -> {
-        treePolicy.startCheck(group, REASON);
+        ballPolicy.startCheck(group, REASON);
         yield true;
       }
     };
@@ -122,26 +122,6 @@ final class ChurnPolicy {
       }
     }
     return false;
-  }
-
-  /** Rebuilds the subtree at the parent or the grandparent of one of the cell's leaves. */
-  private boolean tryRebuild(GroupModel collector, RoutingTree tree) {
-    List<TreeNode> leaves =
-        tree.getNodes().stream()
-            .filter(node -> node.isLeaf() && node.owner() == collector.id)
-            .toList();
-    if (leaves.isEmpty()) {
-      return false;
-    }
-    long parentId = tree.getParentId(pickRandom(leaves).id());
-    long subtreeId = model.random.nextBoolean() ? parentId : tree.getParentId(parentId);
-    long[] ownerLabels = tree.findOwners(subtreeId);
-    if (ownerLabels.length < 2 || ownerLabels.length > MAX_REBUILD_OWNER_COUNT) {
-      return false;
-    }
-    treePolicy.startRebuild(
-        collector, new RebuildSubtree(collector.id, subtreeId, true), ownerLabels, REASON);
-    return true;
   }
 
   private <T> T pickRandom(List<T> values) {

@@ -40,7 +40,9 @@ final class MergePolicy {
     List<GroupModel> donors = new ArrayList<>();
     for (GroupModel cell : model.cells) {
       boolean isSmallAndCold =
-          model.getRelativeSize(cell) < ClusterModel.SMALL_CELL_SIZE && cell.caches.isEmpty();
+          model.getRelativeSize(cell) < ClusterModel.SMALL_CELL_SIZE
+              && cell.caches.isEmpty()
+              && !cell.treeHistory.isInRebuild;
       if (cell.mergeTimer.update(isSmallAndCold, model.nowNanos, model.options.settleTimeNanos())
           && !model.isRecentlySplit(cell)
           && cell.mergeBackoff.isElapsed(model.nowNanos)) {

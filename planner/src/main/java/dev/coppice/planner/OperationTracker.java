@@ -128,7 +128,7 @@ final class OperationTracker {
   }
 
   /** Starts a handoff and locks both cells. The donor's leader must be known. */
-  void handOff(PendingHandoff handoff, EventKind kind, String reason) {
+  void handOff(PendingHandoff handoff, @Nullable EventKind kind, String reason) {
     handoff.group.handoff = handoff;
     if (handoff.recipient != null) {
       handoff.recipient.handoff = handoff;

@@ -39,7 +39,8 @@ public final class Planner {
   private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
   private final MovePolicy movePolicy;
-  private final TreePolicy treePolicy;
+  private final UnusedBallPolicy ballPolicy;
+  private final RebuildPolicy rebuildPolicy;
   private final ChurnPolicy churnPolicy;
   private @Nullable Long originNanos;
   private boolean isWarm;
@@ -59,9 +60,11 @@ public final class Planner {
     splitPolicy = new SplitPolicy(model, tracker, cacheTracker, budget, allocator);
     mergePolicy = new MergePolicy(model, tracker, budget);
     movePolicy = new MovePolicy(model, tracker, budget, allocator);
-    treePolicy = new TreePolicy(model, tracker, budget);
+    ballPolicy = new UnusedBallPolicy(model, tracker, budget);
+    rebuildPolicy = new RebuildPolicy(model, tracker);
     churnPolicy =
-        new ChurnPolicy(model, tracker, cacheTracker, splitPolicy, mergePolicy, treePolicy);
+        new ChurnPolicy(
+            model, tracker, cacheTracker, splitPolicy, mergePolicy, ballPolicy, rebuildPolicy);
   }
 
   /**
@@ -87,6 +90,11 @@ public final class Planner {
   /** Records whether a node that has reported is slow or cold, and so should get no new work. */
   public void recordAvoidance(long nodeId, boolean isAvoided) {
     model.getOrCreateNode(nodeId).isAvoided = isAvoided;
+  }
+
+  /** Records the result of an {@code EstimateTree}. Each one must have a result. */
+  public void recordEstimate(TreeEstimate estimate) {
+    rebuildPolicy.recordEstimate(estimate);
   }
 
   /** Returns the operations to send now. Call it every 100 ms. */
@@ -142,8 +150,9 @@ public final class Planner {
     if (view.areCachesEnabled()) {
       membershipPolicy.planLearnerRemovals();
     }
+    rebuildPolicy.planRebuilds(view);
     mergePolicy.planMerges(view);
-    treePolicy.planTreeChanges(view);
+    ballPolicy.planChecks();
     movePolicy.planMoves();
     movePolicy.planLeaderTransfers(view);
     churnPolicy.planChurn(view);

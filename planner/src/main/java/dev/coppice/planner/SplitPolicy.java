@@ -151,7 +151,8 @@ final class SplitPolicy {
   }
 
   private boolean isOversized(GroupModel cell) {
-    if (model.getRelativeSize(cell) <= 1) {
+    // A cell in a rebuild can receive its new points before it has handed off its old ones.
+    if (model.getRelativeSize(cell) <= (cell.treeHistory.isAwaitingDrain ? 2 : 1)) {
       return false;
     }
     // A cell that had no predicate is tried again after it has grown by a small cell. Overwrites

@@ -67,7 +67,7 @@ final class PlannerRunnerTest {
             0,
             0,
             true,
-            new LeaderReport(1, false, 1, 1, 0, 0, 0),
+            new LeaderReport(1, false, 1, 1, 0, 0, 0, false),
             null);
     var load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0);
     runner.runBetweenRounds(planner -> planner.recordReport(1, load, List.of(oversized), true, 0));

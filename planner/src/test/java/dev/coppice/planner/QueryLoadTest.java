@@ -527,18 +527,6 @@ final class QueryLoadTest {
     assertThat(cluster.events).isEmpty();
   }
 
-  @Test
-  void backsOffFromFanOutRepairsThatDoNotHelp() {
-    SimulatedCluster cluster = createServing(11, 60);
-    cluster.getCells().get(3).emptyScanRatio = 0.9;
-    cluster.runFor(60);
-    assertThat(cluster.countEvents(EventKind.FAN_OUT_REPAIR)).isZero();
-
-    cluster.getCells().get(3).writeRate = 1000;
-    cluster.runFor(300);
-    assertThat(cluster.countEvents(EventKind.FAN_OUT_REPAIR)).isBetween(1L, 2L);
-  }
-
   private static SimulatedCluster createServing(long seed, int cellCount) {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, CLUSTER_SIZE, cellCount);
     cluster.demandCores = MEAN_UTILIZATION * CLUSTER_SIZE;

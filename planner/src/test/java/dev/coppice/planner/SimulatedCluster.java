@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.SimulatedGroup.Replica;
+import dev.coppice.planner.message.Operation;
+import dev.coppice.planner.message.Operation.EstimateTree;
 import dev.coppice.planner.message.Operation.SetCaches;
 import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.planner.message.ReplicaReport.CoVisit;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -81,6 +84,15 @@ final class SimulatedCluster implements ClusterView {
 
   /** Runs before every step. */
   Runnable stepListener = () -> {};
+
+  /** Receives every order. By default an estimate finds the tree good. */
+  Consumer<Operation> orderListener =
+      order -> {
+        if (order instanceof EstimateTree) {
+          planner.recordEstimate(
+              new TreeEstimate(order.groupId(), TreeEstimate.Outcome.MEASURED, 1, 1));
+        }
+      };
 
   private final Map<Long, Placement> placements = new LinkedHashMap<>();
   private final Map<Long, CacheSet> cacheSets = new LinkedHashMap<>();
@@ -314,10 +326,12 @@ final class SimulatedCluster implements ClusterView {
         if (decision.kind() != null) {
           events.add(new Event(nowNanos, decision));
         }
+        orderListener.accept(decision.operation());
         if (decision.operation()
             instanceof SetCaches(long label, long[] nodeIds, long[] readyNodeIds)) {
           cacheSets.put(label, new CacheSet(label, 0, nodeIds, readyNodeIds));
-        } else if (random.nextDouble() >= lostOperationShare) {
+        } else if (!(decision.operation() instanceof EstimateTree)
+            && random.nextDouble() >= lostOperationShare) {
           leaders.deliver(decision);
         }
       }
@@ -456,9 +470,10 @@ final class SimulatedCluster implements ClusterView {
                   group.handoff != null || group.reconfiguration != null,
                   group.leafIds.size(),
                   group.plannedCellCount,
-                  group.emptyScanRatio,
+                  0,
                   group.unsplittablePointCount,
-                  0)
+                  0,
+                  false)
               : null;
       long pointCount = (long) group.pointCount;
       reports.add(

@@ -43,7 +43,6 @@ final class SimulatedGroup {
 
   long unsplittablePointCount;
   boolean hasIdenticalPoints;
-  double emptyScanRatio;
 
   /** The other cells that the queries of this one need. */
   List<CoVisit> coVisits = List.of();

@@ -88,6 +88,7 @@ final class CellRebuild {
         .forEach(
             labels, label -> sendRequest(new HandoffStage(label, attempt), HandoffStatus.ACCEPTED))
         .thenCompose(_ -> copyRows())
+        .thenCompose(_ -> reclaimForwardedRows())
         // Such a point is not in the new cell, so it must be in the other one before queries run.
         .thenCompose(
             _ -> caller.forEach(openMoves, row -> CellUpdater.insertRow(caller, collection, row)))
@@ -110,6 +111,48 @@ final class CellRebuild {
                     : RowReader.listSurvivors(caller, survey.getPresentNodes())
                         .thenCompose(
                             survivors -> mergeSurvivors(lostIndexes.toIntArray(), survivors)));
+  }
+
+  /**
+   * A lost cell may have forwarded an orphan without the knowledge of any present node. The rows
+   * that were then written to other cells belong to the orphan again, where later writes will find
+   * them.
+   */
+  private CompletableFuture<Void> reclaimForwardedRows() {
+    if (tree.listOldLeaves().stream().allMatch(leaf -> leaf.owner() == TreeNode.NO_OWNER)) {
+      return Futures.createCompleted();
+    }
+    var lostIds = LongArrayList.wrap(survey.getGroupIds(Action.REBUILD));
+    var rows = new ArrayList<Row>();
+    return Futures.forEach(
+            caller.scheduler,
+            ownership.getLeafIdsByLabel(collection).entrySet().stream()
+                .filter(entry -> entry.getValue().length > 0)
+                .toList(),
+            MAX_SOURCE_COUNT,
+            entry ->
+                RowReader.readRows(
+                    caller,
+                    RowSource.createAvailable(entry.getKey()),
+                    collection.streamShardIndexes().toArray(),
+                    assignment.pathNodes(),
+                    page -> {
+                      page.rows().forEach(row -> rows.add(row.toRow()));
+                      return Futures.createCompleted();
+                    }))
+        .thenCompose(
+            _ ->
+                stageMergedRows(
+                    rows.stream()
+                        .filter(
+                            row ->
+                                lostIds.contains(
+                                    Ids.getShardGroupId(collection.findShardIndex(row.id()))))
+                        .toList()))
+        .thenCompose(
+            _ ->
+                caller.forEach(
+                    rows, row -> CellUpdater.deleteFromNewLeaf(caller, collection, row)));
   }
 
   private CompletableFuture<?> copyShard(int shardIndex) {
@@ -200,7 +243,8 @@ final class CellRebuild {
                 watermarks,
                 List.of(),
                 List.of(),
-                caller.context.map().getCollections().findChangedRecord(collection.id())),
+                caller.context.map().getCollections().findChangedRecord(collection.id()),
+                List.of()),
             DepartureHistory.createEmpty(),
             /* isReadOnly= */ false),
         HandoffStatus.ACTIVATED);

@@ -45,8 +45,9 @@ final class CellSurvivors {
     holders.add(holder);
     for (LeafTransfer region : survivor.regions()) {
       for (long leafId : region.getPaths().getLeafIds()) {
-        // A rebuild of the tree may have removed the leaf, whose vectors can then be anywhere.
-        long indexedId = tree.getNode(leafId) == null ? TreeNode.ROOT_ID : leafId;
+        // A rebuild may have removed or forwarded the leaf, whose vectors can then be anywhere.
+        long indexedId =
+            tree.getNode(leafId) == null || tree.getSuccessorId() != 0 ? TreeNode.ROOT_ID : leafId;
         holdersByLeafId.computeIfAbsent(indexedId, _ -> new LinkedHashSet<>()).add(holder);
       }
     }
@@ -66,7 +67,8 @@ final class CellSurvivors {
 
   /**
    * The current tree stands in for incomplete paths only if they are current, because a dropped
-   * ball enlarges a leaf. Otherwise the area is empty, so that the replica excludes no row in it.
+   * ball enlarges a leaf, as does each step of a rebuild. Otherwise the area is empty, so that the
+   * replica excludes no row in it.
    */
   private Predicate<float[]> createArea(LeafPaths paths) {
     long[] leafIds = paths.getLeafIds();
@@ -78,7 +80,8 @@ final class CellSurvivors {
       };
     }
     boolean isCurrent =
-        paths.partialNodes().stream().allMatch(node -> hasVersion(node.id(), node.version()))
+        paths.countNewLeaves() == 0
+            && paths.partialNodes().stream().allMatch(node -> hasVersion(node.id(), node.version()))
             && paths.nodes().stream()
                 .allMatch(node -> node.isLeaf() || hasVersion(node.id(), node.version()));
     return vector ->

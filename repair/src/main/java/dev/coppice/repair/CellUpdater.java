@@ -3,6 +3,7 @@ package dev.coppice.repair;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
@@ -15,6 +16,7 @@ import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.PointChanges.Removal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ final class CellUpdater {
     return applyChanges(
         caller,
         collection,
-        collection.getRoutingVector(row.vector(), row.payload()),
+        tree -> tree.findLeaf(collection.getRoutingVector(row.vector(), row.payload())),
         leafId -> new PointChanges(List.of(new Insertion(row, leafId)), List.of()));
   }
 
@@ -39,6 +41,20 @@ final class CellUpdater {
         new Departure(
             row.id(), newRow.version(), row.vector(), newRow.vector(), 0, newRow.payload());
     return applyRemoval(caller, collection, row, departure);
+  }
+
+  /**
+   * Removes {@code row} from its leaf in the new tree of a rebuild, although no route leads there.
+   */
+  static CompletableFuture<Void> deleteFromNewLeaf(
+      RepairCaller caller, CollectionSpec collection, Row row) {
+    return applyChanges(
+        caller,
+        collection,
+        tree -> tree.findNewLeaf(collection.getRoutingVector(row.vector(), row.payload())),
+        leafId ->
+            new PointChanges(
+                List.of(), List.of(new Removal(row.id(), row.version(), leafId, null))));
   }
 
   /** The cell keeps the row if it knows {@code intentVersion} as completed. */
@@ -56,7 +72,7 @@ final class CellUpdater {
     return applyChanges(
         caller,
         collection,
-        collection.getRoutingVector(row.vector(), row.payload()),
+        tree -> tree.findLeaf(collection.getRoutingVector(row.vector(), row.payload())),
         leafId ->
             new PointChanges(
                 List.of(), List.of(new Removal(row.id(), row.version(), leafId, departure))),
@@ -67,14 +83,14 @@ final class CellUpdater {
   private static CompletableFuture<Void> applyChanges(
       RepairCaller caller,
       CollectionSpec collection,
-      float[] routingVector,
+      Function<RoutingTree, TreeNode> findLeaf,
       LongFunction<PointChanges> createChanges,
       long... removalIntentVersions) {
     long deadlineNanos = caller.createDeadline();
     return Futures.repeat(
         caller.scheduler,
         () -> {
-          TreeNode leaf = caller.context.map().getTree(collection.id()).findLeaf(routingVector);
+          TreeNode leaf = findLeaf.apply(caller.context.map().getTree(collection.id()));
           var write =
               new CellWrite(
                   leaf.owner(),

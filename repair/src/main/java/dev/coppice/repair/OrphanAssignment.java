@@ -16,7 +16,7 @@ import java.util.TreeMap;
 /**
  * Gives the leaves that no live cell owns to new cells, one for each owner that the tree names.
  *
- * @param pathNodes the orphans, with their new owners, and their ancestors
+ * @param pathNodes the orphans, with their new owners, the forwarded leaves, and their ancestors
  * @param leafIdsByLabel the leaves of each new cell
  */
 record OrphanAssignment(List<TreeNode> pathNodes, NavigableMap<Long, long[]> leafIdsByLabel) {
@@ -30,7 +30,10 @@ record OrphanAssignment(List<TreeNode> pathNodes, NavigableMap<Long, long[]> lea
   static OrphanAssignment create(RoutingTree tree, LongSet ownedLeafIds, long firstLabel) {
     var nodes = new ArrayList<>(List.of(requireNonNull(tree.getNode(TreeNode.ROOT_ID))));
     for (int index = 0; index < nodes.size(); index++) {
-      nodes.get(index).streamChildIds().forEach(id -> nodes.add(requireNonNull(tree.getNode(id))));
+      nodes
+          .get(index)
+          .streamChildAndSuccessorIds()
+          .forEach(id -> nodes.add(requireNonNull(tree.getNode(id))));
     }
     var labelsByOldOwner = new HashMap<Long, Long>();
     var orphansByLabel = new TreeMap<Long, LongArrayList>();
@@ -40,22 +43,24 @@ record OrphanAssignment(List<TreeNode> pathNodes, NavigableMap<Long, long[]> lea
     for (TreeNode node : nodes.reversed()) {
       if (node.isLeaf()
           ? ownedLeafIds.contains(node.id())
-          : node.streamChildIds().noneMatch(pathIds::contains)) {
+          : node.streamChildAndSuccessorIds().noneMatch(pathIds::contains)) {
         continue;
       }
       long owner = node.owner();
-      if (node.isLeaf()) {
+      if (node.isActiveLeaf()) {
         labelsByOldOwner.putIfAbsent(owner, firstLabel + labelsByOldOwner.size());
         owner = requireNonNull(labelsByOldOwner.get(owner));
         orphansByLabel.computeIfAbsent(owner, _ -> new LongArrayList()).add(node.id());
       }
       long version = node.version();
-      if (node.streamChildIds().allMatch(orphanIds::contains)) {
+      if (!node.isForwarded() && node.streamChildAndSuccessorIds().allMatch(orphanIds::contains)) {
         orphanIds.add(node.id());
         version += VERSION_GAP;
       }
       pathIds.add(node.id());
-      pathNodes.add(new TreeNode(node.id(), version, owner, node.division(), node.firstChildId()));
+      pathNodes.add(
+          new TreeNode(
+              node.id(), version, owner, node.division(), node.firstChildId(), node.successorId()));
     }
     var leafIdsByLabel = new TreeMap<Long, long[]>();
     orphansByLabel.forEach((label, leafIds) -> leafIdsByLabel.put(label, leafIds.toLongArray()));

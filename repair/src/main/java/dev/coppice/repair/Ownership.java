@@ -169,6 +169,6 @@ final class Ownership {
 
   private boolean isLeafOf(long leafId, long label) {
     TreeNode node = map.getTreeOf(label).getNode(leafId);
-    return node != null && node.isLeaf() && node.owner() == label;
+    return node != null && node.isActiveLeaf() && node.owner() == label;
   }
 }

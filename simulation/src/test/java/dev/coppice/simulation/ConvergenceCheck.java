@@ -125,7 +125,8 @@ final class ConvergenceCheck {
     var tree = new RoutingTree(environment.parameters().settings().dimension());
     if (replica.getMachine() instanceof Cell cell) {
       tree.merge(cell.getRegions().pathNodes());
-      CoverInvariants.checkNodes(nodeTree.getNodes());
+      // The pieces of old leaves are cut by copies of the new tree's nodes, at any level.
+      CoverInvariants.checkNodes(nodeTree.getSubtreeNodes(nodeTree.getSuccessorId()));
     }
     PointStore store = replica.getMachine().getStores().getFirst();
     long expectedRowCount = 0;
@@ -232,6 +233,9 @@ final class ConvergenceCheck {
     if (replica.getMachine() instanceof Cell cell) {
       if (cell.hasUnfinishedWork()) {
         return "has an open handoff";
+      }
+      if (cell.getRegions().getPaths().getSuccessorId() != 0) {
+        return "takes part in a rebuild";
       }
       if (cell.getRegions().leafIds().length == 0) {
         return "has no leaves";

@@ -2,15 +2,15 @@ package dev.coppice.simulation;
 
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
-import dev.coppice.geometry.TreeNode;
 import dev.coppice.planner.message.Operation;
-import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
+import dev.coppice.server.directory.DirectoryLeader;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
+import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,8 +32,8 @@ final class Operator {
     MOVE,
     TRANSFER_LEADER,
     ADD_LEARNER,
-    REPAIR_FAN_OUT,
-    REBUILD_SUBTREE,
+    DRAIN_LEAVES,
+    REBUILD_TREE,
     DROP_UNUSED_BALLS
   }
 
@@ -101,10 +101,28 @@ final class Operator {
   void sendOrder(Order order, Placement placement) {
     SimulatedMachine leader = cluster.findLeader(placement.groupId());
     Operation operation = leader == null ? null : createOperation(order, placement, leader);
-    if (leader != null && operation != null) {
+    if (operation instanceof Operation.EstimateTree estimate) {
+      startEstimate(estimate);
+    } else if (leader != null && operation != null) {
       environment.writeTrace(
           order + " " + Ids.formatGroup(placement.groupId()) + " leader=" + leader.getAddress());
       process.execute(() -> rpc.send(leader.getAddress(), new OperationOrder(operation)));
+    }
+  }
+
+  private void startEstimate(Operation.EstimateTree estimate) {
+    SimulatedMachine machine = cluster.findLeader(Ids.DIRECTORY);
+    if (machine != null) {
+      environment.writeTrace(estimate.toString());
+      machine
+          .getProcess()
+          .execute(
+              () -> {
+                Replica replica = machine.findReplica(Ids.DIRECTORY);
+                if (replica != null && replica.getLeaderRole() instanceof DirectoryLeader leader) {
+                  leader.estimateTree(estimate);
+                }
+              });
     }
   }
 
@@ -165,20 +183,15 @@ final class Operator {
             LongStream.concat(Arrays.stream(learners), LongStream.of(unusedNodeId)).toArray();
         yield unusedNodeId == 0 ? null : new Operation.Reconfigure(groupId, voters, newLearners, 0);
       }
-      case REPAIR_FAN_OUT -> new Operation.RepairFanOut(groupId);
+      case DRAIN_LEAVES -> new Operation.DrainLeaves(groupId, new long[0]);
       case DROP_UNUSED_BALLS -> new Operation.DropUnusedBalls(groupId);
-      case REBUILD_SUBTREE ->
-          new Operation.RebuildSubtree(groupId, chooseInnerNodeId(leader), true);
+      case REBUILD_TREE -> {
+        int idCount = environment.parameters().idCount();
+        yield leader.getNode().getContext().map().getTreeOf(groupId).getSuccessorId() != 0
+            ? new Operation.DrainLeaves(groupId, new long[0])
+            : new Operation.EstimateTree(
+                groupId, idCount, idCount / events.getRandom().nextInt(2, 5), 0, true);
+      }
     };
-  }
-
-  /** Returns an inner node of the leader's routing tree, or the root if there is none. */
-  private long chooseInnerNodeId(SimulatedMachine leader) {
-    List<Long> ids =
-        leader.getNode().getContext().map().getTree(CollectionSpec.DEFAULT_ID).getNodes().stream()
-            .filter(node -> !node.isLeaf())
-            .map(TreeNode::id)
-            .toList();
-    return ids.isEmpty() ? TreeNode.ROOT_ID : events.chooseElement(ids);
   }
 }

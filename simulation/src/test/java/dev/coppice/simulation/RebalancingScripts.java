@@ -85,7 +85,7 @@ final class RebalancingScripts {
         });
     simulation.workload.start(LONG_INTERVAL);
     simulation.operator.start(
-        List.of(Order.SPLIT, Order.MERGE, Order.MOVE, Order.REBUILD_SUBTREE), SHORT_INTERVAL);
+        List.of(Order.SPLIT, Order.MERGE, Order.MOVE, Order.REBUILD_TREE), SHORT_INTERVAL);
     events.runFor(SECONDS.toNanos(2));
   }
 
@@ -154,8 +154,8 @@ final class RebalancingScripts {
         List.of(
             Order.SPLIT,
             Order.MERGE,
-            Order.REPAIR_FAN_OUT,
-            Order.REBUILD_SUBTREE,
+            Order.DRAIN_LEAVES,
+            Order.REBUILD_TREE,
             Order.DROP_UNUSED_BALLS),
         SHORT_INTERVAL);
     for (int round = 0; round < 8; round++) {

@@ -171,7 +171,7 @@ final class RepairScripts {
             Order.MERGE,
             Order.MERGE,
             Order.MOVE,
-            Order.REBUILD_SUBTREE,
+            Order.REBUILD_TREE,
             Order.DROP_UNUSED_BALLS),
         ORDER_INTERVAL);
   }

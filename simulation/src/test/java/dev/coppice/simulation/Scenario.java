@@ -35,6 +35,8 @@ enum Scenario {
   MOVING_POINTS(60, 3, RebalancingScripts::movePointsDuringHandoffs, AVAILABILITY),
   LOST_DEPARTURES(10, 5, RebalancingScripts::movePointsWhileDeparturesAreLost),
   DRIFTING_CLUSTERS(10, 3, RebalancingScripts::replaceClusters, DRIFT, MANY_POINTS),
+  REBUILD_FAULTS(30, 3, RebuildScripts::rebuildDuringFaults),
+  REBUILD_QUERIES(15, 3, RebuildScripts::rebuildDuringSlowQueries),
   OVERLAPPING_ORDERS(30, 4, RebalancingScripts::sendOverlappingOrders, AVAILABILITY, LOW_LATENCY),
   SPLIT_BURST(2, 3, RebalancingScripts::splitWithSlowFollower, AVAILABILITY, LONG_LOG, MANY_POINTS),
   STALLED_COPY(2, 4, RebalancingScripts::stallCopy, AVAILABILITY, NO_PLANNER_CHURN),

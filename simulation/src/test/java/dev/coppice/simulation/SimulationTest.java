@@ -28,6 +28,8 @@ final class SimulationTest {
     "MOVING_POINTS, 4, departures_followed handoffs_finished",
     "LOST_DEPARTURES, 2, departures_followed query_restarts",
     "DRIFTING_CLUSTERS, 2, subtrees_rebuilt",
+    "REBUILD_FAULTS, 8, leaves_forwarded trees_promoted routes_confirmed handoffs_aborted",
+    "REBUILD_QUERIES, 4, leaves_forwarded trees_promoted query_restarts",
     "OVERLAPPING_ORDERS, 4, handoffs_finished snapshots_installed",
     "SPLIT_BURST, 1, splits_with_slow_follower",
     "STALLED_COPY, 1, checkpoints",

@@ -17,12 +17,12 @@ enum Step {
   MERGE_FROZEN(Order.MERGE),
   MERGE_SEALED(Order.MERGE),
   MERGE_ACTIVATED(Order.MERGE),
-  REBUILD_PROPOSED(Order.MERGE),
-  REBUILD_APPLIED(Order.MERGE),
-  /** The collector of a subtree rebuild has stopped asking for leaves. */
-  SUBTREE_COLLECTED(Order.REBUILD_SUBTREE),
-  /** It has applied the plan for the cells that it splits into. */
-  SUBTREE_PLANNED(Order.REBUILD_SUBTREE),
+  COLLAPSE_PROPOSED(Order.MERGE),
+  RESHAPE_APPLIED(Order.MERGE),
+  /** A cell has learned that the root has a successor, by the start or by a handoff. */
+  SUCCESSOR_ADDED(Order.REBUILD_TREE),
+  LEAVES_FORWARDED(Order.REBUILD_TREE),
+  SUCCESSOR_PROMOTED(Order.REBUILD_TREE),
   /** The first replica of a new cell, or the empty replica at the destination of a move. */
   REPLICA_CREATED(Order.MOVE),
   LEARNER_ADDED(Order.MOVE),

@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.node.Node;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.cell.Cell;
@@ -28,21 +29,20 @@ final class StepDetector {
       int learnerCount,
       long epoch,
       int leafCount,
-      int plannedCellCount,
+      long successorId,
+      long forwardedLeafCount,
       @Nullable OutgoingHandoff outgoing,
       Cell.@Nullable IncomingHandoff incoming) {}
 
   private final Node node;
   private final Map<Replica, ReplicaState> states = new LinkedHashMap<>();
   private long rebuildCount;
-  private long collectionCount;
   private long lastRecipientLabel;
 
   StepDetector(Node node) {
     this.node = node;
     node.getReplicas().forEach(replica -> states.put(replica, readState(replica)));
     rebuildCount = readRebuildCount();
-    collectionCount = readCollectionCount();
   }
 
   /** Returns the steps since the previous call. */
@@ -59,11 +59,7 @@ final class StepDetector {
     }
     if (readRebuildCount() > rebuildCount) {
       rebuildCount = readRebuildCount();
-      occurrences.add(new Occurrence(Step.REBUILD_PROPOSED, lastRecipientLabel));
-    }
-    if (readCollectionCount() > collectionCount) {
-      collectionCount = readCollectionCount();
-      occurrences.add(new Occurrence(Step.SUBTREE_COLLECTED, lastRecipientLabel));
+      occurrences.add(new Occurrence(Step.COLLAPSE_PROPOSED, lastRecipientLabel));
     }
     if (states.size() > replicas.size()) {
       states.keySet().stream()
@@ -92,6 +88,12 @@ final class StepDetector {
     }
     if (state.voterCount() != previous.voterCount()) {
       steps.add(state.voterCount() > previous.voterCount() ? Step.VOTER_ADDED : Step.VOTER_REMOVED);
+    }
+    if (state.successorId() != previous.successorId()) {
+      steps.add(state.successorId() == 0 ? Step.SUCCESSOR_PROMOTED : Step.SUCCESSOR_ADDED);
+    }
+    if (state.forwardedLeafCount() > previous.forwardedLeafCount()) {
+      steps.add(Step.LEAVES_FORWARDED);
     }
     Step cellStep = findCellStep(previous, state);
     if (cellStep != null) {
@@ -130,7 +132,7 @@ final class StepDetector {
       return null;
     }
     if (previous.incoming() == null || previous.incoming().isActivated()) {
-      return state.plannedCellCount() > 1 ? Step.SUBTREE_PLANNED : Step.REBUILD_APPLIED;
+      return Step.RESHAPE_APPLIED;
     }
     return isMerge ? Step.MERGE_ACTIVATED : Step.SPLIT_ACTIVATED;
   }
@@ -145,13 +147,12 @@ final class StepDetector {
         placement == null ? 0 : placement.learnerNodeIds().length,
         cell == null ? 0 : cell.getRegions().epoch(),
         cell == null ? 0 : cell.getRegions().leafIds().length,
-        cell == null ? 0 : cell.getRegions().plannedGroups().size(),
+        cell == null ? 0 : cell.getRegions().getPaths().getSuccessorId(),
+        cell == null
+            ? 0
+            : cell.getRegions().pathNodes().stream().filter(TreeNode::isForwarded).count(),
         cell == null ? null : cell.getOutgoing(),
         cell == null ? null : cell.getIncoming());
-  }
-
-  private long readCollectionCount() {
-    return node.getContext().counters().get(Counter.SUBTREE_COLLECTIONS);
   }
 
   private long readRebuildCount() {

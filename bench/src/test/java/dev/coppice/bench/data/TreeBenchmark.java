@@ -41,10 +41,9 @@ final class TreeBenchmark {
   private static final int CHUNK_ROW_COUNT = 256;
   private static final int MAX_CHUNK_COUNT = 1000;
   private static final int WRITE_COUNT = 1_000_000;
-  private static final int REPAIR_ROUND_COUNT = 3;
 
-  /** About what is ordered while one cell's worth of points arrives at 10,000 per second. */
-  private static final int ESTIMATES_PER_ROUND = 8;
+  /** The planner estimates a tree after less growth, but plans one only if its cost has risen. */
+  private static final double GROWTH_PER_ESTIMATE = 1.6;
 
   private final Dataset dataset;
   private final int maxCellSize;
@@ -112,22 +111,19 @@ final class TreeBenchmark {
     return group.listQueries();
   }
 
-  /** Grows with rebuilds, and then repairs with other queries than those that are measured. */
+  /** Grows with rebuilds from a tenth of the points on. */
   private RoutingTree growTree(Rows arrivals) {
     ModelCluster cluster = new ModelCluster(DIMENSION, maxCellSize, seed);
+    long nextEstimateRow = arrivals.count() / 10;
     for (long row = 1; row <= arrivals.count(); row++) {
       cluster.insert(arrivals.readRow(row - 1));
-      if (row % maxCellSize == 0) {
-        cluster.rebuildDueSubtrees(ESTIMATES_PER_ROUND);
-      } else if (row % (maxCellSize / 4) == 0) {
-        cluster.updateCandidates();
+      if (row == nextEstimateRow || row == arrivals.count()) {
+        cluster.rebuildIfBetter();
+        cluster.mergeSmallCells();
+        nextEstimateRow = (long) (GROWTH_PER_ESTIMATE * row);
       }
     }
-    for (int round = 0; round < REPAIR_ROUND_COUNT; round++) {
-      cluster.rebuildDueSubtrees(ESTIMATES_PER_ROUND);
-      cluster.repairFanOut(queries.subList(queries.size() / 2, queries.size()));
-      cluster.mergeSmallCells();
-    }
+    System.out.println(cluster.describeRebuilds());
     return cluster.getTree();
   }
 

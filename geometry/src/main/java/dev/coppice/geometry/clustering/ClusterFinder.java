@@ -56,18 +56,18 @@ public final class ClusterFinder {
    *
    * @param points one or more points in random order
    */
-  public static List<Probe> createProbes(List<float[]> points, boolean isCounted) {
-    return createProbes(points, new NeighborGraph(points, false), isCounted, 1);
+  public static List<Probe> createProbes(List<float[]> points) {
+    return createProbes(points, new NeighborGraph(points, false), 1);
   }
 
   /**
-   * Like {@link #createProbes(List, boolean)}, with the neighbor graph of {@code points}.
+   * Like {@link #createProbes(List)}, with the neighbor graph of {@code points}.
    *
    * @param queryShare the points in a query's ball, as a share of those that one sampled point
    *     stands for; at most 1
    */
   public static List<Probe> createProbes(
-      List<float[]> points, NeighborGraph graph, boolean isCounted, double queryShare) {
+      List<float[]> points, NeighborGraph graph, double queryShare) {
     List<List<Probe>> components = new ArrayList<>();
     List<Probe> unclustered = new ArrayList<>();
     for (IntList component : findComponents(graph, points.size())) {
@@ -77,7 +77,7 @@ public final class ClusterFinder {
           isLarge ? StrictMath.pow(queryShare, estimateInverseDimension(graph, component)) : 0;
       for (int point : component) {
         double radius = isLarge ? scale * graph.getDistance(point, 0) : 0;
-        members.add(new Probe(points.get(point), radius, Probe.NO_CLUSTER, isCounted));
+        members.add(new Probe(points.get(point), radius, Probe.NO_CLUSTER));
       }
       if (isLarge) {
         components.add(members);
@@ -92,7 +92,7 @@ public final class ClusterFinder {
       int cluster = isBackground[component] ? Probe.NO_CLUSTER : clusterCount++;
       for (Probe member : components.get(component)) {
         double radius = isBackground[component] ? 0 : member.radius();
-        probes.add(new Probe(member.center(), radius, cluster, isCounted));
+        probes.add(new Probe(member.center(), radius, cluster));
       }
     }
     return probes;

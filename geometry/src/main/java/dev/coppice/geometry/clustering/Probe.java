@@ -10,9 +10,8 @@ import java.util.List;
  * near it.
  *
  * @param cluster an index into the list of clusters, or {@link #NO_CLUSTER}
- * @param isCounted whether the probe counts toward the quantity that the plan balances
  */
-public record Probe(float[] center, double radius, int cluster, boolean isCounted) {
+public record Probe(float[] center, double radius, int cluster) {
   public static final int NO_CLUSTER = -1;
 
   public static List<float[]> listCenters(List<Probe> probes) {
@@ -33,6 +32,6 @@ public record Probe(float[] center, double radius, int cluster, boolean isCounte
   }
 
   public Probe withCluster(int newCluster) {
-    return new Probe(center, radius, newCluster, isCounted);
+    return new Probe(center, radius, newCluster);
   }
 }

@@ -1,5 +1,6 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.DisjointSets;
 import dev.coppice.geometry.clustering.LinkageOrder;
 import dev.coppice.geometry.clustering.Probe;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -67,7 +70,7 @@ final class AffinityGraph {
     int[] counts = new int[units.size()];
     for (int unit = 0; unit < units.size(); unit++) {
       IntList homes = new IntArrayList();
-      for (Probe probe : collectCountedVisitors(units.get(unit))) {
+      for (Probe probe : collectVisitors(units.get(unit))) {
         int home = homesByProbe.getOrDefault(probe, unit);
         if (home != unit && counts[home]++ == 0) {
           homes.add(home);
@@ -87,11 +90,11 @@ final class AffinityGraph {
     order = computeOrder();
   }
 
-  /** Returns the distinct counted probes that visit {@code leaves}, in no reproducible order. */
-  private static Set<Probe> collectCountedVisitors(List<Region> leaves) {
+  /** Returns the distinct probes that visit {@code leaves}, in no reproducible order. */
+  private static Set<Probe> collectVisitors(List<Region> leaves) {
     Set<Probe> probes = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Region leaf : leaves) {
-      leaf.visitors.stream().filter(Probe::isCounted).forEach(probes::add);
+      probes.addAll(leaf.visitors);
     }
     return probes;
   }
@@ -138,10 +141,14 @@ final class AffinityGraph {
    * Packs the units into groups of at most {@code capacity}, unless one unit is heavier. Units that
    * share probes are joined first; best-fit decreasing then packs the blocks. Groups that share
    * probes are adjacent, and a bulk import gives adjacent groups the same nodes.
+   *
+   * @param findLabel returns the cell that stores a vector now, or {@link TreeNode#NO_OWNER}.
+   *     Blocks of one such cell share a group as far as they fit, so that a rebuild need not move
+   *     them.
    */
-  List<List<Region>> packGroups(double capacity) {
+  List<List<Region>> packGroups(double capacity, ToLongFunction<float[]> findLabel) {
     record Group(int firstBlock, int weight) {}
-    List<IntList> blocks = joinUnits(capacity);
+    List<IntList> blocks = joinByCell(joinUnits(capacity), capacity, findLabel);
     int[] blockWeights = blocks.stream().mapToInt(this::sumWeights).toArray();
     int[] heaviestFirst = IntStream.range(0, blocks.size()).toArray();
     IntArrays.stableSort(heaviestFirst, IntComparator.comparingInt(block -> -blockWeights[block]));
@@ -164,6 +171,36 @@ final class AffinityGraph {
       blocks.get(block).forEach(unit -> leaves.addAll(units.get(unit)));
     }
     return new AffinityGraph(List.copyOf(leavesByFirstBlock.values())).sortByLinkage();
+  }
+
+  private List<IntList> joinByCell(
+      List<IntList> blocks, double capacity, ToLongFunction<float[]> findLabel) {
+    Map<Long, IntList> blocksByLabel = new HashMap<>();
+    List<IntList> joinedBlocks = new ArrayList<>();
+    for (IntList block : blocks) {
+      long label = findMainLabel(block, findLabel);
+      IntList joined = label == TreeNode.NO_OWNER ? null : blocksByLabel.get(label);
+      if (joined != null && sumWeights(joined) + sumWeights(block) <= capacity) {
+        joined.addAll(block);
+      } else {
+        joinedBlocks.add(block);
+        if (joined == null || sumWeights(block) < sumWeights(joined)) {
+          blocksByLabel.put(label, block);
+        }
+      }
+    }
+    return joinedBlocks;
+  }
+
+  private long findMainLabel(IntList block, ToLongFunction<float[]> findLabel) {
+    LabelCounts counts = new LabelCounts();
+    block
+        .intStream()
+        .mapToObj(units::get)
+        .flatMap(List::stream)
+        .flatMap(leaf -> leaf.members.stream())
+        .forEach(probe -> counts.addPoint(findLabel.applyAsLong(probe.center())));
+    return counts.findMainLabel();
   }
 
   private List<List<Region>> sortByLinkage() {

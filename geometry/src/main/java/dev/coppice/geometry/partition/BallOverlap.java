@@ -25,7 +25,7 @@ public record BallOverlap(long leafId, Division.Balls balls) {
     long nextId = firstFreeNodeId;
     for (BallOverlap overlap : overlaps) {
       for (TreeNode leaf : pathNodes) {
-        if (leaf.id() == overlap.leafId && leaf.isLeaf() && leaf.owner() == label) {
+        if (leaf.id() == overlap.leafId && leaf.isActiveLeaf() && leaf.owner() == label) {
           TreeNode link = new TreeNode(leaf.id(), leaf.version() + 1, label, overlap.balls, nextId);
           refinements.add(link);
           link.streamChildIds().forEach(id -> refinements.add(TreeNode.createLeaf(id, label)));

@@ -8,6 +8,7 @@ import dev.coppice.geometry.clustering.Probe;
 import dev.coppice.geometry.clustering.Vectors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -18,8 +19,14 @@ public final class BulkPlanner {
   /** The share of the maximum size to plan for a cell, which leaves room for growth. */
   public static final double PLANNED_FILL = 0.7;
 
-  /** A cell that has collected a subtree stays whole up to this share of the maximum size. */
+  /** Plans are made for searches with this {@code k}. */
+  public static final int NEIGHBOR_COUNT = 20;
+
+  /** A repartition leaves a cell whole up to this share of the maximum size. */
   private static final double MAX_UNDIVIDED_FILL = 0.9;
+
+  /** The sample of a repartition stops growing at this multiple of the maximum size. */
+  private static final int MAX_SAMPLED_CELL_COUNT = 8;
 
   /** Estimates the size of a cell with a standard deviation of 5%. */
   private static final int SAMPLE_SIZE_PER_CELL = 400;
@@ -49,7 +56,9 @@ public final class BulkPlanner {
   private static final double SIZE_MARGIN_DEVIATIONS = 2.5;
 
   /** A plan travels in one frame of 64 MiB, with the centers of parents and cuts. */
-  private static final int MAX_CLUSTER_CENTER_BYTES = 32 << 20;
+  static final int MAX_CLUSTER_CENTER_BYTES = 32 << 20;
+
+  static final ToLongFunction<float[]> NO_CELLS = _ -> TreeNode.NO_OWNER;
 
   private BulkPlanner() {}
 
@@ -87,11 +96,15 @@ public final class BulkPlanner {
         targetCellSize,
         maxCellSize,
         MAX_CLUSTER_CENTER_BYTES,
+        NO_CELLS,
         random);
   }
 
   /**
    * Gives regions of their own to the largest clusters whose centers fit {@code maxCenterBytes}.
+   *
+   * @param findLabel returns the cell that stores a vector now; see {@link
+   *     AffinityGraph#packGroups}
    */
   static BulkPlan createPlan(
       int dimension,
@@ -100,6 +113,7 @@ public final class BulkPlanner {
       int targetCellSize,
       int maxCellSize,
       int maxCenterBytes,
+      ToLongFunction<float[]> findLabel,
       RandomGenerator random) {
     checkTargetCellSize(targetCellSize);
     if (dimension < 1 || sample.length % dimension != 0) {
@@ -114,21 +128,28 @@ public final class BulkPlanner {
       return singleCell;
     }
     List<float[]> points = Vectors.sampleRows(dimension, sample, MAX_SAMPLE_SIZE, random);
-    double queryShare =
-        Math.min(1, (double) SubtreeSampler.NEIGHBOR_COUNT * points.size() / totalCount);
+    double queryShare = Math.min(1, (double) NEIGHBOR_COUNT * points.size() / totalCount);
     List<Probe> probes =
         Clusters.keepLargest(
-            ClusterFinder.createProbes(points, new NeighborGraph(points, true), true, queryShare),
+            ClusterFinder.createProbes(points, new NeighborGraph(points, true), queryShare),
             maxCenterBytes / Float.BYTES / dimension);
     DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
     List<List<Region>> groups =
-        divideIntoCells(draft, probes, totalCount, targetCellSize, maxCellSize, random);
+        divideIntoCells(draft, probes, totalCount, targetCellSize, maxCellSize, findLabel, random);
     return groups.size() == 1 ? singleCell : draft.build(groups, TreeNode.NO_OWNER, 1);
   }
 
+  /** Returns the number of a cell's points to sample for {@link #planRepartition}. */
+  public static int getRepartitionSampleSize(int dimension, long pointCount, int maxCellSize) {
+    int sizePerCell = Math.min(maxCellSize, Math.clamp((1 << 18) / dimension, 128, 4096));
+    return (int)
+        Math.ceil(
+            sizePerCell * Math.min((double) pointCount / maxCellSize, MAX_SAMPLED_CELL_COUNT));
+  }
+
   /**
-   * Plans the cells that one cell splits into after it has collected a subtree. The nodes refine
-   * its leaves, have ids from {@code firstFreeNodeId} and the owner {@code label}. Uses one thread.
+   * Plans the cells that a cell of several times the maximum size splits into. The nodes refine its
+   * leaves, have ids from {@code firstFreeNodeId} and the owner {@code label}. Uses one thread.
    */
   public static BulkPlan planRepartition(
       CellSample sample,
@@ -141,11 +162,12 @@ public final class BulkPlanner {
     }
     List<float[]> points =
         Vectors.sampleRows(sample.dimension(), sample.points(), MAX_SAMPLE_SIZE, random);
-    List<Probe> probes = ClusterFinder.createProbes(points, true);
+    List<Probe> probes = ClusterFinder.createProbes(points);
     DraftTree draft = new DraftTree(sample, probes);
     int targetCellSize = (int) Math.ceil(PLANNED_FILL * maxCellSize);
     return draft.build(
-        divideIntoCells(draft, probes, sample.pointCount(), targetCellSize, maxCellSize, random),
+        divideIntoCells(
+            draft, probes, sample.pointCount(), targetCellSize, maxCellSize, NO_CELLS, random),
         label,
         firstFreeNodeId);
   }
@@ -157,6 +179,7 @@ public final class BulkPlanner {
       long totalCount,
       int targetCellSize,
       int maxCellSize,
+      ToLongFunction<float[]> findLabel,
       RandomGenerator random) {
     double capacity = Math.max(1, (double) targetCellSize * probes.size() / totalCount);
     double maxWeight = (double) maxCellSize * probes.size() / totalCount;
@@ -169,7 +192,7 @@ public final class BulkPlanner {
       boolean hasFewParts = Region.computeWeight(unit) <= MAX_BINARY_PART_COUNT * capacity;
       cutToCapacity(unit, hasFewParts ? clusterCapacity : capacity, true, parts, random);
     }
-    return new AffinityGraph(parts).packGroups(capacity);
+    return new AffinityGraph(parts).packGroups(capacity, findLabel);
   }
 
   private static void cutToCapacity(

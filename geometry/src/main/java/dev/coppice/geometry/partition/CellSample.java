@@ -38,7 +38,7 @@ public record CellSample(
 
   /** Returns a tree of the path nodes, in which the leaves of other cells are placeholders. */
   RoutingTree createTree() {
-    return RoutingTree.create(dimension, pathNodes);
+    return RoutingTree.createForCell(dimension, pathNodes);
   }
 
   /** Returns up to {@code maxCount} points in random order; fewer in high dimensions. */

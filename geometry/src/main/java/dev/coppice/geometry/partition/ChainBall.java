@@ -41,6 +41,17 @@ record ChainBall(TreeNode link, int index, float[] center, double radius) {
     return successorIds;
   }
 
+  /** Returns false only if no vector is in this ball and in ball {@code other} of {@code node}. */
+  boolean intersects(TreeNode node, int other) {
+    Division.Balls balls = (Division.Balls) requireNonNull(node.division());
+    return computeDistance(balls, other) <= (1 + SLACK) * (radius + balls.radii()[other]);
+  }
+
+  private double computeDistance(Division.Balls balls, int other) {
+    return Math.sqrt(
+        Distance.computeSquaredDistance(center, balls.centers(), other * center.length));
+  }
+
   private void addReachableChildren(TreeNode node, int firstIndex, LongList childIds) {
     if (!(node.division() instanceof Division.Balls balls)) {
       node.streamChildIds().forEach(childIds::add);
@@ -48,14 +59,12 @@ record ChainBall(TreeNode link, int index, float[] center, double radius) {
     }
     boolean isEnclosed = false;
     for (int other = firstIndex; other < balls.centerCount(); other++) {
-      double distance =
-          Math.sqrt(
-              Distance.computeSquaredDistance(center, balls.centers(), other * center.length));
-      if (distance <= (1 + SLACK) * (radius + balls.radii()[other])) {
-        childIds.add(node.firstChildId() + other);
+      if (!intersects(node, other)) {
+        continue;
       }
+      childIds.add(node.firstChildId() + other);
       // Equal centers give each vector the same distance, so nothing passes this ball.
-      isEnclosed |= distance == 0 && balls.radii()[other] >= radius;
+      isEnclosed |= balls.radii()[other] >= radius && computeDistance(balls, other) == 0;
       if (isEnclosed && !balls.isCover()) {
         return;
       }

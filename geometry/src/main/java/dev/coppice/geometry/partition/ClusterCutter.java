@@ -111,14 +111,14 @@ final class ClusterCutter {
     return region.refine(division);
   }
 
-  /** Returns counted members, thinned at random to about {@code maxCount}. */
+  /** Returns the members, thinned at random to about {@code maxCount}. */
   private static List<Probe> sampleMembers(
       List<Region> leaves, int maxCount, RandomGenerator random) {
     int weight = Region.computeWeight(leaves);
     List<Probe> sample = new ArrayList<>();
     for (Region leaf : leaves) {
       for (Probe probe : leaf.members) {
-        if (probe.isCounted() && random.nextInt(weight) < maxCount) {
+        if (random.nextInt(weight) < maxCount) {
           sample.add(probe);
         }
       }

@@ -48,11 +48,15 @@ public final class CollapsePlanner {
   }
 
   /**
-   * Returns the next versions of the nodes that change, parents first.
+   * Returns the next versions of the nodes that change, parents first. There are none during a
+   * rebuild, whose two roots must not change.
    *
    * @param pathNodes the cell's leaves and their ancestors, parents first
    */
   public static List<TreeNode> planCollapse(List<TreeNode> pathNodes, long[] leafIds, long label) {
+    if (!pathNodes.isEmpty() && pathNodes.getFirst().hasSuccessor()) {
+      return List.of();
+    }
     CollapsePlanner planner = new CollapsePlanner(pathNodes, leafIds, label);
     Deque<TreeNode> pending = new ArrayDeque<>(pathNodes.stream().limit(1).toList());
     while (!pending.isEmpty()) {

@@ -60,7 +60,7 @@ final class CoverParents {
     children.forEach(child -> centers.add(clusters.balls().get(child).center()));
     Collections.shuffle(centers, new SplittableRandom(centers.size()));
     List<Enclosure> seeds =
-        Clusters.collectClusters(ClusterFinder.createProbes(centers, true), 0).balls();
+        Clusters.collectClusters(ClusterFinder.createProbes(centers), 0).balls();
     if (seeds.isEmpty()) {
       return List.of();
     }

@@ -19,7 +19,7 @@ final class DraftTree {
 
   /** Starts a draft from the given leaves and routes {@code probes} to them. */
   DraftTree(int dimension, List<TreeNode> pathNodes, long[] leafIds, List<Probe> probes) {
-    RoutingTree tree = RoutingTree.create(dimension, pathNodes);
+    RoutingTree tree = RoutingTree.createForCell(dimension, pathNodes);
     Long2ObjectOpenHashMap<Region> regionsById = new Long2ObjectOpenHashMap<>();
     for (long id : leafIds) {
       TreeNode leaf = tree.getNode(id);
@@ -106,7 +106,9 @@ final class DraftTree {
 
   private static Region createRegion(RoutingTree tree, long leafId) {
     LongArrayList path = new LongArrayList();
-    for (long id = leafId; id != TreeNode.ROOT_ID; id = tree.getParentId(id)) {
+    for (long id = leafId;
+        id != TreeNode.ROOT_ID && id != tree.getSuccessorId();
+        id = tree.getParentId(id)) {
       path.add(id);
     }
     Region region = new Region();

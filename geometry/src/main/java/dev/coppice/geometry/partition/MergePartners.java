@@ -30,7 +30,9 @@ public final class MergePartners {
    */
   public static List<Long> findNeighbors(RoutingTree tree, long label) {
     List<TreeNode> level =
-        tree.getNodes().stream().filter(node -> node.isLeaf() && node.owner() == label).toList();
+        tree.getNodes().stream()
+            .filter(node -> node.isActiveLeaf() && node.owner() == label)
+            .toList();
     LongOpenHashSet pathIds = new LongOpenHashSet();
     level.forEach(leaf -> pathIds.add(leaf.id()));
     LongLinkedOpenHashSet labels = new LongLinkedOpenHashSet();
@@ -38,6 +40,9 @@ public final class MergePartners {
       List<Sibling> siblings = new ArrayList<>();
       List<TreeNode> parents = new ArrayList<>();
       for (TreeNode node : level) {
+        if (node.id() == tree.getSuccessorId()) {
+          continue;
+        }
         TreeNode parent = getNode(tree, tree.getParentId(node.id()));
         if (pathIds.add(parent.id())) {
           parents.add(parent);
@@ -82,7 +87,7 @@ public final class MergePartners {
     ArrayDeque<TreeNode> pending = new ArrayDeque<>(List.of(top));
     while (!pending.isEmpty() && labels.size() < MAX_PARTNER_COUNT) {
       TreeNode node = pending.removeFirst();
-      if (node.isLeaf() && node.owner() != label && node.owner() != TreeNode.NO_OWNER) {
+      if (node.isActiveLeaf() && node.owner() != label && node.owner() != TreeNode.NO_OWNER) {
         labels.add(node.owner());
       } else if (!pathIds.contains(node.id())) {
         for (int index = 0; index < node.getChildCount(); index++) {

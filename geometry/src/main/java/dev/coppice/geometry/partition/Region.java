@@ -67,9 +67,9 @@ final class Region {
     return children;
   }
 
-  /** Returns the number of counted members. */
+  /** Returns the number of members. */
   int computeWeight() {
-    return (int) members.stream().filter(Probe::isCounted).count();
+    return members.size();
   }
 
   static int computeWeight(List<Region> regions) {

@@ -50,7 +50,7 @@ public final class SplitPlanner {
     if (points.size() < 2) {
       return Optional.empty();
     }
-    List<Probe> probes = ClusterFinder.createProbes(points, true);
+    List<Probe> probes = ClusterFinder.createProbes(points);
     DraftTree draft = new DraftTree(sample, probes);
     double minShare = MIN_MOVED_SHARE * Math.min(1, (double) maxCellSize / sample.pointCount());
     double maxShare = sample.computeMaxMovedShare(points.size());

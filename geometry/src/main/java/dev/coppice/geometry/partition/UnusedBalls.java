@@ -77,17 +77,17 @@ public final class UnusedBalls {
   }
 
   /** Returns one handoff for each other cell that can drop some of the balls. */
-  public List<RepairPlan> planReturns() {
+  public List<HandoffPlan> planReturns() {
     SortedMap<Long, List<Long>> leafIdsByRecipient = new TreeMap<>();
     recipientsByLeafId.forEach(
         (leafId, recipient) ->
             leafIdsByRecipient.computeIfAbsent(recipient, _ -> new ArrayList<>()).add(leafId));
     leafIdsByRecipient.remove(label);
-    List<RepairPlan> plans = new ArrayList<>();
+    List<HandoffPlan> plans = new ArrayList<>();
     leafIdsByRecipient.forEach(
         (recipient, leafIds) -> {
           long[] movedLeafIds = leafIds.stream().mapToLong(Long::longValue).toArray();
-          plans.add(new RepairPlan(new SplitPlan(List.of(), movedLeafIds), recipient));
+          plans.add(new HandoffPlan(new SplitPlan(List.of(), movedLeafIds), recipient));
         });
     return plans;
   }
@@ -140,7 +140,7 @@ public final class UnusedBalls {
     return ChainBall.of(link, (int) (id - link.firstChildId()));
   }
 
-  /** Keeps what a fan-out repair has handed to the cell while the query sample is still empty. */
+  /** Keeps the balls that queries probably visit while the query sample is still empty. */
   private boolean isNearPoints(ChainBall ball, CellSample sample) {
     if (recipientsByLeafId.get(ball.link().firstChildId() + ball.index()) == label) {
       return false;

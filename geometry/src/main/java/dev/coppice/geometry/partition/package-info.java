@@ -1,8 +1,9 @@
 /**
  * Planners that decide how the routing tree changes: {@link SplitPlanner}, {@link BulkPlanner},
- * {@link FanOutRepair}, {@link RebuildEstimate}, {@link UnusedBalls}, {@link CollapsePlanner} and
+ * {@link RebuildPlanner}, {@link DrainPlanner}, {@link UnusedBalls}, {@link CollapsePlanner} and
  * {@link MergePartners}. They are pure functions of their arguments, including the random
- * generator. A plan affects only speed: answers are exact with any tree.
+ * generator. Apart from which leaves a drain forwards, a plan affects only speed: answers are exact
+ * with any tree.
  */
 @NullMarked
 package dev.coppice.geometry.partition;

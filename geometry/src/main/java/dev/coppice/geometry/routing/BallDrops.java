@@ -9,9 +9,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Records the merges that may have dropped balls. Dropping a ball is the only change that enlarges
- * a leaf, and it does so only within that ball. A copy of the tree that missed versions of a node
- * may never have known the ball, so that node's whole region counts as affected.
+ * Records the merges that may have dropped balls or forwarded leaves. Those are the only changes
+ * that enlarge a leaf, and they do so only within that ball or leaf. A copy of the tree that missed
+ * versions of a node may never have known it, so that node's whole region counts as affected.
  */
 final class BallDrops {
   static final int MAX_RECORD_COUNT = 64;
@@ -22,15 +22,28 @@ final class BallDrops {
   private long changeCount;
   private long lastEvictedNumber;
   private long lastUnknownNumber;
+  private long lastForwardNumber;
 
   long getChangeCount() {
     return changeCount;
   }
 
+  /** Returns the number of the last change that may have forwarded a leaf, or 0. */
+  long getLastForwardNumber() {
+    return lastForwardNumber;
+  }
+
+  void recordForwarding(TreeEntry leaf) {
+    lastForwardNumber = ++changeCount;
+    recordUnknownDrop(leaf);
+  }
+
   /** Notes that {@code node}, which has other children, is about to replace that of the entry. */
   void recordChange(TreeEntry entry, TreeNode node) {
     boolean isRefinement = entry.node.isLeaf() && node.version() == entry.node.version() + 1;
-    if (isRefinement || !(node.division() instanceof Division.Balls)) {
+    // Any other division of the root may have ended a rebuild, which has forwarded all old leaves.
+    boolean isRoot = entry.parent == null;
+    if (isRefinement || node.isLeaf() || !(isRoot || node.division() instanceof Division.Balls)) {
       return;
     }
     changeCount++;
@@ -50,6 +63,13 @@ final class BallDrops {
       }
       droppedBalls.add(balls);
     }
+    if (isRoot) {
+      lastForwardNumber = changeCount;
+    }
+    recordUnknownDrop(entry);
+  }
+
+  private void recordUnknownDrop(TreeEntry entry) {
     entry.unknownDropNumber = changeCount;
     lastUnknownNumber = changeCount;
   }

@@ -1,5 +1,7 @@
 package dev.coppice.geometry.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.LeafSet;
 import dev.coppice.geometry.TreeNode;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A copy of all or part of the routing tree. Every vector belongs to exactly one leaf; a child
  * whose record is absent is a placeholder leaf, and so is the root of a new tree.
+ *
+ * <p>During a rebuild the root has a <em>successor</em>, the root of the new tree. A vector whose
+ * old leaf is forwarded belongs to the leaf that the new tree gives it.
  *
  * <p>One thread owns a tree: searches write to caches. No operation recurses, so depth is not
  * limited. Vectors must be finite.
@@ -27,12 +33,17 @@ public final class RoutingTree {
           .thenComparingLong(entry -> entry.node.id());
 
   private final int dimension;
-  private final TreeEntry root = new TreeEntry(TreeNode.ROOT_ID, null, false);
+  private final TreeEntry root = new TreeEntry(TreeNode.ROOT_ID, null);
   private final Long2ObjectOpenHashMap<TreeEntry> entriesById = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<LeafOwner> ownersByLabel = new Long2ObjectOpenHashMap<>();
   private final Traversal traversal;
   private final BallDrops drops = new BallDrops();
   private LongConsumer removalListener = _ -> {};
+  private @Nullable TreeEntry successor;
+
+  /** The highest {@link TreeEntry#unknownDropNumber} of a forwarded leaf in the last traversal. */
+  private long visitedForwardNumber;
+
   private int nodeCount;
   private boolean isVisiting;
 
@@ -50,6 +61,20 @@ public final class RoutingTree {
   public static RoutingTree create(int dimension, Collection<TreeNode> nodes) {
     RoutingTree tree = new RoutingTree(dimension);
     tree.merge(nodes);
+    return tree;
+  }
+
+  /**
+   * Returns a tree that routes the points of one cell, from the cell's leaves and their complete
+   * ancestors. A point that is in no old leaf of the cell came through a forwarded one.
+   */
+  public static RoutingTree createForCell(int dimension, Collection<TreeNode> pathNodes) {
+    RoutingTree tree = create(dimension, pathNodes);
+    tree.merge(
+        tree.listOldLeaves().stream()
+            .filter(leaf -> leaf.version() == 0)
+            .map(leaf -> leaf.withSuccessor(tree.getSuccessorId()))
+            .toList());
     return tree;
   }
 
@@ -77,7 +102,7 @@ public final class RoutingTree {
 
   /**
    * Keeps the highest version of each node. The records may be in any order. Those that are not
-   * reachable from the root afterwards are ignored.
+   * reachable from the root afterwards are ignored, as are leaves that forward to an unknown tree.
    *
    * @return the records that changed the tree, parents first
    * @throws IllegalArgumentException if the id of a new child is in use outside the subtree; the
@@ -101,7 +126,10 @@ public final class RoutingTree {
       TreeEntry entry = pending.removeFirst();
       long id = entry.node.id();
       TreeNode node = newestById.get(id);
-      if (node != null && node.version() > entry.node.version() && entriesById.get(id) == entry) {
+      if (node != null
+          && node.version() > entry.node.version()
+          && entriesById.get(id) == entry
+          && (!node.isForwarded() || node.successorId() == getSuccessorId())) {
         replaceNode(entry, node, pending);
         changes.add(node);
       }
@@ -116,13 +144,37 @@ public final class RoutingTree {
   }
 
   /**
-   * Returns the id of the parent; for the root, {@link TreeNode#ROOT_ID}.
+   * Returns the id of the parent; for the root and its successor, {@link TreeNode#ROOT_ID}.
    *
    * @throws IllegalArgumentException if the tree has no such id
    */
   public long getParentId(long id) {
     TreeEntry parent = getEntry(id).parent;
     return parent == null ? TreeNode.ROOT_ID : parent.node.id();
+  }
+
+  /** Returns the root of the new tree during a rebuild, and otherwise 0. */
+  public long getSuccessorId() {
+    return successor == null ? 0 : successor.node.id();
+  }
+
+  /** Returns the leaves and placeholders that a rebuild has yet to forward; none without one. */
+  public List<TreeNode> listOldLeaves() {
+    long successorId = getSuccessorId();
+    return successorId == 0
+        ? List.of()
+        : listSubtree(root, id -> id == successorId).stream()
+            .map(entry -> entry.node)
+            .filter(TreeNode::isActiveLeaf)
+            .toList();
+  }
+
+  /** Returns the leaf that will contain {@code vector} once the rebuild, if any, has ended. */
+  public TreeNode findNewLeaf(float[] vector) {
+    checkLength(vector);
+    checkNotVisiting();
+    traversal.start(vector, 0);
+    return descend(successor == null ? root : successor, Router::findChild);
   }
 
   /** Returns the leaf that contains {@code vector}. */
@@ -135,11 +187,7 @@ public final class RoutingTree {
   public TreeNode findLeaf(float[] rows, int offset) {
     checkNotVisiting();
     traversal.start(rows, offset);
-    TreeEntry entry = root;
-    while (!entry.node.isLeaf()) {
-      entry = getRouter(entry).findChild(traversal);
-    }
-    return entry.node;
+    return descend(root, Router::findChild);
   }
 
   /**
@@ -151,9 +199,16 @@ public final class RoutingTree {
     checkLength(vector);
     checkNotVisiting();
     traversal.start(vector, 0);
-    TreeEntry entry = root;
-    while (!entry.node.isLeaf()) {
-      entry = getRouter(entry).findLikelyChild(traversal);
+    return descend(root, Router::findLikelyChild);
+  }
+
+  private TreeNode descend(TreeEntry top, BiFunction<Router, Traversal, TreeEntry> findChild) {
+    TreeEntry entry = top;
+    while (!entry.node.isActiveLeaf()) {
+      entry =
+          entry.node.isLeaf()
+              ? requireNonNull(successor)
+              : findChild.apply(getRouter(entry), traversal);
     }
     return entry.node;
   }
@@ -164,7 +219,7 @@ public final class RoutingTree {
    */
   public TreeNode resolveLikelyLeaf(float[] vector, long likelyLeafId) {
     TreeNode node = getNode(likelyLeafId);
-    return node != null && node.isLeaf() ? node : findLeaf(vector);
+    return node != null && node.isActiveLeaf() ? node : findLeaf(vector);
   }
 
   /**
@@ -229,16 +284,33 @@ public final class RoutingTree {
   }
 
   private void traverse(double radius, LeafVisitor visitor) {
-    traversal.push(root, 0);
+    visitedForwardNumber = 0;
+    double forwardedBound = traverseSubtree(root, 0, radius, visitor);
+    if (!Double.isNaN(forwardedBound)) {
+      traverseSubtree(requireNonNull(successor), forwardedBound, radius, visitor);
+    }
+  }
+
+  /**
+   * Returns the lowest bound of a forwarded leaf within {@code radius}, or NaN if there is none.
+   */
+  private double traverseSubtree(
+      TreeEntry top, double topBound, double radius, LeafVisitor visitor) {
+    double forwardedBound = Double.NaN;
+    traversal.push(top, topBound);
     while (!traversal.isEmpty()) {
       double lowerBound = traversal.peekLowerBound();
       TreeEntry entry = traversal.pop();
-      if (entry.node.isLeaf()) {
-        visitor.visit(entry.node, lowerBound);
-      } else {
+      if (!entry.node.isLeaf()) {
         getRouter(entry).pushChildren(traversal, radius, lowerBound);
+      } else if (entry.node.isForwarded()) {
+        forwardedBound = forwardedBound < lowerBound ? forwardedBound : lowerBound;
+        visitedForwardNumber = Math.max(visitedForwardNumber, entry.unknownDropNumber);
+      } else {
+        visitor.visit(entry.node, lowerBound);
       }
     }
+    return forwardedBound;
   }
 
   /**
@@ -286,22 +358,27 @@ public final class RoutingTree {
   /** Returns the distinct owners of the leaves in {@link #getSubtreeNodes}, sorted. */
   public long[] findOwners(long id) {
     return getSubtreeNodes(id).stream()
-        .filter(TreeNode::isLeaf)
+        .filter(TreeNode::isActiveLeaf)
         .mapToLong(TreeNode::owner)
         .sorted()
         .distinct()
         .toArray();
   }
 
-  /** Returns a number that changes whenever a merged record may have dropped a ball. */
+  /** Returns a number that changes whenever a merged record may have enlarged a leaf. */
   public long getBallChangeCount() {
     return drops.getChangeCount();
   }
 
+  /** Returns a number that grows whenever a merged record may have forwarded a leaf. */
+  public long getForwardNumber() {
+    return drops.getLastForwardNumber();
+  }
+
   /**
-   * Returns whether a dropped ball may have enlarged a leaf within {@code squaredRadius} of {@code
-   * query} since {@link #getBallChangeCount} returned {@code ballChangeCount}. A read from before
-   * that does not cover the leaf's region in this tree.
+   * Returns whether a dropped ball or a forwarded leaf may have enlarged a leaf within {@code
+   * squaredRadius} of {@code query} since {@link #getBallChangeCount} returned {@code
+   * ballChangeCount}. A read from before that does not cover the leaf's region in this tree.
    */
   public boolean hasEnlargedLeaves(long ballChangeCount, float[] query, double squaredRadius) {
     if (drops.intersectsKnownDrop(ballChangeCount, query, Math.sqrt(squaredRadius))) {
@@ -319,6 +396,7 @@ public final class RoutingTree {
               isAffected[0] = entry.unknownDropNumber > ballChangeCount;
             }
           });
+      isAffected[0] |= visitedForwardNumber > ballChangeCount;
     }
     return isAffected[0];
   }
@@ -338,6 +416,11 @@ public final class RoutingTree {
       drops.recordChange(entry, node);
       replaceChildren(entry, node, pending);
     }
+    if (node.isForwarded() && !entry.node.isForwarded()) {
+      drops.recordForwarding(entry);
+    } else if (entry.equals(root) && node.successorId() != getSuccessorId()) {
+      replaceSuccessor(node.successorId(), pending);
+    }
     if (entry.node.version() == 0) {
       nodeCount++;
     }
@@ -346,8 +429,21 @@ public final class RoutingTree {
     addToOwner(entry);
   }
 
+  /** An earlier successor is gone already, because the root has taken over its children. */
+  private void replaceSuccessor(long successorId, Collection<TreeEntry> pending) {
+    successor = successorId == 0 ? null : addPlaceholder(successorId, root, pending);
+  }
+
+  private TreeEntry addPlaceholder(long id, TreeEntry parent, Collection<TreeEntry> pending) {
+    TreeEntry entry = new TreeEntry(id, parent);
+    entriesById.put(id, entry);
+    addToOwner(entry);
+    pending.add(entry);
+    return entry;
+  }
+
   private void addToOwner(TreeEntry entry) {
-    if (entry.node.isLeaf()) {
+    if (entry.node.isActiveLeaf()) {
       ownersByLabel.computeIfAbsent(entry.node.owner(), LeafOwner::new).addLeaf(entry);
     }
   }
@@ -381,11 +477,7 @@ public final class RoutingTree {
     for (int index = 0; index < childCount; index++) {
       TreeEntry child = entriesById.get(node.firstChildId() + index);
       if (child == null) {
-        boolean isRemainder = node.division() instanceof Division.Balls && index == childCount - 1;
-        child = new TreeEntry(node.firstChildId() + index, entry, isRemainder);
-        entriesById.put(child.node.id(), child);
-        addToOwner(child);
-        pending.add(child);
+        child = addPlaceholder(node.firstChildId() + index, entry, pending);
       }
       child.parent = entry;
       entry.children[index] = child;
@@ -405,8 +497,12 @@ public final class RoutingTree {
    * refinement of a leaf discards nothing: a {@link BallRouter} follows its chain as that grows.
    */
   private static void discardRouters(TreeEntry entry) {
-    entry.router = null;
-    entry.chainHead.router = null;
+    TreeEntry link = entry;
+    link.router = null;
+    while (link.isRemainder()) {
+      link = requireNonNull(link.parent);
+      link.router = null;
+    }
   }
 
   private void removeDescendants(TreeEntry entry, LongPredicate isKept) {
@@ -421,9 +517,12 @@ public final class RoutingTree {
     }
   }
 
-  private static List<TreeEntry> listSubtree(TreeEntry top, LongPredicate isExcluded) {
+  private List<TreeEntry> listSubtree(TreeEntry top, LongPredicate isExcluded) {
     List<TreeEntry> entries = new ArrayList<>();
     entries.add(top);
+    if (top.equals(root) && successor != null && !isExcluded.test(successor.node.id())) {
+      entries.add(successor);
+    }
     for (int index = 0; index < entries.size(); index++) {
       for (TreeEntry child : entries.get(index).children) {
         if (!isExcluded.test(child.node.id())) {

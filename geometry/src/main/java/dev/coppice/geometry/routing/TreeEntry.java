@@ -1,5 +1,6 @@
 package dev.coppice.geometry.routing;
 
+import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,6 @@ final class TreeEntry {
   /** Exceeds the depth of each ancestor. */
   final int depth;
 
-  /** The first node of the chain of balls whose remainder this is; otherwise this entry. */
-  final TreeEntry chainHead;
-
   /** The index in the {@link BallChain} that has last listed this entry as a ball. */
   int ballIndex;
 
@@ -28,16 +26,25 @@ final class TreeEntry {
   @Nullable TreeEntry previousOwnedLeaf;
   @Nullable TreeEntry nextOwnedLeaf;
 
-  /** The number of the last change that may have dropped unknown balls at this node. */
+  /**
+   * The number of the last change that may have dropped unknown balls at this node, or forwarded
+   * it.
+   */
   long unknownDropNumber;
 
   /** Built when a vector is first routed through this inner node. */
   @Nullable Router router;
 
-  TreeEntry(long id, @Nullable TreeEntry parent, boolean isRemainder) {
+  TreeEntry(long id, @Nullable TreeEntry parent) {
     this.parent = parent;
     depth = parent == null ? 0 : parent.depth + 1;
-    chainHead = parent != null && isRemainder ? parent.chainHead : this;
     node = TreeNode.createPlaceholder(id);
+  }
+
+  /** Returns whether this is the remainder of its parent's balls. */
+  boolean isRemainder() {
+    return parent != null
+        && parent.node.division() instanceof Division.Balls
+        && equals(parent.children[parent.children.length - 1]);
   }
 }

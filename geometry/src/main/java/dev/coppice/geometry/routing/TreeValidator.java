@@ -29,8 +29,7 @@ final class TreeValidator {
       if (division != null) {
         validateDivision(node, division, dimension);
       }
-      for (int index = 0; index < node.getChildCount(); index++) {
-        long childId = node.firstChildId() + index;
+      for (long childId : node.streamChildAndSuccessorIds().toArray()) {
         if (childId == TreeNode.ROOT_ID || !reachableIds.add(childId)) {
           throw createException(node, "child id=%d is already in use".formatted(childId));
         }

@@ -34,7 +34,14 @@ class BulkPlanSizeTest {
       }
     }
     return BulkPlanner.createPlan(
-        DIMENSION, sample, CLUSTER_COUNT * CLUSTER_SIZE, 700, 1000, maxCenterBytes, random);
+        DIMENSION,
+        sample,
+        CLUSTER_COUNT * CLUSTER_SIZE,
+        700,
+        1000,
+        maxCenterBytes,
+        BulkPlanner.NO_CELLS,
+        random);
   }
 
   private static int countCenterBytes(BulkPlan plan) {

@@ -7,7 +7,7 @@ import dev.coppice.geometry.LeafSelector;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.Vectors;
 import dev.coppice.geometry.routing.RoutingTree;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -42,11 +42,12 @@ public final class ModelCluster {
   private final SplittableRandom random;
   private final RoutingTree tree;
   private final Map<Long, Cell> cells = new TreeMap<>();
-  private final RebuildCandidates candidates = new RebuildCandidates();
-  private final Long2IntOpenHashMap writeCounts = new Long2IntOpenHashMap();
   private long nextNodeId = 1;
   private long nextLabel = 2;
   private double maxMovedShare;
+  private long drainedPointCount;
+  private long drainHandoffCount;
+  private int maxNodeCount;
 
   public ModelCluster(int dimension, int maxCellSize, long seed) {
     this.dimension = dimension;
@@ -118,7 +119,6 @@ public final class ModelCluster {
   public void insert(float[] point) {
     long label = tree.findLeaf(point).owner();
     cells.get(label).points.add(point);
-    writeCounts.addTo(label, 1);
     splitIfTooLarge(label);
   }
 
@@ -126,7 +126,7 @@ public final class ModelCluster {
     Cell cell = cells.get(label);
     int size = cell.points.size();
     if (size > maxCellSize && size > 1.25 * cell.sizeAtLastRefusal) {
-      CellSample sample = sampleCell(label, List.of());
+      CellSample sample = sampleCell(label);
       Optional<SplitPlan> plan =
           SplitPlanner.planSizeSplit(sample, label, nextNodeId, maxCellSize, random);
       plan.ifPresentOrElse(each -> split(label, each), () -> cell.sizeAtLastRefusal = size);
@@ -159,80 +159,99 @@ public final class ModelCluster {
     return nextLabel++;
   }
 
-  /** Lets each cell make one fan-out repair, and returns the number of repairs. */
-  public int repairFanOut(List<Query> queries) {
-    Map<Long, List<Query>> visitorsByLabel = new TreeMap<>();
-    for (Query query : queries) {
-      for (long label : findVisitedCells(query)) {
-        visitorsByLabel.computeIfAbsent(label, _ -> new ArrayList<>()).add(query);
-      }
+  /** Rebuilds the tree if samples show a gain, and returns whether they did. */
+  public boolean rebuildIfBetter() {
+    List<QueryBall> queries = sampleQueries();
+    double oldCost = RebuildPlanner.computeCost(tree, queries);
+    Optional<RebuildPlan> plan =
+        planRebuild()
+            .filter(
+                each ->
+                    RebuildPlanner.MIN_COST_RATIO
+                            * RebuildPlanner.computeCost(dimension, each, queries)
+                        <= oldCost);
+    plan.ifPresent(this::startRebuild);
+    while (tree.getSuccessorId() != 0) {
+      getLabels().forEach(this::drainCell);
     }
-    int repairCount = 0;
-    for (long label : getLabels()) {
-      List<Query> visitors = visitorsByLabel.getOrDefault(label, new ArrayList<>());
-      Collections.shuffle(visitors, random);
-      List<QueryBall> balls =
-          visitors.stream()
-              .limit(CellSample.MAX_QUERY_COUNT)
-              .map(query -> new QueryBall(query.center(), query.radius(), true))
-              .toList();
-      CellSample sample = sampleCell(label, balls);
-      Optional<RepairPlan> repair =
-          FanOutRepair.planRepair(sample, tree, label, nextNodeId, maxCellSize, random);
-      if (repair.isPresent()) {
-        applyRepair(label, repair.get());
-        repairCount++;
-      }
-    }
-    return repairCount;
+    getLabels().forEach(this::splitIfTooLarge);
+    return plan.isPresent();
   }
 
-  /** Estimates subtrees that are due, rebuilds those with a gain, and returns their number. */
-  public int rebuildDueSubtrees(int maxEstimateCount) {
-    int rebuildCount = 0;
-    for (int count = 0; count < maxEstimateCount; count++) {
-      List<RebuildCandidates.Candidate> due = updateCandidates();
-      if (due.isEmpty()) {
-        break;
-      }
-      candidates.recordEstimate(tree, due.getFirst());
-      RebuildEstimate estimate = estimateRebuild(due.getFirst());
-      if (estimate.hasGain()) {
-        rebuildSubtree(due.getFirst());
-        rebuildCount++;
-      }
-    }
-    return rebuildCount;
+  /** Returns what the rebuilds so far have cost. */
+  public String describeRebuilds() {
+    return "movedPoints=%d handoffs=%d maxNodes=%d"
+        .formatted(drainedPointCount, drainHandoffCount, maxNodeCount);
   }
 
-  /** Attributes the writes so far to the subtrees, as the planner does every second. */
-  public List<RebuildCandidates.Candidate> updateCandidates() {
-    List<RebuildCandidates.Candidate> due =
-        candidates.updateCandidates(
-            tree,
-            label -> (double) getCellSize(label) / maxCellSize,
-            label -> (double) writeCounts.get(label) / maxCellSize);
-    writeCounts.clear();
-    return due;
+  long getDrainedPointCount() {
+    return drainedPointCount;
   }
 
-  private RebuildEstimate estimateRebuild(RebuildCandidates.Candidate candidate) {
-    List<SubtreeSample> samples = new ArrayList<>();
-    for (long label : candidate.ownerLabels()) {
-      samples.add(
-          SubtreeSampler.createSample(
-              sampleForRebuild(label),
-              candidate.subtreeId(),
-              maxCellSize,
-              point -> findRadius(point, cells.get(label).points),
-              random));
+  Optional<RebuildPlan> planRebuild() {
+    List<float[]> points = cells.values().stream().flatMap(cell -> cell.points.stream()).toList();
+    int sampleSize =
+        BulkPlanner.getSampleSize(points.size(), (int) (BulkPlanner.PLANNED_FILL * maxCellSize));
+    return RebuildPlanner.planRebuild(
+        tree, samplePoints(points, sampleSize), points.size(), maxCellSize, random);
+  }
+
+  void startRebuild(RebuildPlan newPlan) {
+    long firstLabel = getLabels().getFirst();
+    RebuildPlan plan = newPlan.rebase(tree.getNode(TreeNode.ROOT_ID), firstLabel, nextNodeId);
+    refine(firstLabel, plan.nodes());
+    LongSet usedLabels = new LongOpenHashSet();
+    for (LeafAssignment assignment : plan.assignments()) {
+      if (!usedLabels.add(assignment.label())) {
+        split(firstLabel, new SplitPlan(List.of(), assignment.leafIds()));
+      } else if (assignment.label() != firstLabel) {
+        handOff(firstLabel, assignment.leafIds(), assignment.label());
+      }
     }
-    return RebuildEstimate.compute(
-        tree, candidate.subtreeId(), candidate.collectorLabel(), samples, maxCellSize, random);
+  }
+
+  /** Takes one step of the rebuild in a cell, and ends the rebuild if that was the last one. */
+  void drainCell(long label) {
+    Cell cell = cells.get(label);
+    if (tree.listOldLeaves().stream().noneMatch(leaf -> leaf.owner() == label)) {
+      return;
+    }
+    var planner = new DrainPlanner(tree, label, cell.leafIds.toLongArray());
+    cell.points.forEach(planner::addPoint);
+    DrainPlan plan = planner.createPlan(nextNodeId).orElseThrow();
+    refine(label, plan.createChanges(LongSet.of()));
+    drainedPointCount += cell.points.size();
+    for (HandoffPlan handoff : plan.listHandoffs()) {
+      handOff(label, handoff.plan().movedLeafIds(), handoff.recipientLabel());
+      drainHandoffCount++;
+    }
+    drainedPointCount -= cell.points.size();
+    maxNodeCount = Math.max(maxNodeCount, tree.getNodeCount());
+    if (cell.leafIds.isEmpty()) {
+      cells.remove(label);
+    }
+    if (tree.listOldLeaves().isEmpty()) {
+      tree.setRemovalListener(_ -> {});
+      tree.merge(LeafPaths.of(tree.getNodes()).createPromotion().nodes());
+    }
+  }
+
+  private List<QueryBall> sampleQueries() {
+    long pointCount = cells.values().stream().mapToLong(cell -> cell.points.size()).sum();
+    List<QueryBall> queries = new ArrayList<>();
+    for (Cell cell : cells.values()) {
+      for (float[] point : cell.points) {
+        if (random.nextLong(pointCount) < RebuildPlanner.QUERY_COUNT) {
+          queries.add(new QueryBall(point, findRadius(point, cell.points)));
+        }
+      }
+    }
+    queries.removeIf(query -> Double.isInfinite(query.radius()));
+    return queries;
   }
 
   private static double findRadius(float[] center, List<float[]> points) {
-    double[] smallest = new double[SubtreeSampler.NEIGHBOR_COUNT];
+    double[] smallest = new double[NEIGHBOR_COUNT];
     int last = smallest.length - 1;
     Arrays.fill(smallest, Double.POSITIVE_INFINITY);
     for (float[] point : points) {
@@ -245,37 +264,11 @@ public final class ModelCluster {
     return Math.sqrt(smallest[last]);
   }
 
-  private void rebuildSubtree(RebuildCandidates.Candidate candidate) {
-    long collector = candidate.collectorLabel();
-    for (long label : candidate.ownerLabels()) {
-      if (label != collector) {
-        handOff(
-            label,
-            tree.getSubtreeNodes(candidate.subtreeId()).stream()
-                .filter(node -> node.isLeaf() && node.owner() == label)
-                .mapToLong(TreeNode::id)
-                .toArray(),
-            collector);
-      }
-    }
-    cells.values().removeIf(cell -> cell.leafIds.isEmpty());
-    collapseSubtrees(collector);
-    applyBulkPlan(
-        collector,
-        BulkPlanner.planRepartition(
-            sampleForRebuild(collector), collector, nextNodeId, maxCellSize, random));
-  }
-
   private void applyBulkPlan(long label, BulkPlan plan) {
     refine(label, plan.nodes());
     for (long[] group : plan.leafGroups().subList(1, plan.leafGroups().size())) {
       split(label, new SplitPlan(List.of(), group));
     }
-  }
-
-  private CellSample sampleForRebuild(long label) {
-    return sampleCell(
-        label, SubtreeSampler.getSampleSize(dimension, getCellSize(label), maxCellSize), List.of());
   }
 
   /** Deletes each point with the given probability. */
@@ -284,12 +277,7 @@ public final class ModelCluster {
   }
 
   void deletePoints(Predicate<float[]> isDeleted) {
-    cells.forEach(
-        (label, cell) -> {
-          int size = cell.points.size();
-          cell.points.removeIf(isDeleted);
-          writeCounts.addTo(label, size - cell.points.size());
-        });
+    cells.values().forEach(cell -> cell.points.removeIf(isDeleted));
   }
 
   /** Merges each cell under a quarter of the maximum size into its best partner that has room. */
@@ -339,16 +327,16 @@ public final class ModelCluster {
   }
 
   private UnusedBalls findUnusedBalls(long label) {
-    return new UnusedBalls(sampleCell(label, List.of()), tree, label);
+    return new UnusedBalls(sampleCell(label), tree, label);
   }
 
   private void transferOverlaps(long donor, List<BallOverlap> overlaps, long recipient) {
     List<TreeNode> pathNodes = tree.getPathNodes(cells.get(donor).leafIds.toLongArray());
     SplitPlan plan = BallOverlap.planTransfer(overlaps, pathNodes, donor, nextNodeId);
-    applyRepair(donor, new RepairPlan(plan, recipient));
+    applyRepair(donor, new HandoffPlan(plan, recipient));
   }
 
-  private void applyRepair(long label, RepairPlan repair) {
+  private void applyRepair(long label, HandoffPlan repair) {
     refine(label, repair.plan().refinements());
     handOff(label, repair.plan().movedLeafIds(), repair.recipientLabel());
     collapseSubtrees(repair.recipientLabel());
@@ -365,8 +353,7 @@ public final class ModelCluster {
   }
 
   private LongSet findVisitedCells(Query query) {
-    return QueryRoute.find(tree, new QueryBall(query.center(), query.radius(), true))
-        .visitedLabels();
+    return QueryRoute.find(tree, new QueryBall(query.center(), query.radius())).visitedLabels();
   }
 
   private void refine(long label, List<TreeNode> refinements) {
@@ -376,7 +363,7 @@ public final class ModelCluster {
     for (TreeNode node : refinements) {
       cells.get(label).leafIds.remove(node.id());
       nextNodeId = Math.max(nextNodeId, node.id() + 1);
-      if (node.isLeaf()) {
+      if (node.isActiveLeaf()) {
         cells.get(label).leafIds.add(node.id());
       }
     }
@@ -385,8 +372,13 @@ public final class ModelCluster {
   private void handOff(long donorLabel, long[] leafIds, long recipientLabel) {
     Cell donor = cells.get(donorLabel);
     long[] ownedIds = donor.leafIds.toLongArray();
+    LeafPaths paths = LeafPaths.of(tree.getPathNodes(ownedIds));
     Predicate<float[]> isMoved =
-        LeafSelector.create(dimension, LeafPaths.of(tree.getPathNodes(ownedIds)), leafIds);
+        LeafSelector.create(
+            dimension,
+            paths,
+            leafIds,
+            paths.spansBothTrees() ? OldRegion.describe(paths.nodes(), ownedIds) : List.of());
     for (long id : leafIds) {
       if (!donor.leafIds.remove(id)) {
         throw new AssertionError("label=%d does not own leaf id=%d".formatted(donorLabel, id));
@@ -399,16 +391,12 @@ public final class ModelCluster {
     donor.points.removeIf(point -> isMoved.test(point) && received.add(point));
   }
 
-  private CellSample sampleCell(long label, List<QueryBall> queries) {
-    return sampleCell(label, CellSample.MAX_POINT_COUNT, queries);
-  }
-
-  private CellSample sampleCell(long label, int sampleSize, List<QueryBall> queries) {
+  private CellSample sampleCell(long label) {
     Cell cell = cells.get(label);
     long[] leafIds = cell.leafIds.toLongArray();
-    float[] points = samplePoints(cell.points, sampleSize);
+    float[] points = samplePoints(cell.points, CellSample.MAX_POINT_COUNT);
     return new CellSample(
-        dimension, tree.getPathNodes(leafIds), leafIds, cell.points.size(), points, queries);
+        dimension, tree.getPathNodes(leafIds), leafIds, cell.points.size(), points, List.of());
   }
 
   private float[] samplePoints(List<float[]> points, int maxCount) {

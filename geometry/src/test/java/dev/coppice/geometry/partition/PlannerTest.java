@@ -3,7 +3,6 @@ package dev.coppice.geometry.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.CoverInvariants;
-import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.ClusterFinder;
@@ -95,7 +94,7 @@ class PlannerTest {
     SyntheticData data = new SyntheticData(SyntheticData.Family.DRIVES, 5000, random);
     List<float[]> points =
         IntStream.range(0, 80_000).mapToObj(row -> data.samplePoint(row % 5000, random)).toList();
-    Map<Integer, Integer> sizes = Probe.countByCluster(ClusterFinder.createProbes(points, true));
+    Map<Integer, Integer> sizes = Probe.countByCluster(ClusterFinder.createProbes(points));
     sizes.remove(Probe.NO_CLUSTER);
     assertThat(sizes).hasSizeGreaterThan(4000);
     assertThat(Collections.max(sizes.values())).isLessThan(200);
@@ -107,7 +106,7 @@ class PlannerTest {
     List<float[]> points =
         new ArrayList<>(generate(2000, () -> createGaussian(new float[64], 1, random)));
     IntStream.range(0, 5).forEach(row -> points.addAll(Collections.nCopies(10, points.get(row))));
-    assertThat(ClusterFinder.createProbes(points, true))
+    assertThat(ClusterFinder.createProbes(points))
         .filteredOn(probe -> probe.cluster() != Probe.NO_CLUSTER)
         .hasSizeGreaterThan(1900);
   }
@@ -204,63 +203,6 @@ class PlannerTest {
         ModelCluster.findNeighbors(generate(300, () -> data.samplePoint(random)), points);
     assertThat(cluster.getLabels()).hasSizeGreaterThan(6);
     assertThat(cluster.computeMeanVisits(queries)).isLessThan(1.3);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void repairRemovesUselessVisitsAndStops(int seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    float[] first = new float[64];
-    float[] second = createGaussian(first, 1.5, random);
-    ModelCluster cluster = new ModelCluster(64, 10_000, seed);
-    // The ball ends just short of the second cluster, whose queries therefore intersect it.
-    double radius = Math.sqrt(Distance.computeSquaredDistance(first, second)) - 1;
-    TreeNode root = new TreeNode(0, 2, 1, new Division.Balls(first, new double[] {radius}), 1);
-    cluster.split(
-        1,
-        new SplitPlan(
-            List.of(root, TreeNode.createLeaf(1, 1), TreeNode.createLeaf(2, 1)), new long[] {1}));
-    Supplier<float[]> source =
-        () -> createGaussian(random.nextBoolean() ? first : second, 0.2, random);
-    List<float[]> points = generate(3000, source);
-    points.forEach(cluster::insert);
-    List<Query> queries = ModelCluster.findNeighbors(generate(400, source), points);
-    assertThat(cluster.computeMeanVisits(queries)).isGreaterThan(1.4);
-    assertThat(cluster.repairFanOut(queries)).isEqualTo(1);
-    assertThat(cluster.computeMeanVisits(queries)).isLessThan(1.05);
-    assertThat(cluster.repairFanOut(queries)).isZero();
-    assertInvariants(cluster.getTree());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void repairUnitesAClusterUnlessItWouldSplitAgain(int seed) {
-    for (int maxCellSize : new int[] {3000, 10_000}) {
-      SplittableRandom random = new SplittableRandom(seed);
-      float[] center = new float[64];
-      float[] distantCenter = createGaussian(center, 5, random);
-      ModelCluster cluster = new ModelCluster(64, maxCellSize, seed);
-      float[] halves = new float[128];
-      halves[64] = 1;
-      List<TreeNode> nodes =
-          List.of(
-              new TreeNode(0, 2, 1, new Division.Balls(center, new double[] {25}), 1),
-              new TreeNode(1, 1, 1, new Division.NearestCenter(halves, 2), 3),
-              TreeNode.createLeaf(2, 1),
-              TreeNode.createLeaf(3, 1),
-              TreeNode.createLeaf(4, 1));
-      long label = cluster.split(1, new SplitPlan(nodes, new long[] {3}));
-      List<float[]> points = generate(3500, () -> createGaussian(center, 1, random));
-      points.forEach(cluster::insert);
-      generate(500, () -> createGaussian(distantCenter, 1, random)).forEach(cluster::insert);
-      List<Query> queries =
-          ModelCluster.findNeighbors(
-              generate(400, () -> createGaussian(center, 1, random)), points);
-      boolean hasRoom = maxCellSize > points.size();
-      assertThat(cluster.repairFanOut(queries)).isEqualTo(hasRoom ? 1 : 0);
-      assertThat(cluster.getCellSize(label) == points.size()).isEqualTo(hasRoom);
-      assertThat(cluster.repairFanOut(queries)).isZero();
-    }
   }
 
   /** The first ball overlaps the second, which another cell owns; the third overlaps nothing. */

@@ -5,10 +5,10 @@ import static dev.coppice.geometry.partition.PlannerTest.generate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.Division;
+import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.clustering.Vectors;
 import dev.coppice.geometry.partition.ModelCluster.Query;
-import dev.coppice.geometry.partition.RebuildCandidates.Candidate;
 import dev.coppice.geometry.routing.RoutingTree;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Subtree rebuilds and the removal of unused balls. */
+/** Rebuilds and the removal of unused balls. */
 class RebuildTest {
   private static final int DIMENSION = 64;
 
@@ -45,15 +45,14 @@ class RebuildTest {
     List<Query> queries = ModelCluster.findNeighbors(generate(200, source), points);
     assertThat(cluster.computeMeanVisits(queries)).isGreaterThan(2.5);
 
-    assertThat(cluster.rebuildDueSubtrees(Integer.MAX_VALUE)).isEqualTo(1);
+    assertThat(cluster.rebuildIfBetter()).isTrue();
     assertThat(cluster.computeMeanVisits(queries)).isLessThan(1.1);
     assertThat(cluster.countMisplacedPoints()).isZero();
+    assertThat(cluster.getDrainedPointCount()).isLessThan(points.size() * 9L / 10);
     assertThat(cluster.getLargestCellSize()).isLessThanOrEqualTo(1500);
 
     cluster.deletePoints(0.3);
-    assertThat(cluster.updateCandidates()).isNotEmpty();
-    assertThat(cluster.rebuildDueSubtrees(Integer.MAX_VALUE)).isZero();
-    assertThat(cluster.updateCandidates()).isEmpty();
+    assertThat(cluster.rebuildIfBetter()).isFalse();
   }
 
   @Test
@@ -64,8 +63,7 @@ class RebuildTest {
     cluster.importPoints(generate(5000, source), 700);
     cluster.deletePoints(0.5);
     generate(2500, source).forEach(cluster::insert);
-    assertThat(cluster.updateCandidates()).isNotEmpty();
-    assertThat(cluster.rebuildDueSubtrees(Integer.MAX_VALUE)).isZero();
+    assertThat(cluster.rebuildIfBetter()).isFalse();
   }
 
   @Test
@@ -81,26 +79,74 @@ class RebuildTest {
     cluster.split(1, new SplitPlan(nodes, new long[] {1}));
     generate(2000, () -> createGaussian(centers.get(random.nextInt(2)), 0.2, random))
         .forEach(cluster::insert);
-    assertThat(cluster.updateCandidates()).isNotEmpty();
-    assertThat(cluster.rebuildDueSubtrees(Integer.MAX_VALUE)).isZero();
+    assertThat(cluster.rebuildIfBetter()).isFalse();
+  }
+
+  /** Cells with leaves in both trees take writes and split between the steps. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void everyStepOfARebuildKeepsPointsAndNeighborsReachable(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int dimension = 2 * seed;
+    ModelCluster cluster = new ModelCluster(dimension, 300, seed);
+    List<float[]> centers = generate(40, () -> createGaussian(new float[dimension], 1, random));
+    Supplier<float[]> source =
+        () -> createGaussian(centers.get(random.nextInt(centers.size())), 0.15, random);
+    List<float[]> points = new ArrayList<>();
+    centers.forEach(
+        center -> points.addAll(generate(60, () -> createGaussian(center, 0.1, random))));
+    points.forEach(cluster::insert);
+    RoutingTree tree = cluster.getTree();
+    cluster.startRebuild(cluster.planRebuild().orElseThrow());
+
+    for (int step = 0; tree.getSuccessorId() != 0; step++) {
+      assertThat(step).isLessThan(500);
+      List<Long> labels = cluster.getLabels();
+      cluster.drainCell(labels.get(random.nextInt(labels.size())));
+      for (float[] point : generate(step < 50 ? 30 : 0, source)) {
+        points.add(point);
+        cluster.insert(point);
+      }
+      assertThat(cluster.countMisplacedPoints()).isZero();
+      for (Query query : ModelCluster.findNeighbors(generate(3, source), points)) {
+        List<Long> leafIds = new ArrayList<>();
+        double radius = Math.nextUp(query.radius());
+        tree.findLeaves(query.center(), radius * radius, (leaf, _) -> leafIds.add(leaf.id()));
+        assertThat(leafIds)
+            .doesNotHaveDuplicates()
+            .containsAll(query.neighbors().stream().map(each -> tree.findLeaf(each).id()).toList());
+      }
+    }
+    assertThat(tree.getNodes()).noneMatch(TreeNode::isForwarded);
   }
 
   @Test
-  void candidatesNeedWritesAndASizeThatOneCellCanCollect() {
-    RoutingTree tree =
-        RoutingTree.create(
-            1,
-            List.of(
-                new TreeNode(0, 1, 1, new Division.NearestCenter(new float[] {0, 1}, 2), 1),
-                TreeNode.createLeaf(1, 1),
-                TreeNode.createLeaf(2, 2)));
-    RebuildCandidates candidates = new RebuildCandidates();
-    assertThat(candidates.updateCandidates(tree, _ -> 1, _ -> 0.2)).isEmpty();
-    assertThat(candidates.updateCandidates(tree, _ -> RebuildEstimate.MAX_SIZE, _ -> 9)).isEmpty();
-    List<Candidate> due = candidates.updateCandidates(tree, label -> label / 2.0, _ -> 0);
-    assertThat(due).map(Candidate::collectorLabel).containsExactly(2L);
-    candidates.recordEstimate(tree, due.getFirst());
-    assertThat(candidates.updateCandidates(tree, _ -> 1, _ -> 0)).isEmpty();
+  void forwardedLeafRestartsOnlyTheQueriesThatReachIt() {
+    Division oldHalves = new Division.NearestCenter(new float[] {-10, 10}, 2);
+    TreeNode oldRoot = new TreeNode(0, 1, 1, oldHalves, 1);
+    List<TreeNode> oldNodes =
+        List.of(oldRoot, TreeNode.createLeaf(1, 1), TreeNode.createLeaf(2, 2));
+    RoutingTree tree = RoutingTree.create(1, oldNodes);
+    TreeNode forwarded = oldNodes.getLast().withSuccessor(3);
+    assertThat(tree.merge(List.of(forwarded))).as("before the successor is known").isEmpty();
+
+    tree.merge(
+        List.of(
+            oldRoot.withSuccessor(3),
+            new TreeNode(3, 1, 1, new Division.NearestCenter(new float[] {0, 20}, 2), 4),
+            TreeNode.createLeaf(4, 1),
+            TreeNode.createLeaf(5, 2)));
+    long changeCount = tree.getBallChangeCount();
+    tree.merge(List.of(forwarded));
+    assertThat(tree.findLeaf(new float[] {5}).id()).isEqualTo(4);
+    assertThat(tree.hasEnlargedLeaves(changeCount, new float[] {5}, 1)).isTrue();
+    assertThat(tree.hasEnlargedLeaves(changeCount, new float[] {-5}, 1)).isFalse();
+
+    // This copy has missed the whole rebuild.
+    RoutingTree staleTree = RoutingTree.create(1, oldNodes);
+    staleTree.merge(LeafPaths.of(tree.getNodes()).createPromotion().nodes());
+    assertThat(staleTree.hasEnlargedLeaves(0, new float[] {-5}, 1)).isTrue();
+    assertThat(staleTree.getForwardNumber()).isPositive();
   }
 
   /** The first ball overlaps the second, which another cell owns and which holds the points. */
@@ -120,7 +166,7 @@ class RebuildTest {
     assertThat(cluster.countMisplacedPoints()).isZero();
   }
 
-  /** Each ball overlaps those of many later clusters, and the data exceeds what a rebuild takes. */
+  /** Each ball overlaps those of many later clusters. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void treeStaysBoundedWhenBallsOverlap(int seed) {

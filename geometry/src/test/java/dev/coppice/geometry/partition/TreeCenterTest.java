@@ -22,7 +22,7 @@ final class TreeCenterTest {
 
   @Test
   void ballCenterIsNoSampledVector() {
-    List<Probe> probes = points.stream().map(point -> new Probe(point, 0, 0, true)).toList();
+    List<Probe> probes = points.stream().map(point -> new Probe(point, 0, 0)).toList();
 
     var ball = (Division.Balls) ClusterCutter.fitBall(probes, 0.5, random);
 

@@ -95,9 +95,9 @@ class BallCodesTest {
 
   @Test
   void blockOfOneBallNeedsNoFallback() {
-    var root = new TreeEntry(TreeNode.ROOT_ID, null, false);
+    var root = new TreeEntry(TreeNode.ROOT_ID, null);
     root.node = new TreeNode(0, 1, 1, new Division.Balls(new float[] {5}, new double[] {2}), 1);
-    root.children = new TreeEntry[] {new TreeEntry(1, root, false), new TreeEntry(2, root, true)};
+    root.children = new TreeEntry[] {new TreeEntry(1, root), new TreeEntry(2, root)};
     var chain = new BallChain(1, root);
     chain.extendChain();
     var candidates = new BallCandidates(1);

@@ -31,19 +31,32 @@ public sealed interface Operation {
   /** Hands all leaves of a cell to {@code recipientLabel}, and retires the cell. */
   record Merge(long groupId, long recipientLabel) implements Operation {}
 
-  /**
-   * Hands the region of the queries that find nothing in a cell to the cell that holds their
-   * answers.
-   */
+  /** Only a planner of release 0.6.0 orders it, and leaders decline it. */
   record RepairFanOut(long groupId) implements Operation {}
 
+  /** Only a planner of release 0.6.0 orders it, and leaders decline it. */
+  record RebuildSubtree(long groupId, long subtreeId, boolean isForced) implements Operation {}
+
   /**
-   * Collects the leaves below {@code subtreeId} in this cell and divides them afresh. The leader
-   * declines if samples of their owners show no gain.
+   * Measures the cost of the tree of a cell's collection. If that is at least {@code minCost},
+   * plans a new tree, and starts a rebuild if the plan is better. The directory's leader carries it
+   * out itself.
    *
+   * @param pointCount the points of the collection
+   * @param maxPointCount how many of them fit into a cell
    * @param isForced whether to rebuild without a gain, which only fault tests do
    */
-  record RebuildSubtree(long groupId, long subtreeId, boolean isForced) implements Operation {}
+  @Added
+  record EstimateTree(
+      long groupId, long pointCount, int maxPointCount, double minCost, boolean isForced)
+      implements Operation {}
+
+  /**
+   * Forwards the cell's leaves in the old tree of a rebuild, or hands them to the cells that their
+   * points belong to in the new tree, other than {@code avoidedLabels}.
+   */
+  @Added
+  record DrainLeaves(long groupId, long[] avoidedLabels) implements Operation {}
 
   /** Drops the cell's balls that hold no points, or hands them to the cells that can drop them. */
   record DropUnusedBalls(long groupId) implements Operation {}

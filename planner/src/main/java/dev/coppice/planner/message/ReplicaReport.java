@@ -71,11 +71,12 @@ public record ReplicaReport(
    *
    * @param isBusy a handoff or a membership change is in progress
    * @param plannedCellCount how many cells a bulk import expects this cell to become; at least 1
-   * @param emptyScanRatio the share of sampled scans for which the cell held no neighbor
+   * @param emptyScanRatio 0; only release 0.6.0 measures it
    * @param unsplittablePointCount the point count at which a size split last found no predicate, or
    *     0
    * @param maxMemberCount how many members the leader expects to keep current, or 0 if it has no
    *     estimate
+   * @param hasAssignments whether the cell has new leaves of a rebuild that are meant for others
    */
   public record LeaderReport(
       long term,
@@ -84,5 +85,6 @@ public record ReplicaReport(
       int plannedCellCount,
       double emptyScanRatio,
       long unsplittablePointCount,
-      @Added int maxMemberCount) {}
+      @Added int maxMemberCount,
+      @Added boolean hasAssignments) {}
 }

@@ -4,8 +4,8 @@ import dev.coppice.planner.message.Operation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A split, merge or fan-out repair in flight. It is sent once: if it has no effect, the policy
- * decides again from fresh figures, and a split gets a new label.
+ * A split, merge, drain or check for unused balls in flight. It is sent once: if it has no effect,
+ * the policy decides again from fresh figures, and a split gets a new label.
  */
 public final class PendingHandoff extends PendingOperation {
   /** Receives the result of a handoff, as far as the planner can observe it. */

@@ -1,19 +1,19 @@
 package dev.coppice.planner.model;
 
-/** What the policy that improves the routing tree remembers of one cell. */
+/** What the policies that improve the routing tree remember of one cell. */
 public final class TreeHistory {
-  public final ConditionTimer emptyScanTimer = new ConditionTimer();
-  public final Backoff repairBackoff = new Backoff();
-  public double emptyScanRatioAtRepair;
-  public double writeCount;
-
-  /** The writes since the last search for rebuilds, and since the last check for balls. */
-  public double unsearchedWriteCount;
-
+  // The state of the checks for unused balls.
   public double uncheckedWriteCount;
   public long checkedPointCount;
   public int minLeafCount = Integer.MAX_VALUE;
   public int remainingCheckCount;
   public long lastCheckNanos = ClusterModel.NEVER;
+
+  /** Whether the tree of the cell's collection has a successor. */
   public boolean isInRebuild;
+
+  /** Whether the cell has old leaves, whose points it is about to hand to other cells. */
+  public boolean isAwaitingDrain;
+
+  public long lastDrainNanos = ClusterModel.NEVER;
 }

@@ -343,7 +343,26 @@ public final class ClusterMap {
   /** Merges facts under the next version. Only the directory's own map does this. */
   public void publishFacts(List<? extends Fact> facts) {
     long newVersion = ++version;
+    var successorIdsByCollectionId = new TreeMap<Integer, Long>();
+    for (Fact fact : facts) {
+      if (fact instanceof TreeFact region
+          && region.node().id() == TreeNode.ROOT_ID
+          && getFact(getKey(fact)) instanceof TreeFact root
+          && root.node().hasSuccessor()) {
+        successorIdsByCollectionId.put(region.collectionId(), root.node().successorId());
+      }
+    }
     mergeFacts(facts, _ -> newVersion);
+    successorIdsByCollectionId.forEach(
+        (collectionId, successorId) -> {
+          // A client of release 0.6.0 has ignored the new tree until it has replaced the old one.
+          if (getTree(collectionId).getSuccessorId() != successorId) {
+            getTree(collectionId)
+                .getNodes()
+                .forEach(
+                    node -> recordPublication(TreeFact.create(collectionId, node), newVersion));
+          }
+        });
     commitFeatureLevel();
   }
 
@@ -592,7 +611,9 @@ public final class ClusterMap {
       return;
     }
     Long previous = publishedVersions.get(key);
-    if (previous == null || (previous < UNPUBLISHED && publishedVersion > UNPUBLISHED)) {
+    if (previous == null
+        || (publishedVersion > Math.max(previous, UNPUBLISHED)
+            && (previous < UNPUBLISHED || key.kind() == Kind.REGION))) {
       removeKey(key);
       long index = publishedVersion > UNPUBLISHED ? publishedVersion : -mergeCount;
       publishedVersions.put(key, index);

@@ -18,13 +18,13 @@ public interface Workers {
     /** Copies, exports and the balancer, which must not queue behind a build. */
     COPY,
     /**
-     * The geometry of splits and rebuilds, and the builds of a split's new cell. Its priority is
-     * between those of queries and builds.
+     * The geometry of splits, and the builds of a split's new cell. Its priority is between those
+     * of queries and builds.
      */
     PLANNING,
     /**
      * Finds the moving points of a handoff at low priority, since all copies of a cell do so at
-     * once.
+     * once. The estimates and drains of rebuilds, which nothing waits for, run here too.
      */
     CLASSIFICATION,
     /** Short reads that wait for the disk, so that the owner thread finds their pages cached. */

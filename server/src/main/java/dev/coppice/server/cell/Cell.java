@@ -48,6 +48,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a cell: its leaves, their points, and the handoffs that change both. */
@@ -114,6 +115,7 @@ public final class Cell implements StateMachine {
   private long filledImportId;
 
   private Consumer<PointChanges> changeListener = _ -> {};
+  private Consumer<PointChanges> proposalListener = _ -> {};
 
   /**
    * Creates a new cell if {@code encodedMetadata} and {@code stores} are empty.
@@ -251,6 +253,15 @@ public final class Cell implements StateMachine {
     this.changeListener = changeListener;
   }
 
+  /** Sets the listener that receives the changes of each write that this replica proposes. */
+  public void setProposalListener(Consumer<PointChanges> proposalListener) {
+    this.proposalListener = proposalListener;
+  }
+
+  void reportProposal(PointChanges changes) {
+    proposalListener.accept(changes);
+  }
+
   /** Has this replica dropped and replaced, because the segment {@code fileId} is damaged. */
   public void reportCorruptFile(long fileId) {
     onCorruptFile.accept(fileId);
@@ -301,6 +312,8 @@ public final class Cell implements StateMachine {
       case CellCommand.BeginFill begin -> applyBeginFill(index, begin.record());
       case CellCommand.Fill fill -> applyFill(fill, context.createStore(collection, true));
       case Reshape reshape -> applyReshape(reshape);
+      case CellCommand.AssignLeaves assign -> applyAssignLeaves(assign);
+      case CellCommand.PromoteSuccessor promote -> applyPromotion(promote.epoch());
       case Begin begin -> applyBegin(index, begin);
       case Freeze freeze -> applyFreeze(freeze.handoffId());
       case Seal seal -> applySeal(seal.handoffId());
@@ -390,8 +403,7 @@ public final class Cell implements StateMachine {
   private void beginOutgoing(OutgoingHandoff handoff) {
     handoffs.beginHandoff(
         handoff,
-        new MovingPoints(
-            context, collection, points, regions, handoff.movedLeafIds(), stagger, onCorruptFile));
+        new MovingPoints(context, collection, points, regions, handoff, stagger, onCorruptFile));
   }
 
   /**
@@ -504,15 +516,41 @@ public final class Cell implements StateMachine {
   }
 
   private Message applyReshape(Reshape reshape) {
-    if (reshape.epoch() != regions.epoch() || hasUnfinishedWork()) {
+    if (!canChangeRegions(reshape.epoch())) {
       return REFUSED;
     }
     changeRegions(LeafPaths.of(reshape.nodes()), reshape.plannedGroups());
     return ACCEPTED;
   }
 
+  private boolean canChangeRegions(long epoch) {
+    return epoch == regions.epoch() && !hasUnfinishedWork();
+  }
+
+  private Message applyAssignLeaves(CellCommand.AssignLeaves assign) {
+    if (!canChangeRegions(assign.epoch())) {
+      return REFUSED;
+    }
+    changeRegions(LeafPaths.of(assign.nodes()), regions.plannedGroups());
+    regions = regions.withAssignments(label, assign.assignments());
+    return ACCEPTED;
+  }
+
+  private Message applyPromotion(long epoch) {
+    if (!canChangeRegions(epoch)) {
+      return REFUSED;
+    }
+    checkState(
+        regions.getPaths().countNewLeaves() == regions.leafIds().length,
+        "a cell with old leaves ends a rebuild (label)",
+        label);
+    changeRegions(regions.getPaths().createPromotion(), regions.plannedGroups());
+    context.counters().increment(Counter.TREES_PROMOTED);
+    return ACCEPTED;
+  }
+
   private Message applyBegin(long index, Begin begin) {
-    if (begin.epoch() != regions.epoch() || hasUnfinishedWork() || isRetired) {
+    if (!canChangeRegions(begin.epoch()) || isRetired) {
       return REFUSED;
     }
     long[] movedLeafIds = Arrays.stream(begin.movedLeafIds()).sorted().toArray();
@@ -523,7 +561,9 @@ public final class Cell implements StateMachine {
         "a moved leaf is not owned (label, movedLeafIds)",
         label,
         movedLeafIds);
-    beginOutgoing(new OutgoingHandoff(index, begin.recipient(), movedLeafIds, null, false));
+    beginOutgoing(
+        new OutgoingHandoff(
+            index, begin.recipient(), movedLeafIds, null, false, begin.oldRegion()));
     publishFacts();
     return ACCEPTED;
   }
@@ -549,7 +589,14 @@ public final class Cell implements StateMachine {
             .filter(group -> Arrays.stream(group).allMatch(handoff::movesLeaf))
             .toList();
     return new LeafTransfer(
-        paths.nodes(), watermarks.toList(), movedGroups, paths.partialNodes(), record);
+        paths.nodes(),
+        watermarks.toList(),
+        movedGroups,
+        paths.partialNodes(),
+        record,
+        regions.assignments().stream()
+            .filter(each -> Arrays.stream(each.leafIds()).allMatch(handoff::movesLeaf))
+            .toList());
   }
 
   private Message applySeal(long handoffId) {
@@ -592,7 +639,7 @@ public final class Cell implements StateMachine {
     LeafTransfer transfer = activate.transfer();
     long[] readOnlyLeafIds =
         transfer.pathNodes().stream()
-            .filter(node -> activate.isReadOnly() && node.isLeaf())
+            .filter(node -> activate.isReadOnly() && node.isActiveLeaf())
             .mapToLong(TreeNode::id)
             .sorted()
             .toArray();
@@ -605,6 +652,11 @@ public final class Cell implements StateMachine {
     record = CollectionRecord.chooseLater(record, transfer.record());
     changeRegions(
         transfer.getPaths(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());
+    regions =
+        regions.withAssignments(
+            label,
+            Stream.concat(regions.assignments().stream(), transfer.assignments().stream())
+                .toList());
     load.clearSample();
     activationGate.open();
     return HandoffStatus.ACTIVATED;

@@ -1,6 +1,8 @@
 package dev.coppice.server.cell;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.LeafAssignment;
+import dev.coppice.geometry.partition.OldRegion;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.codec.RecordCodec;
@@ -25,7 +27,8 @@ public sealed interface CellCommand {
   record Write(List<Watermark> watermarks, PointChanges changes) implements CellCommand {}
 
   /**
-   * Refines leaves or rebuilds subtrees, if the cell's regions still have {@code epoch}.
+   * Refines or forwards leaves, or collapses subtrees, if the cell's regions still have {@code
+   * epoch}.
    *
    * @param plannedGroups replaces the leaves of the cells that a bulk import expects
    */
@@ -35,9 +38,28 @@ public sealed interface CellCommand {
   /**
    * Refines, then starts to hand {@code movedLeafIds} to {@code recipient}. The donor keeps serving
    * them.
+   *
+   * @param oldRegion required if the cell has leaves in both trees of a rebuild; see {@link
+   *     OldRegion}
    */
-  record Begin(long epoch, List<TreeNode> refinements, long[] movedLeafIds, Placement recipient)
+  record Begin(
+      long epoch,
+      List<TreeNode> refinements,
+      long[] movedLeafIds,
+      Placement recipient,
+      @Added List<TreeNode> oldRegion)
       implements CellCommand {}
+
+  /**
+   * Merges {@code nodes}, which start a rebuild or are none, and replaces the cell's assignments.
+   */
+  @Added
+  record AssignLeaves(long epoch, List<TreeNode> nodes, List<LeafAssignment> assignments)
+      implements CellCommand {}
+
+  /** Ends a rebuild in this cell: the root's successor replaces the old tree. */
+  @Added
+  record PromoteSuccessor(long epoch) implements CellCommand {}
 
   /** The donor stops taking writes to the leaves, and still answers their scans. */
   record Freeze(long handoffId) implements CellCommand {}

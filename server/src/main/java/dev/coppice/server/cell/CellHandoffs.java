@@ -107,7 +107,12 @@ final class CellHandoffs {
     OutgoingHandoff handoff = requireNonNull(outgoing);
     outgoing =
         new OutgoingHandoff(
-            handoff.handoffId(), handoff.recipient(), handoff.movedLeafIds(), null, true);
+            handoff.handoffId(),
+            handoff.recipient(),
+            handoff.movedLeafIds(),
+            null,
+            true,
+            handoff.oldRegion());
   }
 
   /** Takes the moving points out of the cell's main store. */
@@ -117,7 +122,12 @@ final class CellHandoffs {
     releaseMovingPoints();
     outgoing =
         new OutgoingHandoff(
-            handoff.handoffId(), handoff.recipient(), handoff.movedLeafIds(), transfer, true);
+            handoff.handoffId(),
+            handoff.recipient(),
+            handoff.movedLeafIds(),
+            transfer,
+            true,
+            List.of());
     context.counters().increment(Counter.HANDOFFS_SEALED);
   }
 

@@ -7,7 +7,6 @@ import dev.coppice.server.message.CatalogMessage.RecordUpdate;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.message.HandoffMessage.HandoffActivate;
-import dev.coppice.server.message.HandoffMessage.QuerySampleUpdate;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
@@ -57,10 +56,6 @@ public final class CellLeader implements LeaderRole {
           request.reply(cell.createRecordReply());
       case RecordUpdate update ->
           replica.propose(new CellCommand.StoreRecord(update.record()).encode(), request::reply);
-      case QuerySampleUpdate update -> {
-        cell.getLoad().completeSample(update.queries());
-        request.reply(new OkReply());
-      }
       default -> operations.handleRequest(request);
     }
   }

@@ -24,7 +24,6 @@ public final class CellLoad {
   private static final int REGROWTH_INTERVAL = 16;
 
   private static final int PRUNED_SCANS_PER_SCAN = 8;
-  private static final double MIN_REPORTED_EMPTY_SCAN_RATIO = 0.3;
   private static final double COST_SMOOTHING = 0.05;
   private static final double INITIAL_SCAN_NANOS = 100_000;
 
@@ -41,14 +40,13 @@ public final class CellLoad {
   private static final class SampledQuery {
     final float[] center;
     double radius;
-    boolean isUseful;
 
     SampledQuery(int dimension) {
       center = new float[dimension];
     }
 
     QueryBall toBall() {
-      return new QueryBall(center.clone(), radius, isUseful);
+      return new QueryBall(center.clone(), radius);
     }
   }
 
@@ -64,10 +62,8 @@ public final class CellLoad {
   private double intervalScanNanos;
   private int intervalScanCount;
   private int unexaminedQueryCount;
-  private int emptyScanCount;
   private long offeredScanCount;
   private long writeCount;
-  private long reportedTerm;
 
   /** A sampled query must be a ball in the routing tree, which it is not with a partition key. */
   CellLoad(CacheBudget sampleBudget, boolean samplesQueries) {
@@ -87,21 +83,19 @@ public final class CellLoad {
     loopCounters.add(Counter.SCANS_OFFERED, scanCount);
   }
 
-  public void recordCompletedScan(
-      double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
+  public void recordCompletedScan(double scanNanos, float[] query, double squaredRadius) {
     recordCost(scanNanos);
-    if (offerToSample(query, squaredRadius, isUseful)) {
+    if (offerToSample(query, squaredRadius)) {
       chargeQuery(query);
     }
   }
 
   /**
    * Records a scan that the cell's bounds have answered. Few of them enter the sample, so that they
-   * count in proportion to their cost, and do not start repairs that would save little.
+   * count in proportion to their cost.
    */
   public void recordPrunedScan(double scanNanos, float[] query, double squaredRadius) {
-    if (isPrunedScanSampled(scanNanos)
-        && offerToSample(query, squaredRadius, /* isUseful= */ false)) {
+    if (isPrunedScanSampled(scanNanos) && offerToSample(query, squaredRadius)) {
       chargeQuery(query);
     }
   }
@@ -119,8 +113,7 @@ public final class CellLoad {
   }
 
   /** Returns whether the sample has grown. */
-  private synchronized boolean offerToSample(
-      float[] query, double squaredRadius, boolean isUseful) {
+  private synchronized boolean offerToSample(float[] query, double squaredRadius) {
     int oldSize = querySample.size();
     if (samplesQueries
         && (oldSize < sampleLimit || completedScanCount++ % SAMPLE_INTERVAL == 0)
@@ -128,7 +121,7 @@ public final class CellLoad {
       if (sampleLimit < SAMPLE_CAPACITY && ++limitedQueryCount % REGROWTH_INTERVAL == 0) {
         sampleLimit++;
       }
-      addToSample(query, Math.sqrt(squaredRadius), isUseful);
+      addToSample(query, Math.sqrt(squaredRadius));
       unexaminedQueryCount++;
     }
     return querySample.size() > oldSize;
@@ -146,13 +139,11 @@ public final class CellLoad {
   }
 
   private synchronized void dropOldestQuery() {
-    if (!querySample.isEmpty()) {
-      emptyScanCount -= querySample.remove().isUseful ? 0 : 1;
-    }
+    querySample.poll();
   }
 
   /** Adds a query, which replaces the oldest one if the sample is full. */
-  private void addToSample(float[] center, double radius, boolean isUseful) {
+  private void addToSample(float[] center, double radius) {
     SampledQuery query;
     if (querySample.size() >= sampleLimit) {
       query = querySample.element();
@@ -162,9 +153,7 @@ public final class CellLoad {
     }
     System.arraycopy(center, 0, query.center, 0, center.length);
     query.radius = radius;
-    query.isUseful = isUseful;
     querySample.add(query);
-    emptyScanCount += isUseful ? 0 : 1;
   }
 
   synchronized void recordWrites(int changeCount) {
@@ -175,33 +164,7 @@ public final class CellLoad {
   synchronized void clearSample() {
     querySample.clear();
     sampleLimit = SAMPLE_CAPACITY;
-    emptyScanCount = 0;
     unexaminedQueryCount = 0;
-    reportedTerm = 0;
-  }
-
-  /**
-   * Returns whether this replica should send its sample to the leader of {@code term}, which is
-   * true once per sample and term. Callers prefer one replica of a cell, so the leader, which plans
-   * fan-out repairs, may see no query itself.
-   */
-  public synchronized boolean tryReportSample(long term) {
-    if (term == reportedTerm || getEmptyScanRatio() < MIN_REPORTED_EMPTY_SCAN_RATIO) {
-      return false;
-    }
-    reportedTerm = term;
-    return true;
-  }
-
-  /** Fills the sample with the queries of another replica. */
-  public void completeSample(List<QueryBall> queries) {
-    List<QueryBall> added;
-    synchronized (this) {
-      added = queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).toList();
-      sampleLimit = SAMPLE_CAPACITY;
-      added.forEach(query -> addToSample(query.center(), query.radius(), query.isUseful()));
-    }
-    added.forEach(query -> chargeQuery(query.center()));
   }
 
   public synchronized double getMeanScanNanos() {
@@ -238,10 +201,5 @@ public final class CellLoad {
 
   public synchronized List<QueryBall> getQuerySample() {
     return querySample.stream().map(SampledQuery::toBall).toList();
-  }
-
-  /** Returns the share of the sampled scans that found no neighbor; 0 until the sample is full. */
-  public synchronized double getEmptyScanRatio() {
-    return querySample.size() < SAMPLE_CAPACITY ? 0 : emptyScanCount / (double) SAMPLE_CAPACITY;
   }
 }

@@ -3,23 +3,28 @@ package dev.coppice.server.cell;
 import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.PartialNode;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.LeafAssignment;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.schema.Added;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The part of the routing tree that a cell owns. Immutable.
  *
  * @param epoch increases with each change, so that a plan made for older regions is refused
- * @param pathNodes the {@link LeafPaths#nodes} of the owned leaves
+ * @param pathNodes the {@link LeafPaths#nodes} of the owned leaves, and of the forwarded ones whose
+ *     records the cell stores
  * @param leafIds the owned leaves, sorted
  * @param nextNodeId the first tree node id that the cell has not used; ids start with the cell
  *     number
- * @param plannedGroups the leaves of each cell that a bulk import or a subtree rebuild expects this
- *     cell to split into
+ * @param plannedGroups the leaves of each cell that a bulk import or a rebuild expects this cell to
+ *     split into
  * @param partialNodes the other ancestors of the owned leaves
+ * @param assignments the new leaves of a rebuild, while some of them are meant for other cells
  */
 public record CellRegions(
     long epoch,
@@ -27,7 +32,8 @@ public record CellRegions(
     long[] leafIds,
     long nextNodeId,
     List<long[]> plannedGroups,
-    List<PartialNode> partialNodes) {
+    List<PartialNode> partialNodes,
+    @Added List<LeafAssignment> assignments) {
   private static final int LABEL_SHIFT = 32;
 
   /** The first cell starts with all of space, and every other cell with nothing. */
@@ -38,6 +44,7 @@ public record CellRegions(
         isFirst ? List.of(TreeNode.createLeaf(TreeNode.ROOT_ID, label)) : List.of(),
         isFirst ? new long[] {TreeNode.ROOT_ID} : new long[0],
         Ids.getCellNumber(label) << LABEL_SHIFT,
+        List.of(),
         List.of(),
         List.of());
   }
@@ -69,6 +76,12 @@ public record CellRegions(
         return Optional.empty();
       }
     }
+    for (PartialNode node : partialNodes) {
+      TreeNode copy = tree.getNode(node.id());
+      if (copy != null && copy.version() < node.version()) {
+        return Optional.empty();
+      }
+    }
     return Optional.of(tree.getPathNodes(leafIds));
   }
 
@@ -79,19 +92,26 @@ public record CellRegions(
   CellRegions shareCenters(RoutingTree tree) {
     List<TreeNode> nodes =
         pathNodes.stream().map(node -> node.shareDivision(tree.getNode(node.id()))).toList();
-    return new CellRegions(epoch, nodes, leafIds, nextNodeId, plannedGroups, partialNodes);
+    return new CellRegions(
+        epoch, nodes, leafIds, nextNodeId, plannedGroups, partialNodes, assignments);
   }
 
   /** Returns these regions without the surplus centers that version 0.3.0 stored. */
   CellRegions compactPaths() {
     LeafPaths paths = getPaths().select(_ -> true);
     return new CellRegions(
-        epoch, paths.nodes(), leafIds, nextNodeId, plannedGroups, paths.partialNodes());
+        epoch,
+        paths.nodes(),
+        leafIds,
+        nextNodeId,
+        plannedGroups,
+        paths.partialNodes(),
+        assignments);
   }
 
   /**
-   * Returns the regions after {@code changes} are merged, with the planned groups that remain
-   * whole.
+   * Returns the regions after {@code changes} are merged, with the planned groups and assignments
+   * that remain whole.
    */
   CellRegions mergeChanges(long label, LeafPaths changes, List<long[]> groups) {
     LeafPaths paths = getPaths().merge(changes, leaf -> leaf.owner() == label);
@@ -102,23 +122,46 @@ public record CellRegions(
         newNextNodeId = Math.max(newNextNodeId, node.id() + 1);
       }
     }
-    List<long[]> ownedGroups =
-        groups.stream()
-            .filter(
-                group ->
-                    Arrays.stream(group).allMatch(id -> Arrays.binarySearch(newLeafIds, id) >= 0))
-            .toList();
+    Predicate<long[]> isWhole =
+        ids -> Arrays.stream(ids).allMatch(id -> Arrays.binarySearch(newLeafIds, id) >= 0);
     return new CellRegions(
-        epoch + 1, paths.nodes(), newLeafIds, newNextNodeId, ownedGroups, paths.partialNodes());
+            epoch + 1,
+            paths.nodes(),
+            newLeafIds,
+            newNextNodeId,
+            groups.stream().filter(isWhole).toList(),
+            paths.partialNodes(),
+            List.of())
+        .withAssignments(
+            label, assignments.stream().filter(each -> isWhole.test(each.leafIds())).toList());
+  }
+
+  /** Once all assignments are the cell's own, they become the groups that it splits into. */
+  CellRegions withAssignments(long label, List<LeafAssignment> newAssignments) {
+    boolean areOwn = newAssignments.stream().allMatch(each -> each.label() == label);
+    return new CellRegions(
+        epoch,
+        pathNodes,
+        leafIds,
+        nextNodeId,
+        areOwn && newAssignments.size() > 1
+            ? newAssignments.stream().map(LeafAssignment::leafIds).toList()
+            : plannedGroups,
+        partialNodes,
+        areOwn ? List.of() : newAssignments);
   }
 
   /**
    * Returns the paths to {@code movedLeafIds} (sorted), with those leaves owned by {@code
-   * recipientLabel}.
+   * recipientLabel}. The forwarded leaves go with the last owned one, because the cell then
+   * retires.
    */
   LeafPaths createTransferredPaths(long[] movedLeafIds, long recipientLabel) {
     return getPaths()
-        .select(leaf -> Arrays.binarySearch(movedLeafIds, leaf.id()) >= 0)
+        .select(
+            leaf ->
+                movedLeafIds.length == leafIds.length
+                    || Arrays.binarySearch(movedLeafIds, leaf.id()) >= 0)
         .withOwner(recipientLabel);
   }
 }

@@ -52,7 +52,7 @@ public final class MovingPoints {
       CollectionSpec collection,
       PointStore store,
       CellRegions regions,
-      long[] movedLeafIds,
+      OutgoingHandoff handoff,
       ReplicaStagger stagger,
       LongConsumer onCorruptFile) {
     this.onCorruptFile = onCorruptFile;
@@ -60,7 +60,11 @@ public final class MovingPoints {
     this.store = store;
     this.stagger = stagger;
     Predicate<float[]> isMoved =
-        LeafSelector.create(collection.getRoutingDimension(), regions.getPaths(), movedLeafIds);
+        LeafSelector.create(
+            collection.getRoutingDimension(),
+            regions.getPaths(),
+            handoff.movedLeafIds(),
+            handoff.oldRegion());
     predicate =
         collection.partitionKey() == null
             ? (vector, _) -> isMoved.test(vector)

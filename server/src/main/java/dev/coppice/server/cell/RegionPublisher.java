@@ -1,5 +1,6 @@
 package dev.coppice.server.cell;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.LeafPaths;
@@ -53,9 +54,17 @@ final class RegionPublisher {
   /** Also true while the map is so far ahead of this replica that it has removed a leaf. */
   private boolean isIncompleteInMap(LeafPaths paths) {
     RoutingTree tree = context.map().getTree(collectionId);
-    return !paths.partialNodes().isEmpty()
-        && paths.nodes().stream()
-            .filter(TreeNode::isLeaf)
-            .anyMatch(leaf -> tree.getNode(leaf.id()) == null);
+    if (paths.partialNodes().isEmpty()) {
+      return false;
+    }
+    boolean isPromoted =
+        requireNonNull(tree.getNode(TreeNode.ROOT_ID)).version() > paths.getRootVersion();
+    return paths.nodes().stream()
+        .filter(leaf -> leaf.isActiveLeaf() || (leaf.isForwarded() && !isPromoted))
+        .anyMatch(
+            leaf -> {
+              TreeNode copy = tree.getNode(leaf.id());
+              return copy == null || copy.version() < leaf.version();
+            });
   }
 }

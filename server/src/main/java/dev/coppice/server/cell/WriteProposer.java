@@ -119,6 +119,7 @@ final class WriteProposer {
       }
     }
     if (!proposedWrites.isEmpty()) {
+      cell.reportProposal(entry.changes());
       replica.propose(
           entry.encode(), reply -> proposedWrites.forEach(write -> answerWrite(write, reply)));
     }

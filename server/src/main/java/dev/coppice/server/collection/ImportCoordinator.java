@@ -211,6 +211,9 @@ final class ImportCoordinator {
       if (state.recoveryId() != getRecoveryId()) {
         return "'coppice recover' has run, and may have lost its rows";
       }
+      if (map.getTree(collectionId).getSuccessorId() != 0) {
+        return "the collection's routing tree is being rebuilt";
+      }
       for (int index = 0; index < contactNanos.length; index++) {
         if (!finishedImporters.get(index)
             && context.nanoTime() - contactNanos[index]

@@ -117,8 +117,8 @@ final class RecordBroadcast {
       var nodeIds = LongArrayList.of(TreeNode.ROOT_ID);
       while (!nodeIds.isEmpty()) {
         TreeNode node = requireNonNull(tree.getNode(nodeIds.popLong()));
-        node.streamChildIds().forEach(nodeIds::add);
-        if (node.isLeaf() && (node.version() == 0 || !coveredLeafIds.contains(node.id()))) {
+        node.streamChildAndSuccessorIds().forEach(nodeIds::add);
+        if (node.isActiveLeaf() && (node.version() == 0 || !coveredLeafIds.contains(node.id()))) {
           groupIds.add(node.owner());
         }
       }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.planner.Decision;
 import dev.coppice.planner.Planner;
 import dev.coppice.planner.PlannerRunner;
+import dev.coppice.planner.TreeEstimate;
+import dev.coppice.planner.message.Operation.EstimateTree;
 import dev.coppice.planner.message.Operation.SetCaches;
 import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -53,6 +55,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -96,7 +99,7 @@ public final class DirectoryLeader implements LeaderRole {
 
   private final LongSet drainingNodeIds;
   private boolean isProposing;
-  private boolean isClosed;
+  private volatile boolean isClosed;
 
   public DirectoryLeader(NodeContext context, Replica replica, PlannerOptions options) {
     this.context = context;
@@ -387,6 +390,8 @@ public final class DirectoryLeader implements LeaderRole {
     for (Decision decision : decisions) {
       if (decision.operation() instanceof SetCaches order) {
         setCaches(order);
+      } else if (decision.operation() instanceof EstimateTree order) {
+        estimateTree(order);
       } else {
         context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
       }
@@ -396,6 +401,27 @@ public final class DirectoryLeader implements LeaderRole {
     }
     status.evaluateIfDue(directory.events, directory.totals);
     proposePending();
+  }
+
+  /** Carries out {@code order}, and gives the planner its result. */
+  public void estimateTree(EstimateTree order) {
+    new TreeEstimator(context, order, () -> isClosed, this::recordEstimate).start();
+  }
+
+  private void recordEstimate(TreeEstimate estimate) {
+    plannerRunner.runBetweenRounds(planner -> planner.recordEstimate(estimate));
+    String costs =
+        String.format(
+            Locale.ROOT,
+            "Sampled queries visit %.2f cells, and would visit %.2f in a new tree.",
+            estimate.cost(),
+            estimate.plannedCost());
+    switch (estimate.outcome()) {
+      case STARTED -> recordEvent(ClusterStatus.EventKind.REBUILD, estimate.groupId(), costs);
+      case DECLINED ->
+          LOGGER.info("The tree of {} stays: {}", Ids.formatGroup(estimate.groupId()), costs);
+      case MEASURED, FAILED -> LOGGER.debug("The estimate of a tree has ended: {}", estimate);
+    }
   }
 
   /** Publishes {@code nodeIds} as the cache set of a cell, once all nodes know caches. */

@@ -1,7 +1,7 @@
 package dev.coppice.server.handoff;
 
 import dev.coppice.geometry.partition.BallOverlap;
-import dev.coppice.geometry.partition.RepairPlan;
+import dev.coppice.geometry.partition.HandoffPlan;
 import dev.coppice.geometry.partition.UnusedBalls;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.cell.Cell;
@@ -28,12 +28,12 @@ final class BallDropper {
 
   private final LeafCollector collector;
   private final Cell cell;
-  private final Consumer<List<RepairPlan>> onEnded;
+  private final Consumer<List<HandoffPlan>> onEnded;
   private final Deque<OverlapTransferRequest> requests = new ArrayDeque<>();
   private int retryCount;
 
   /** {@code onEnded} receives the handoffs that return balls. */
-  BallDropper(LeafCollector collector, Consumer<List<RepairPlan>> onEnded) {
+  BallDropper(LeafCollector collector, Consumer<List<HandoffPlan>> onEnded) {
     this.collector = collector;
     this.cell = collector.cell();
     this.onEnded = onEnded;

@@ -1,16 +1,23 @@
 package dev.coppice.server.handoff;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.geometry.partition.CellSample;
+import dev.coppice.geometry.partition.PointSample;
 import dev.coppice.geometry.partition.QueryBall;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.Snapshot;
+import dev.coppice.index.search.ScanQuery;
+import dev.coppice.index.search.Searcher;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellRegions;
+import dev.coppice.server.message.HandoffMessage.PointSampleRequest;
 import dev.coppice.server.runtime.NodeContext;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -77,6 +84,47 @@ record CellSampler(NodeContext context, Cell cell) {
               snapshot.release();
               finish.run();
             });
+  }
+
+  /** Passes the cell's share of a rebuild's sample to {@code onDone}. */
+  void samplePoints(PointSampleRequest request, Consumer<Optional<PointSample>> onDone) {
+    // The ball of a query for one key is negligible beside the distances of keys.
+    boolean hasKey = cell.getCollection().partitionKey() != null;
+    submitTask(
+        Workers.Lane.CLASSIFICATION,
+        drawCount(
+            request.pointRate(), cell.getPoints().getRowCount(), context.scheduler().getRandom()),
+        (sample, snapshot, random) -> {
+          int queryCount = hasKey ? 0 : drawCount(request.queryRate(), sample.pointCount(), random);
+          return Optional.of(
+              new PointSample(
+                  sample.pointCount(),
+                  sample.points(),
+                  sampleQueries(snapshot, queryCount, random)));
+        },
+        onDone);
+  }
+
+  /** Rounds at random, because a cell's share can be less than one. */
+  private static int drawCount(double rate, long rowCount, RandomGenerator random) {
+    return (int) (Math.min(1, rate) * rowCount + random.nextDouble());
+  }
+
+  private static List<QueryBall> sampleQueries(
+      Snapshot snapshot, int count, RandomGenerator random) {
+    var searcher = new Searcher();
+    var queries = new ArrayList<QueryBall>();
+    float[] rows = snapshot.sampleVectors(count, random);
+    for (int offset = 0; offset < rows.length; offset += snapshot.getDimension()) {
+      float[] center = Arrays.copyOfRange(rows, offset, offset + snapshot.getDimension());
+      var scan = new ScanQuery(center, BulkPlanner.NEIGHBOR_COUNT);
+      double squaredRadius =
+          searcher.search(snapshot, List.of(scan)).neighbors().getFirst().squaredRadius();
+      if (Double.isFinite(squaredRadius)) {
+        queries.add(new QueryBall(center, Math.sqrt(squaredRadius)));
+      }
+    }
+    return queries;
   }
 
   private float[] sampleRoutingVectors(Snapshot snapshot, int maxCount, RandomGenerator random) {

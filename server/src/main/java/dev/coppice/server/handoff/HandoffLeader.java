@@ -27,11 +27,16 @@ import dev.coppice.server.message.HandoffAttempt;
 import dev.coppice.server.message.HandoffMessage.HandoffActivate;
 import dev.coppice.server.message.HandoffMessage.HandoffChunk;
 import dev.coppice.server.message.HandoffMessage.HandoffInquiry;
+import dev.coppice.server.message.HandoffMessage.HandoffOffer;
 import dev.coppice.server.message.HandoffMessage.HandoffRelease;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStage;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.message.HandoffMessage.OverlapTransferRequest;
+import dev.coppice.server.message.HandoffMessage.PointSampleReply;
+import dev.coppice.server.message.HandoffMessage.PointSampleRequest;
+import dev.coppice.server.message.HandoffMessage.QuerySampleUpdate;
+import dev.coppice.server.message.HandoffMessage.StartRebuild;
 import dev.coppice.server.message.HandoffMessage.SubtreeSampleRequest;
 import dev.coppice.server.message.HandoffMessage.SubtreeTransferRequest;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
@@ -87,11 +92,16 @@ public final class HandoffLeader implements CellLeader.Operations {
   public void handleRequest(Request request) {
     switch (request.getMessage()) {
       case HandoffStage stage
-          when cell.isImportFilling()
+          when (cell.isImportFilling() || starter.isPlanningDrain())
               && cell.getIncoming() == null
               && cell.getRegions().leafIds().length > 0 ->
           request.reply(new HandoffReply(cell.rejectAttempt(stage.attempt())));
       case HandoffStage stage -> proposeStaging(new Stage(stage.attempt()), request);
+      case HandoffOffer _ -> {
+        boolean isAccepted = !starter.isPlanningDrain() && starter.getQueue().tryReserve();
+        request.reply(
+            new HandoffReply(isAccepted ? HandoffStatus.ACCEPTED : HandoffStatus.REFUSED));
+      }
       case HandoffChunk chunk ->
           proposeStaging(
               new StageChunk(chunk.attempt(), chunk.chunkIndex(), chunk.changes()), request);
@@ -99,10 +109,18 @@ public final class HandoffLeader implements CellLeader.Operations {
       case HandoffRelease release -> endIncoming(release.attempt(), request::reply);
       case HandoffInquiry inquiry -> replica.read(request, () -> answerInquiry(inquiry, request));
       case PartitionRequest partition -> proposePartition(partition, request);
-      case SubtreeSampleRequest sample ->
-          SubtreeRebuilder.sendSample(context, cell, sample.subtreeId(), request);
-      case SubtreeTransferRequest transfer ->
-          startTransfer(request, transfer.collectorLabel(), planTransfer(transfer));
+      case PointSampleRequest sample ->
+          new CellSampler(context, cell)
+              .samplePoints(
+                  sample,
+                  result ->
+                      request.reply(
+                          result
+                              .<Message>map(PointSampleReply::new)
+                              .orElse(new HandoffReply(HandoffStatus.REFUSED))));
+      case StartRebuild start when !isBusy() -> starter.startRebuild(start.plan(), request::reply);
+      case StartRebuild _, SubtreeSampleRequest _, SubtreeTransferRequest _, QuerySampleUpdate _ ->
+          request.reply(new HandoffReply(HandoffStatus.REFUSED));
       case OverlapTransferRequest transfer ->
           startTransfer(request, transfer.collectorLabel(), planTransfer(transfer));
       case OperationOrder order -> {
@@ -129,19 +147,22 @@ public final class HandoffLeader implements CellLeader.Operations {
     if (cell.isAbandoned() && !isBusy()) {
       starter.startRetirement();
     }
+    continueRebuild();
+  }
+
+  private void continueRebuild() {
+    if (!isClosed && !isBusy()) {
+      starter.continueRebuild();
+    }
   }
 
   @Override
   public void close() {
     isClosed = true;
+    cell.setProposalListener(_ -> {});
     if (driver != null) {
       driver.stop();
     }
-  }
-
-  private SplitPlan planTransfer(SubtreeTransferRequest transfer) {
-    return new SplitPlan(
-        List.of(), cell.getRegions().getPaths().findLeavesBelow(transfer.subtreeId()));
   }
 
   private SplitPlan planTransfer(OverlapTransferRequest transfer) {
@@ -189,14 +210,16 @@ public final class HandoffLeader implements CellLeader.Operations {
         new Discard(attempt).encode(),
         reply -> {
           onReply.accept(reply);
+          starter.getQueue().endReservation();
           if (!isClosed && isMerge) {
             collapseSubtrees();
           }
+          continueRebuild();
           onOperationEnded.run();
         });
   }
 
-  /** Rebuilds each subtree that a merge has made wholly owned, which keeps the tree bounded. */
+  /** Collapses each subtree that a merge has made wholly owned, which keeps the tree bounded. */
   private void collapseSubtrees() {
     CellRegions regions = cell.getRegions();
     List<TreeNode> nodes = LeafCollector.planCollapse(context, cell);
@@ -272,6 +295,7 @@ public final class HandoffLeader implements CellLeader.Operations {
 
   private void continueOperation() {
     if (isClosed || !starter.startQueuedHandoff()) {
+      continueRebuild();
       onOperationEnded.run();
     }
   }

@@ -7,13 +7,16 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.geometry.partition.CollapsePlanner;
-import dev.coppice.geometry.partition.SubtreeSampler;
+import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellCommand;
 import dev.coppice.server.cell.CellCommand.Reshape;
 import dev.coppice.server.cell.CellRegions;
+import dev.coppice.server.message.HandoffMessage.HandoffReply;
+import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.message.LeaderRequest;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
@@ -23,8 +26,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * The steps with which a cell's leader gathers leaves from other cells and divides them afresh. No
- * callback runs after the leader has closed.
+ * The steps that the operations of a cell's leader share. No callback runs after the leader has
+ * closed.
  */
 record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSupplier isClosed) {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
@@ -38,7 +41,7 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
    */
   void requestLeaves(LeaderRequest request, Consumer<Boolean> onDone) {
     long epoch = cell.getRegions().epoch();
-    callLeader(request, _ -> waitForHandoff(epoch, MAX_POLL_COUNT, onDone));
+    callLeader(request, CALL_TIMEOUT_NANOS, _ -> waitForHandoff(epoch, MAX_POLL_COUNT, onDone));
   }
 
   /**
@@ -62,7 +65,10 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
     new CellSampler(context, cell)
         .<BulkPlan>submitTask(
             Workers.Lane.PLANNING,
-            getSampleSize(context, cell),
+            BulkPlanner.getRepartitionSampleSize(
+                cell.getCollection().getRoutingDimension(),
+                cell.getPoints().getRowCount(),
+                maxCellSize),
             (sample, _, random) ->
                 Optional.of(
                         BulkPlanner.planRepartition(
@@ -76,11 +82,16 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
                     () -> runIfOpen(next)));
   }
 
-  /** Returns the changes that collapse the cell's subtrees; none while the map lacks its paths. */
+  /**
+   * Returns the changes that collapse the cell's subtrees; none while the map lacks its paths, or a
+   * rebuild needs the divisions.
+   */
   static List<TreeNode> planCollapse(NodeContext context, Cell cell) {
     CellRegions regions = cell.getRegions();
+    RoutingTree tree = context.map().getTree(cell.getCollection().id());
     return regions
-        .findCompletePaths(context.map().getTree(cell.getCollection().id()))
+        .findCompletePaths(tree)
+        .filter(_ -> tree.getSuccessorId() == 0 && regions.getPaths().getSuccessorId() == 0)
         .map(paths -> CollapsePlanner.planCollapse(paths, regions.leafIds(), cell.getLabel()))
         .orElse(List.of());
   }
@@ -93,11 +104,18 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
         .getMaxPointCount(points.getRowCount(), points.estimateLivePayloadBytes());
   }
 
-  static int getSampleSize(NodeContext context, Cell cell) {
-    return SubtreeSampler.getSampleSize(
-        cell.getCollection().getRoutingDimension(),
-        cell.getPoints().getRowCount(),
-        getMaxPointCount(context, cell));
+  /** A repair, and the fill of an import, rely on the owners of all leaves staying as they are. */
+  boolean canChangeOwners() {
+    return !context.map().getRecovery().isRunning() && !cell.isImportFilling();
+  }
+
+  /** Proposes {@code command} if {@link #canChangeOwners}, and otherwise passes on a refusal. */
+  void proposeCommand(CellCommand command, Consumer<Message> onReply) {
+    if (canChangeOwners()) {
+      replica.propose(command.encode(), reply -> runIfOpen(() -> onReply.accept(reply)));
+    } else {
+      onReply.accept(new HandoffReply(HandoffStatus.REFUSED));
+    }
   }
 
   /** Proposes {@code command}, and runs {@code next} whether or not it takes effect. */
@@ -106,13 +124,13 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
   }
 
   /** Calls the leader of another cell. The reply is an error if that does not answer. */
-  void callLeader(LeaderRequest request, Consumer<Message> onReply) {
+  void callLeader(LeaderRequest request, long timeoutNanos, Consumer<Message> onReply) {
     context
         .caller()
         .callLeader(
             request.groupId(),
             () -> request,
-            context.nanoTime() + CALL_TIMEOUT_NANOS,
+            context.nanoTime() + timeoutNanos,
             outcome -> runIfOpen(() -> onReply.accept(outcome.reply())));
   }
 

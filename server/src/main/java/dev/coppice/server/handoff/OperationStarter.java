@@ -1,11 +1,14 @@
 package dev.coppice.server.handoff;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.CellSample;
-import dev.coppice.geometry.partition.FanOutRepair;
-import dev.coppice.geometry.partition.RepairPlan;
+import dev.coppice.geometry.partition.HandoffPlan;
+import dev.coppice.geometry.partition.OldRegion;
+import dev.coppice.geometry.partition.RebuildPlan;
 import dev.coppice.geometry.partition.SplitPlan;
 import dev.coppice.geometry.partition.SplitPlanner;
-import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.message.Operation;
 import dev.coppice.planner.message.Operation.DropUnusedBalls;
 import dev.coppice.planner.message.Operation.Merge;
@@ -15,24 +18,26 @@ import dev.coppice.planner.message.Operation.RepairFanOut;
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.message.Operation.SplitCause;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
 import dev.coppice.server.cell.CellCommand.Begin;
 import dev.coppice.server.cell.CellCommand.Retire;
 import dev.coppice.server.cell.CellRegions;
+import dev.coppice.server.message.HandoffMessage.HandoffReply;
+import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.restart.GroupFounder;
 import dev.coppice.server.runtime.NodeContext;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Turns an order of the planner into the {@code Begin} entry of a handoff, or declines it. */
@@ -46,28 +51,43 @@ final class OperationStarter {
    */
   private static final int MIN_REPARTITION_SIZE = 4;
 
+  /** A drain begins no handoff after this time, so that a split of the cell need not wait long. */
+  private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private static final long ASSIGNMENT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
   private final NodeContext context;
-  private final Replica replica;
   private final Cell cell;
   private final BooleanSupplier isClosed;
   private final Runnable onEnded;
   private final LeafCollector collector;
 
-  /** The handoffs that the last order still has to make. */
-  private final Deque<RepairPlan> queuedPlans = new ArrayDeque<>();
+  private final HandoffQueue queue;
+  private final RebuildSteps rebuildSteps;
 
   private boolean isBusy;
+  private boolean isPlanningDrain;
   private long unsplittablePointCount;
 
   /** {@code onEnded} runs when an order has been declined or its entry has been acknowledged. */
   OperationStarter(
       NodeContext context, Replica replica, Cell cell, BooleanSupplier isClosed, Runnable onEnded) {
     this.context = context;
-    this.replica = replica;
     this.cell = cell;
     this.isClosed = isClosed;
     this.onEnded = onEnded;
     collector = new LeafCollector(context, replica, cell, isClosed);
+    queue = new HandoffQueue(collector);
+    rebuildSteps = new RebuildSteps(context, cell);
+  }
+
+  /** A handoff to the cell would void the pass over its points that a drain is making. */
+  boolean isPlanningDrain() {
+    return isPlanningDrain;
+  }
+
+  HandoffQueue getQueue() {
+    return queue;
   }
 
   boolean isBusy() {
@@ -92,19 +112,23 @@ final class OperationStarter {
       case Merge merge ->
           beginToExistingCell(
               regions, new SplitPlan(List.of(), regions.leafIds()), merge.recipientLabel());
-      case RepairFanOut _ -> startFanOutRepair(regions);
-      case RebuildSubtree rebuild ->
-          new SubtreeRebuilder(collector, rebuild, this::endOperation).start();
-      case Operation.SetCaches _ -> {}
+      case Operation.DrainLeaves drain -> startDrain(drain);
+      case DropUnusedBalls _ when context.map().getTreeOf(cell.getLabel()).getSuccessorId() != 0 ->
+          endOperation();
       case DropUnusedBalls _ ->
           new BallDropper(
                   collector,
                   plans -> {
-                    queuedPlans.addAll(plans);
+                    queue.addPlans(plans);
                     endOperation();
                   })
               .start();
-      case Reconfigure _ -> endOperation();
+      case Reconfigure _,
+          RepairFanOut _,
+          RebuildSubtree _,
+          Operation.SetCaches _,
+          Operation.EstimateTree _ ->
+          endOperation();
     }
   }
 
@@ -116,11 +140,47 @@ final class OperationStarter {
 
   /** Starts the next handoff of the last order, and returns whether there was one. */
   boolean startQueuedHandoff() {
-    RepairPlan next = queuedPlans.poll();
-    if (next != null) {
-      startTransfer(next.plan(), next.recipientLabel());
+    if (queue.isEmpty()) {
+      return false;
     }
-    return next != null;
+    isBusy = true;
+    queue.findNext(
+        next ->
+            next.ifPresentOrElse(
+                found -> startTransfer(found.plan(), found.recipientLabel()), this::endOperation));
+    return true;
+  }
+
+  /** Starts the rebuild of the tree, and passes on whether the cell has accepted it. */
+  void startRebuild(RebuildPlan plan, Consumer<Message> onReply) {
+    CellCommand command = rebuildSteps.createStart(plan);
+    if (command == null) {
+      onReply.accept(new HandoffReply(HandoffStatus.REFUSED));
+      return;
+    }
+    isBusy = true;
+    collector.proposeCommand(
+        command,
+        reply -> {
+          onReply.accept(reply);
+          endOperation();
+        });
+  }
+
+  /** Starts a step of a rebuild that needs no order, if one is due. */
+  void continueRebuild() {
+    if (!collector.canChangeOwners()) {
+      return;
+    }
+    CellCommand command = rebuildSteps.findDueCommand();
+    HandoffPlan handoff = command == null ? rebuildSteps.findDueHandoff() : null;
+    if (command != null) {
+      isBusy = true;
+      proposeCommand(command);
+    } else if (handoff != null) {
+      queue.addOffers(List.of(handoff), ASSIGNMENT_TIMEOUT_NANOS);
+      startQueuedHandoff();
+    }
   }
 
   /** Starts a handoff to an existing cell, unless a collapse has removed one of its leaves. */
@@ -160,7 +220,6 @@ final class OperationStarter {
       int maxCellSize = LeafCollector.getMaxPointCount(context, cell);
       long pointCount = cell.getPoints().getRowCount();
       planInBackground(
-          Workers.Lane.PLANNING,
           (sample, random) ->
               SplitPlanner.planSizeSplit(
                   sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
@@ -172,32 +231,28 @@ final class OperationStarter {
     }
   }
 
-  private void startFanOutRepair(CellRegions regions) {
-    Supplier<RoutingTree> createTree = new CellSampler(context, cell).captureTree();
-    int maxCellSize = LeafCollector.getMaxPointCount(context, cell);
-    planInBackground(
-        Workers.Lane.BACKGROUND,
-        (sample, random) ->
-            FanOutRepair.planRepair(
-                sample,
-                createTree.get(),
-                cell.getLabel(),
-                regions.nextNodeId(),
-                maxCellSize,
-                random),
-        repair ->
-            repair.ifPresentOrElse(
-                found -> beginToExistingCell(regions, found.plan(), found.recipientLabel()),
-                this::endOperation));
+  private void startDrain(Operation.DrainLeaves drain) {
+    isPlanningDrain = true;
+    LongSet avoidedLabels = new LongOpenHashSet(drain.avoidedLabels());
+    new LeafDrainer(
+            collector,
+            plans -> {
+              isPlanningDrain = false;
+              queue.addOffers(
+                  plans.stream()
+                      .filter(plan -> !avoidedLabels.contains(plan.recipientLabel()))
+                      .toList(),
+                  DRAIN_TIMEOUT_NANOS);
+              endOperation();
+            })
+        .start();
   }
 
   private <T> void planInBackground(
-      Workers.Lane lane,
-      BiFunction<CellSample, RandomGenerator, Optional<T>> plan,
-      Consumer<Optional<T>> onPlanned) {
+      BiFunction<CellSample, RandomGenerator, Optional<T>> plan, Consumer<Optional<T>> onPlanned) {
     new CellSampler(context, cell)
         .<T>submitTask(
-            lane,
+            Workers.Lane.PLANNING,
             Math.min(
                 CellSample.MAX_POINT_COUNT,
                 MAX_SAMPLE_COMPONENTS / cell.getCollection().getRoutingDimension()),
@@ -219,8 +274,7 @@ final class OperationStarter {
             return;
           }
           if (isPrepared) {
-            proposeCommand(
-                new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
+            proposeBegin(regions, plan, recipient);
           } else {
             endOperation();
           }
@@ -232,18 +286,39 @@ final class OperationStarter {
     if (recipient == null || recipient.isRetired() || recipientLabel == cell.getLabel()) {
       endOperation();
     } else {
-      proposeCommand(
-          new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
+      proposeBegin(regions, plan, recipient);
     }
   }
 
-  /** A repair, and the fill of an import, rely on the owners of all leaves staying as they are. */
-  private void proposeCommand(CellCommand command) {
-    if (context.map().getRecovery().isRunning() || cell.isImportFilling()) {
-      endOperation();
-    } else {
-      replica.propose(command.encode(), _ -> endOperation());
+  private void proposeBegin(CellRegions regions, SplitPlan plan, Placement recipient) {
+    Consumer<List<TreeNode>> propose =
+        oldRegion ->
+            proposeCommand(
+                new Begin(
+                    regions.epoch(),
+                    plan.refinements(),
+                    plan.movedLeafIds(),
+                    recipient,
+                    oldRegion));
+    if (!regions.getPaths().spansBothTrees()) {
+      propose.accept(List.of());
+      return;
     }
+    regions
+        .findCompletePaths(context.map().getTreeOf(cell.getLabel()))
+        .ifPresentOrElse(
+            pathNodes ->
+                context
+                    .workers()
+                    .submit(
+                        Workers.Lane.PLANNING,
+                        () -> OldRegion.describe(pathNodes, regions.leafIds()),
+                        oldRegion -> collector.runIfOpen(() -> propose.accept(oldRegion))),
+            this::endOperation);
+  }
+
+  private void proposeCommand(CellCommand command) {
+    collector.proposeCommand(command, _ -> endOperation());
   }
 
   private void endOperation() {

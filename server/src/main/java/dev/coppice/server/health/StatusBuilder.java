@@ -449,8 +449,10 @@ final class StatusBuilder {
       if (node == null) {
         continue;
       }
-      if (node.isLeaf()) {
+      if (node.isActiveLeaf()) {
         owners.add(node.owner());
+      } else if (node.hasSuccessor()) {
+        stack.push(node.successorId());
       }
       for (int index = node.getChildCount() - 1; index >= 0; index--) {
         stack.push(node.firstChildId() + index);

@@ -50,9 +50,13 @@ final class TreeSnapshot {
 
   /**
    * Returns whether the leaves of {@code region} have the same regions here as in their cell. A
-   * later version of an ancestor is harmless, because only the cell itself can enlarge them.
+   * later version of an ancestor is harmless, because only the cell itself can enlarge them. During
+   * a rebuild other cells can, by forwarding their leaves.
    */
   boolean includesRegion(FillRegion region) {
+    if (!nodes.isEmpty() && nodes.getFirst().hasSuccessor()) {
+      return false;
+    }
     for (long leafId : region.leafIds()) {
       int index = indexesByNodeId.get(leafId);
       if (index == NO_LEAF || !nodes.get(index).isLeaf()) {

@@ -13,7 +13,6 @@ import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.ShardRepair;
-import dev.coppice.server.message.HandoffMessage.QuerySampleUpdate;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.replica.GroupCopy;
@@ -329,11 +328,6 @@ final class LoadSampler {
       pointCount = cell.getPoints().getRowCount();
       unexaminedQueryCount = cell.getLoad().getUnexaminedQueryCount();
       meanScanNanos = cell.getLoad().takeIntervalMeanScanNanos();
-      if (copy instanceof Replica replica
-          && replica.getLeaderRole() == null
-          && cell.getLoad().tryReportSample(replica.getTerm())) {
-        sendQuerySample(cell);
-      }
     } else if (machine instanceof IdShard shard) {
       writeCount = ShardRepair.getWriteCount(shard);
     }
@@ -408,14 +402,6 @@ final class LoadSampler {
     return weightedMessageNanos.getMean() / Math.max(Double.MIN_NORMAL, steadyWeight.getMean());
   }
 
-  private void sendQuerySample(Cell cell) {
-    var update = new QuerySampleUpdate(cell.getLabel(), cell.getLoad().getQuerySample());
-    context
-        .caller()
-        .callLeader(
-            cell.getLabel(), () -> update, context.nanoTime() + SECONDS.toNanos(2), _ -> {});
-  }
-
   private ReplicaReport describeReplica(GroupCopy copy) {
     List<PointStore> stores = copy.getMachine().getStores();
     Rates measured = getRates(copy.getGroupId());
@@ -444,12 +430,13 @@ final class LoadSampler {
           role.getOperations().isBusy() || replica.isReconfiguring(),
           cell.getRegions().leafIds().length,
           Math.max(1, cell.getRegions().plannedGroups().size()),
-          cell.getLoad().getEmptyScanRatio(),
+          /* emptyScanRatio= */ 0,
           role.getOperations().getUnsplittablePointCount(),
-          MAX_MEMBER_COUNT);
+          MAX_MEMBER_COUNT,
+          !cell.getRegions().assignments().isEmpty());
     }
     return replica.getLeaderRole() == null
         ? null
-        : new LeaderReport(replica.getTerm(), replica.isReconfiguring(), 0, 1, 0, 0, 0);
+        : new LeaderReport(replica.getTerm(), replica.isReconfiguring(), 0, 1, 0, 0, 0, false);
   }
 }

@@ -113,6 +113,7 @@ final class ReportFilter {
             leader.plannedCellCount(),
             0,
             leader.unsplittablePointCount(),
-            0);
+            0,
+            leader.hasAssignments());
   }
 }

@@ -1,8 +1,10 @@
 package dev.coppice.server.message;
 
 import dev.coppice.geometry.partition.BallOverlap;
+import dev.coppice.geometry.partition.PointSample;
 import dev.coppice.geometry.partition.QueryBall;
-import dev.coppice.geometry.partition.SubtreeSample;
+import dev.coppice.geometry.partition.RebuildPlan;
+import dev.coppice.protocol.schema.Added;
 import java.util.List;
 
 /** The transfer of leaves between cells, and the samples from which it is planned. */
@@ -49,25 +51,42 @@ public sealed interface HandoffMessage extends NodeMessage {
     ACTIVATED
   }
 
-  /** Asks a cell for its share of the sample on which a subtree rebuild is decided. */
-  record SubtreeSampleRequest(long groupId, long subtreeId)
+  /** Asks a cell whether it would accept a {@link HandoffStage} now. */
+  @Added
+  record HandoffOffer(long groupId) implements HandoffMessage, LeaderRequest {}
+
+  /** Asks a cell for samples with these shares of its points. */
+  @Added
+  record PointSampleRequest(long groupId, double pointRate, double queryRate)
       implements HandoffMessage, LeaderRequest {}
 
-  /** The reply to a {@link SubtreeSampleRequest}. */
-  record SubtreeSampleReply(SubtreeSample sample) implements HandoffMessage {}
+  /** The reply to a {@link PointSampleRequest}. */
+  @Added
+  record PointSampleReply(PointSample sample) implements HandoffMessage {}
+
+  /** Asks the owner of the tree's last leaf to make {@code plan} the successor of the root. */
+  @Added
+  record StartRebuild(long groupId, RebuildPlan plan) implements HandoffMessage, LeaderRequest {}
 
   /**
-   * Asks a cell to hand its leaves below {@code subtreeId} to the collector of a rebuild. A busy
-   * cell ignores it; the reply is the same.
+   * Asks a cell to hand over the parts of its leaves that the collector needs to drop unused balls.
+   * A busy cell ignores it; the reply is the same.
    */
-  record SubtreeTransferRequest(long groupId, long subtreeId, long collectorLabel)
-      implements HandoffMessage, LeaderRequest {}
-
-  /** The same for the parts of the cell's leaves that the collector needs to drop unused balls. */
   record OverlapTransferRequest(long groupId, List<BallOverlap> overlaps, long collectorLabel)
       implements HandoffMessage, LeaderRequest {}
 
-  /** Gives a cell's leader the sampled queries of a replica where many scans find no neighbor. */
+  /** Only release 0.6.0 sends it, and leaders refuse it. */
+  record SubtreeSampleRequest(long groupId, long subtreeId)
+      implements HandoffMessage, LeaderRequest {}
+
+  /** Only release 0.6.0 sends it. */
+  record SubtreeSampleReply(PointSample sample) implements HandoffMessage {}
+
+  /** Only release 0.6.0 sends it, and leaders refuse it. */
+  record SubtreeTransferRequest(long groupId, long subtreeId, long collectorLabel)
+      implements HandoffMessage, LeaderRequest {}
+
+  /** Only release 0.6.0 sends it, and leaders refuse it. */
   record QuerySampleUpdate(long groupId, List<QueryBall> queries)
       implements HandoffMessage, LeaderRequest {}
 }

@@ -118,6 +118,9 @@ public final class CellWriter {
       return;
     }
     long label = task.routeSteps(context.map().getTree(task.owner.getCollection().id()));
+    if (!task.checkRoute()) {
+      return;
+    }
     backlog.recordStep(task);
     windows.addStep(task, label);
     boolean hasOnlyRemovals = !task.isInsertionDue && monitor.refusesUpserts(label);

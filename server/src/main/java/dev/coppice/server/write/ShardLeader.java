@@ -83,6 +83,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private @Nullable BatchBuilder batchInFlight;
   private Scheduler.@Nullable Timer completionTimer;
   private long lastBatchNanos;
+  private long confirmedForwardNumber;
   private boolean isBatchScheduled;
   private boolean isCompletionDue;
 
@@ -303,6 +304,26 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
             cellWriter.submitTask(task);
           }
         });
+  }
+
+  @Override
+  public boolean checkRoute(IntentTask task, long forwardNumber) {
+    if (forwardNumber <= confirmedForwardNumber) {
+      return true;
+    }
+    context.counters().increment(Counter.ROUTES_CONFIRMED);
+    context
+        .scheduler()
+        .defer(
+            () ->
+                replica.read(
+                    isCurrent -> {
+                      if (isCurrent) {
+                        confirmedForwardNumber = Math.max(confirmedForwardNumber, forwardNumber);
+                      }
+                      cellWriter.submitTask(task);
+                    }));
+    return false;
   }
 
   private void haltAfterRollback(Intent intent) {

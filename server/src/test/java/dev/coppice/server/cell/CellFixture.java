@@ -142,7 +142,8 @@ public final class CellFixture implements Transport {
                 TreeNode.createLeaf(KEPT_LEAF, DONOR),
                 TreeNode.createLeaf(MOVED_LEAF, DONOR)),
             new long[] {MOVED_LEAF},
-            RECIPIENT));
+            RECIPIENT,
+            List.of()));
     return lastIndex;
   }
 

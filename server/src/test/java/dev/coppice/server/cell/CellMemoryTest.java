@@ -45,13 +45,13 @@ final class CellMemoryTest {
   void querySamplesStayWithinTheBudgetAndAnActiveCellFillsItsOwn() {
     for (Cell cell : cells) {
       for (int query = 0; query < 512; query++) {
-        cell.getLoad().recordCompletedScan(1, VECTOR, 1, /* isUseful= */ false);
+        cell.getLoad().recordCompletedScan(1, VECTOR, 1);
       }
     }
 
     long count = cells.stream().mapToInt(cell -> cell.getLoad().getQuerySample().size()).sum();
     assertThat(count * VECTOR.length * Float.BYTES).isLessThan(limitBytes);
-    assertThat(cells.getLast().getLoad().getEmptyScanRatio()).isEqualTo(1);
+    assertThat(cells.getLast().getLoad().getQuerySample()).hasSize(512);
   }
 
   @Test

@@ -100,7 +100,7 @@ final class ReportFilterTest {
         0,
         0,
         true,
-        new LeaderReport(1, isBusy, 1, 1, 0, 0, 0),
+        new LeaderReport(1, isBusy, 1, 1, 0, 0, 0, false),
         null);
   }
 }

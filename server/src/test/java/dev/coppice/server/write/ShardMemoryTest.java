@@ -288,4 +288,9 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
       replies.add(reply);
     }
   }
+
+  @Override
+  public boolean checkRoute(IntentTask task, long forwardNumber) {
+    return true;
+  }
 }

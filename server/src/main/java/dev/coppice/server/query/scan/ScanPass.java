@@ -139,8 +139,7 @@ final class ScanPass {
           .recordCompletedScan(
               (double) outcome.elapsedNanos(),
               nodeScan.request.query(),
-              nodeScan.getSampledSquaredRadius(neighbors.squaredRadius()),
-              neighbors.ids().length > 0);
+              nodeScan.getSampledSquaredRadius(neighbors.squaredRadius()));
       nodeScan.completeCell(
           scans.get(index).cellIndex(),
           view,

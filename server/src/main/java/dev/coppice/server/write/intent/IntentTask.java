@@ -33,6 +33,12 @@ public final class IntentTask {
 
     /** Takes over a task whose current step a cell has ignored as one that completed earlier. */
     void onStepFenced(IntentTask task);
+
+    /**
+     * Returns whether the term is known to have lasted until the tree had {@code forwardNumber}. If
+     * not, it confirms that, and submits {@code task} again.
+     */
+    boolean checkRoute(IntentTask task, long forwardNumber);
   }
 
   public final Owner owner;
@@ -46,6 +52,9 @@ public final class IntentTask {
 
   /** The leaf to which the current step was last routed, which outlasts {@code leaf}. */
   private @Nullable TreeNode lastLeaf;
+
+  /** The tree's forward number when the insertion was routed; 0 if that preceded the intent. */
+  private long forwardNumber;
 
   /** The leaf that took the new vector, once the insertion is done. */
   long newLeafId;
@@ -88,6 +97,7 @@ public final class IntentTask {
     if (leaf == null) {
       byte[] payload = isInsertionDue ? intent.newPayload() : intent.oldPayload();
       leaf = tree.findLeaf(collection.getRoutingVector(getCurrentVector(), payload));
+      forwardNumber = tree.getForwardNumber();
     }
     float[] oldVector = intent.oldVector();
     isCombined =
@@ -97,6 +107,15 @@ public final class IntentTask {
                 == leaf.id();
     lastLeaf = leaf;
     return leaf.owner();
+  }
+
+  /**
+   * Returns whether the routed step may be sent. The watermarks of a forwarded leaf do not reach
+   * the cells that get its empty space, so only the shard can stop a deposed leader's insertion
+   * there.
+   */
+  public boolean checkRoute() {
+    return !isInsertionDue || forwardNumber == 0 || owner.checkRoute(this, forwardNumber);
   }
 
   public TreeNode getLastLeaf() {

@@ -37,6 +37,11 @@ final class IntentBacklogTest {
 
     @Override
     public void onStepFenced(IntentTask task) {}
+
+    @Override
+    public boolean checkRoute(IntentTask task, long forwardNumber) {
+      return true;
+    }
   }
 
   @Test

@@ -1,0 +1,179 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.geometry.Division;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.LeafAssignment;
+import dev.coppice.geometry.partition.RebuildPlan;
+import dev.coppice.geometry.routing.RoutingTree;
+import dev.coppice.planner.message.Operation.DrainLeaves;
+import dev.coppice.planner.message.Operation.Reconfigure;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.server.message.HandoffMessage.HandoffReply;
+import dev.coppice.server.message.HandoffMessage.HandoffStatus;
+import dev.coppice.server.message.HandoffMessage.StartRebuild;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
+import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A rebuild moves the boundary between two cells from 0 to -20. No point lies between the two, so
+ * the right cell gets that space without a handoff.
+ */
+final class TreeRebuildTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
+  private static final long SHARD = Ids.getShardGroupId(0);
+  private static final long LEFT_LABEL = Ids.FIRST_LABEL;
+  private static final long[] OUTER_IDS = {1, 2};
+  private static final long[] INNER_IDS = {3};
+  private static final float[] INNER_VECTOR = {-5};
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers;
+  private final ClientCore client;
+  private final long rightLabel;
+
+  TreeRebuildTest() {
+    cluster.settings = new ClusterSettings(1, 1, 1000, /* isBalancerEnabled= */ false);
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    client = cluster.connect(ADDRESSES);
+    cluster.await(() -> client.upsert(OUTER_IDS, new float[] {-100, 100}, null));
+    callLeader(
+        LEFT_LABEL,
+        new PartitionRequest(LEFT_LABEL, createHalves(0), List.of(new long[] {1}, new long[] {2})));
+    cluster.runSeconds(10);
+    rightLabel = getTree(servers.getFirst()).findLeaf(new float[] {100}).owner();
+    placeGroup(LEFT_LABEL, 0, 1, 2);
+    placeGroup(rightLabel, 4, 3, 2);
+    placeGroup(Ids.DIRECTORY, 3, 0, 1, 2, 4);
+    placeGroup(SHARD, 0, 1, 2, 3, 4);
+  }
+
+  @Test
+  void deposedShardLeaderDoesNotReviveAPointInTheSpaceOfAForwardedLeaf() {
+    Server oldLeader = servers.getFirst();
+    long pauseNanos = SECONDS.toNanos(14);
+    placeGroup(LEFT_LABEL, 1, 0, 2);
+    dropMessages(servers.subList(0, 1), Set.of("CellWrite"), servers, MILLISECONDS.toNanos(200));
+    var insertion = cluster.startRequest(() -> client.upsert(INNER_IDS, INNER_VECTOR, null));
+    cluster.events.runFor(MILLISECONDS.toNanos(200));
+    oldLeader.process.pause(pauseNanos);
+    dropMessages(servers, Set.of("RaftBatch"), List.of(oldLeader), pauseNanos + SECONDS.toNanos(2));
+    cluster.await(() -> insertion);
+    cluster.await(() -> client.delete(INNER_IDS, null));
+
+    startRebuild();
+    drainLeftCell();
+    cluster.runSeconds(30);
+
+    assertThat(getTree(oldLeader).findLeaf(INNER_VECTOR).owner()).isEqualTo(rightLabel);
+    assertThat(searchAll()).containsExactlyInAnyOrder(OUTER_IDS);
+  }
+
+  @Test
+  void repairReclaimsAPointOfALeafThatOnlyLostNodesKnewAsForwarded() {
+    List<Server> lostServers = servers.subList(0, 2);
+    List<Server> otherServers = servers.subList(2, 5);
+    long durationNanos = SECONDS.toNanos(5);
+    dropMessages(servers, Set.of("OperationOrder"), servers, durationNanos);
+    startRebuild();
+    dropMessages(lostServers, Set.of("NodeReport", "SyncReply"), otherServers, durationNanos);
+    dropMessages(lostServers, Set.of("RaftBatch"), servers.subList(2, 3), durationNanos);
+    drainLeftCell();
+    cluster.await(() -> client.upsert(INNER_IDS, INNER_VECTOR, null));
+    lostServers.forEach(Server::kill);
+    assertThat(otherServers)
+        .allMatch(server -> getTree(server).findLeaf(INNER_VECTOR).owner() == LEFT_LABEL);
+
+    List<String> addresses = ADDRESSES.subList(2, 5);
+    cluster.runRepair(addresses);
+    ClientCore newClient = cluster.connect(addresses);
+    assertThat(searchAll()).containsExactlyInAnyOrder(1, 2, 3);
+    cluster.await(() -> newClient.delete(INNER_IDS, null));
+    cluster.runSeconds(30);
+
+    assertThat(getTree(servers.getLast()).getSuccessorId()).isZero();
+    assertThat(searchAll()).containsExactlyInAnyOrder(OUTER_IDS);
+  }
+
+  private void startRebuild() {
+    var plan =
+        new RebuildPlan(
+            createHalves(-20),
+            List.of(
+                new LeafAssignment(LEFT_LABEL, new long[] {1}),
+                new LeafAssignment(rightLabel, new long[] {2})));
+    assertThat(callLeader(rightLabel, new StartRebuild(rightLabel, plan)))
+        .isEqualTo(new HandoffReply(HandoffStatus.ACCEPTED));
+    cluster.runSeconds(2);
+  }
+
+  private void drainLeftCell() {
+    Server leader = ReplicaFinder.findLeader(servers, LEFT_LABEL);
+    var _ =
+        cluster.call(leader.address, new OperationOrder(new DrainLeaves(LEFT_LABEL, new long[0])));
+    cluster.waitUntil(() -> getTree(leader).findLeaf(INNER_VECTOR).owner() == rightLabel);
+  }
+
+  private static List<TreeNode> createHalves(float boundary) {
+    var division = new Division.NearestCenter(new float[] {boundary - 10, boundary + 10}, 2);
+    return List.of(
+        new TreeNode(TreeNode.ROOT_ID, 1, TreeNode.NO_OWNER, division, 1),
+        TreeNode.createLeaf(1, TreeNode.NO_OWNER),
+        TreeNode.createLeaf(2, TreeNode.NO_OWNER));
+  }
+
+  /** The server with the first of {@code indexes} becomes the leader. */
+  private void placeGroup(long groupId, int... indexes) {
+    long[] nodeIds =
+        Arrays.stream(indexes).mapToLong(index -> servers.get(index).getNodeId()).toArray();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      var _ =
+          cluster.call(
+              ReplicaFinder.findLeader(servers, groupId).address,
+              new OperationOrder(new Reconfigure(groupId, nodeIds, new long[0], nodeIds[0])));
+      cluster.runSeconds(2);
+    }
+    assertThat(ReplicaFinder.findLeader(servers, groupId)).isSameAs(servers.get(indexes[0]));
+  }
+
+  private void dropMessages(
+      List<Server> sources, Set<String> types, List<Server> destinations, long durationNanos) {
+    cluster.network.addRule(
+        (source, destination, type) ->
+            types.contains(type)
+                    && sources.stream().anyMatch(server -> server.address.equals(source))
+                    && destinations.stream().anyMatch(server -> server.address.equals(destination))
+                ? Rule.DROP
+                : 0,
+        durationNanos);
+  }
+
+  private Message callLeader(long groupId, Message request) {
+    String address = ReplicaFinder.findLeader(servers, groupId).address;
+    return cluster.await(() -> cluster.call(address, request));
+  }
+
+  private long[] searchAll() {
+    var search = new SearchRequest(INNER_VECTOR, 10, false, 5000);
+    return ((SearchReply) cluster.await(() -> cluster.call(ADDRESSES.getLast(), search))).ids();
+  }
+
+  private static RoutingTree getTree(Server server) {
+    return server.node.getContext().map().getTree(CollectionSpec.DEFAULT_ID);
+  }
+}
