@@ -3,6 +3,11 @@ package dev.coppice.server.replica;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.TimeSlices;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Starts elections in all groups that a failed node led, as soon as any group or request finds the
@@ -12,13 +17,31 @@ import dev.coppice.server.runtime.TimeSlices;
  * <p>A wrong suspicion costs at most an election.
  */
 final class LeaderMonitor {
-  private final ReplicaSet replicas;
+
   private final NodeContext context;
+  private final PeerContacts contacts;
+
+  /** A lost peer is reported after each failed check, mostly when no replica follows it anymore. */
+  private final Long2ObjectMap<Set<Replica>> replicasByLeaderNodeId =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   LeaderMonitor(ReplicaSet replicas) {
-    this.replicas = replicas;
+    contacts = replicas.getContacts();
     context = replicas.context;
     context.rpc().setPeerLossListener(this::onPeerLost);
+  }
+
+  /** Records that {@code replica} has another leader's node. The id 0 stands for none. */
+  void recordLeaderChange(Replica replica, long oldNodeId, long newNodeId) {
+    Set<Replica> oldReplicas = replicasByLeaderNodeId.get(oldNodeId);
+    if (oldReplicas != null && oldReplicas.remove(replica) && oldReplicas.isEmpty()) {
+      replicasByLeaderNodeId.remove(oldNodeId);
+    }
+    if (newNodeId != 0) {
+      replicasByLeaderNodeId
+          .computeIfAbsent(newNodeId, (long _) -> new LinkedHashSet<>())
+          .add(replica);
+    }
   }
 
   /** Tests the node of a leader that one of the local replicas no longer follows. */
@@ -32,9 +55,16 @@ final class LeaderMonitor {
   /** A node that still sends Raft messages may only have a congested link from this one. */
   private void onPeerLost(String address) {
     boolean isDisconnected = context.rpc().getPeer(address).isDisconnected();
+    var followers = new ArrayList<Replica>();
+    replicasByLeaderNodeId.forEach(
+        (nodeId, led) -> {
+          if (address.equals(context.map().getAddress(nodeId))) {
+            followers.addAll(led);
+          }
+        });
     TimeSlices.forEach(
         context.scheduler(),
-        replicas.getAll(),
+        followers,
         replica -> {
           long nodeId = replica.getLeaderNodeId();
           if (address.equals(context.map().getAddress(nodeId))
@@ -46,8 +76,6 @@ final class LeaderMonitor {
   }
 
   private boolean isActive(long nodeId) {
-    return replicas
-        .getContacts()
-        .isActive(nodeId, context.tuning().raft().minElectionTimeoutNanos());
+    return contacts.isActive(nodeId, context.tuning().raft().minElectionTimeoutNanos());
   }
 }

@@ -62,6 +62,9 @@ public final class Replica implements GroupCopy {
   private StateMachine machine;
   private @Nullable SnapshotFetch snapshotFetch;
 
+  /** The leader's node as the {@link LeaderMonitor} knows it. */
+  private long monitoredLeaderNodeId;
+
   private boolean isFlushScheduled;
   private boolean isClosed;
   private boolean isHaltReported;
@@ -445,6 +448,7 @@ public final class Replica implements GroupCopy {
     owner.getCacheRegistry().dropBuffer(groupId);
     machine.close();
     attachments.close();
+    updateLeaderMonitor();
     owner.onReplicaChanged(this);
   }
 
@@ -477,6 +481,7 @@ public final class Replica implements GroupCopy {
     if (Ids.isCell(groupId) && !isClosed) {
       owner.getProbeStates().storeState(groupId, raft.getProbeState());
     }
+    updateLeaderMonitor();
     owner.onReplicaChanged(this);
     readBarrier.completeAppliedIndexes();
     reportHalt();
@@ -488,6 +493,14 @@ public final class Replica implements GroupCopy {
       }
     }
     timer.setDeadline(raft.getNextDeadlineNanos());
+  }
+
+  private void updateLeaderMonitor() {
+    long nodeId = isClosed ? 0 : getLeaderNodeId();
+    if (nodeId != monitoredLeaderNodeId) {
+      owner.leaderMonitor.recordLeaderChange(this, monitoredLeaderNodeId, nodeId);
+      monitoredLeaderNodeId = nodeId;
+    }
   }
 
   private void reportHalt() {
