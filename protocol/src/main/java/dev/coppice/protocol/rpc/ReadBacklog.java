@@ -11,7 +11,10 @@ final class ReadBacklog {
   private int waiterCount;
   private long firstStartNanos;
   private long lastStartNanos;
-  private boolean isIncreasing;
+
+  /** The share of the recently started reads by which the unserved ones have increased. */
+  private double excessRatio;
+
   private long sheddingEndNanos;
   private long shedWaitNanos;
   private long outageEndNanos;
@@ -29,7 +32,7 @@ final class ReadBacklog {
     boolean isBurst = nowNanos - firstStartNanos < HedgePolicy.MIN_DELAY_NANOS;
     boolean isIntervalOver = nowNanos - intervalStartNanos > Limits.MAX_PAUSE_NANOS;
     if (isBurst || isIntervalOver || nowNanos - firstStartNanos < Limits.MAX_PAUSE_NANOS) {
-      isIncreasing = !isBurst && excessCount >= Limits.MIN_EXCESS_RATIO * startCount;
+      excessRatio = isBurst ? 0 : (double) excessCount / startCount;
     }
     if (isBurst || isIntervalOver) {
       intervalStartNanos = nowNanos;
@@ -70,6 +73,11 @@ final class ReadBacklog {
 
   boolean isIncreasing(long nowNanos) {
     long maxGapNanos = Math.min(lastStartNanos - firstStartNanos, Limits.MAX_SCAN_DELAY_NANOS);
-    return isIncreasing && nowNanos - lastStartNanos <= maxGapNanos;
+    return excessRatio >= Limits.MIN_EXCESS_RATIO && nowNanos - lastStartNanos <= maxGapNanos;
+  }
+
+  /** Returns by how much the wait of reads that stay in order grows within {@code periodNanos}. */
+  long predictWaitIncreaseNanos(long periodNanos) {
+    return (long) (excessRatio * periodNanos);
   }
 }

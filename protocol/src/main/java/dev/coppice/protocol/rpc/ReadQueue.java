@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reads of one client and one cost class that wait for a credit of any replica of one group.
  *
- * <p>They are served in order, which is best after a stall and for a fixed number of callers. An
- * overloaded node gets only the newest reads instead, so that answers stay fast. The <em>late</em>
- * ones follow, with the credits that new reads leave, once the demand falls or the group has more
- * replicas. A read that has waited for half of its timeout shows a lasting overload of its nodes,
- * during which their reads fail as soon as they are late.
+ * <p>They are served in order, which gives the shortest longest wait and the fewest failures. If
+ * the backlog grows so fast that reads would soon expire anyway, an overloaded node gets only the
+ * newest ones instead, so that answers stay fast. The <em>late</em> ones follow once the demand
+ * falls or the group has more replicas. A read that has waited for half of its timeout shows a
+ * lasting overload of its nodes, during which their reads fail as soon as they are late.
  *
  * <p>New caches end an overload soon. So all reads stay in order, and may wait longer, meanwhile.
  */
@@ -32,6 +32,9 @@ final class ReadQueue {
 
   /** New caches get this long to serve the backlog of all clients. A longer overload is lasting. */
   private static final long BACKLOG_NANOS = SECONDS.toNanos(10);
+
+  /** A wait is predicted to grow by at most this multiple, because a stall starts as steeply. */
+  private static final int MAX_EXTRAPOLATION_RATIO = 24;
 
   record Key(long groupId, int costClass) {}
 
@@ -61,10 +64,7 @@ final class ReadQueue {
   private int demandCount;
   private int answerCount;
 
-  // New reads overtake until this time, which is extended while the queue shrinks below this
-  // length.
   private long overtakingEndNanos;
-  private int overtakingLength;
 
   private boolean isCheckScheduled;
 
@@ -220,11 +220,22 @@ final class ReadQueue {
   }
 
   boolean maySend(ReplicaCall call, PeerState peer, long nowNanos) {
-    if (isLate(call, nowNanos) && isOverloaded(getWindow(peer), nowNanos)) {
-      extendOvertaking(nowNanos);
+    if (isLate(call, nowNanos)
+        && isOverloaded(getWindow(peer), nowNanos)
+        && isExpiryExpected(call, nowNanos)) {
+      overtakingEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
       return false;
     }
     return true;
+  }
+
+  /** Returns whether reads with the timeout of {@code call} would soon expire even in order. */
+  private boolean isExpiryExpected(ReplicaCall call, long nowNanos) {
+    long ageNanos = call.getAgeNanos(nowNanos);
+    long increaseNanos =
+        Math.min(
+            MAX_EXTRAPOLATION_RATIO * ageNanos, backlog.predictWaitIncreaseNanos(BACKLOG_NANOS));
+    return ageNanos + increaseNanos > call.getMaxWaitNanos() || getShedWaitNanos(nowNanos) > 0;
   }
 
   /** Near the node's threshold its report changes often, so congestion suffices to continue. */
@@ -232,11 +243,6 @@ final class ReadQueue {
     return isBacklogIncreasing(nowNanos)
         && (window.isOverloaded(nowNanos)
             || (nowNanos < overtakingEndNanos && window.isCongested(nowNanos)));
-  }
-
-  private void extendOvertaking(long nowNanos) {
-    overtakingEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
-    overtakingLength = waiters.size();
   }
 
   boolean mayOvertake(ReplicaCall call, long nowNanos) {
@@ -263,9 +269,6 @@ final class ReadQueue {
     if (!waiters.isEmpty()) {
       caller.synchronizer.refresh(caller.selector.cacheConnector.findMapSource(groupId, nowNanos));
       affinePeer = caller.selector.findAffinePeer(groupId, nowNanos);
-    }
-    if (nowNanos < overtakingEndNanos && waiters.size() < overtakingLength) {
-      extendOvertaking(nowNanos);
     }
     dispatchWaiters(nowNanos);
     isCheckScheduled = !waiters.isEmpty();
