@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.ThreadMXBean;
 import dev.coppice.geometry.CenterCodes;
+import dev.coppice.geometry.EstimatorWarmUp;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -186,6 +187,7 @@ public final class KernelWarmUp {
     if (HeapCodeKernel.IS_SUPPORTED) {
       calls.add(this::scoreHeapCodes);
     }
+    calls.addAll(EstimatorWarmUp.listCalls());
     // Loading a class for one kernel can discard the compiled code of an earlier one.
     calls.forEach(Runnable::run);
     long deadlineNanos = readClockNanos() + TIMEOUT_NANOS;
