@@ -3,6 +3,7 @@ package dev.coppice.server.cache;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.SegmentStorage;
 import dev.coppice.server.runtime.Linux;
+import dev.coppice.server.runtime.SharedArenas;
 import dev.coppice.server.storage.IncomingSegment;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class MemorySegmentStorage implements SegmentStorage {
   /** Above the id of any file, because a report of corruption names a segment only by its id. */
   private static final long FIRST_FILE_ID = 1L << 60;
+
+  /** A copy has no safepoint, so a garbage collection stops all other threads until its end. */
+  private static final long MAX_COPY_BYTES = 256 << 10;
 
   private static final Cleaner CLEANER = Cleaner.create();
 
@@ -43,7 +47,10 @@ final class MemorySegmentStorage implements SegmentStorage {
   @Override
   public long write(MemorySegment contents) {
     Allocation allocation = Allocation.create(contents.byteSize());
-    allocation.contents().copyFrom(contents);
+    for (long offset = 0; offset < contents.byteSize(); offset += MAX_COPY_BYTES) {
+      long byteCount = Math.min(MAX_COPY_BYTES, contents.byteSize() - offset);
+      MemorySegment.copy(contents, offset, allocation.contents(), offset, byteCount);
+    }
     return addAllocation(allocation);
   }
 
@@ -70,7 +77,7 @@ final class MemorySegmentStorage implements SegmentStorage {
       @Override
       public synchronized void abort() {
         if (allocation != null) {
-          allocation.arena().close();
+          SharedArenas.closeInBackground(allocation.arena());
           allocation = null;
         }
       }
@@ -103,7 +110,7 @@ final class MemorySegmentStorage implements SegmentStorage {
   public void delete(long fileId) {
     Allocation allocation = allocationsByFileId.remove(fileId);
     if (allocation != null) {
-      allocation.arena().close();
+      SharedArenas.closeInBackground(allocation.arena());
     }
   }
 

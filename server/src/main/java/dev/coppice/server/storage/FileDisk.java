@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.coppice.server.runtime.Linux;
+import dev.coppice.server.runtime.SharedArenas;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -393,7 +394,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void close() {
-      arena.close();
+      SharedArenas.closeInBackground(arena);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.coppice.server.cache;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.server.storage.DiskSegmentStorage;
@@ -7,6 +9,7 @@ import dev.coppice.server.storage.FileDisk;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +37,11 @@ class MemorySegmentStorageTest {
     assertThat(mapped.isReadOnly()).isTrue();
     memory.delete(memoryId);
     files.delete(fileId);
+    long deadlineNanos = System.nanoTime() + SECONDS.toNanos(10);
+    while ((cached.scope().isAlive() || mapped.scope().isAlive())
+        && System.nanoTime() < deadlineNanos) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+    }
     assertThat(cached.scope().isAlive()).isFalse();
     assertThat(mapped.scope().isAlive()).isFalse();
   }
