@@ -229,13 +229,18 @@ final class ReadQueue {
     return true;
   }
 
-  /** Returns whether reads with the timeout of {@code call} would soon expire even in order. */
+  /**
+   * Returns whether reads with the timeout of {@code call} would soon expire even in order. The
+   * backlog of a cell with caches predicts nothing: a split slows all copies at once, but briefly.
+   */
   private boolean isExpiryExpected(ReplicaCall call, long nowNanos) {
     long ageNanos = call.getAgeNanos(nowNanos);
     long increaseNanos =
         Math.min(
             MAX_EXTRAPOLATION_RATIO * ageNanos, backlog.predictWaitIncreaseNanos(BACKLOG_NANOS));
-    return ageNanos + increaseNanos > call.getMaxWaitNanos() || getShedWaitNanos(nowNanos) > 0;
+    return getShedWaitNanos(nowNanos) > 0
+        || (ageNanos + increaseNanos > call.getMaxWaitNanos()
+            && !caller.selector.hasCaches(groupId));
   }
 
   /** Near the node's threshold its report changes often, so congestion suffices to continue. */

@@ -350,7 +350,7 @@ public final class ReplicaSelector {
     return cacheRoutes.getRoute(placement).hasIdleVoters();
   }
 
-  private boolean hasCaches(long groupId) {
+  boolean hasCaches(long groupId) {
     return !cacheRoutes.getRoute(groupId).readyPeers().isEmpty();
   }
 
