@@ -101,7 +101,11 @@ final class NodeCover {
     var hostsByRead = new ArrayList<List<Assignment>>(0);
     for (CellRead read : reads) {
       read.hasOverloadedReplica = false;
-      if (scanNanos <= MAX_UNSHARED_SCAN_NANOS && tryAssignLocally(read)) {
+      // Clients balance the caches of a hotspot. Another one would add a message and a pull.
+      boolean prefersLocalCopy =
+          scanNanos <= MAX_UNSHARED_SCAN_NANOS
+              || context.map().getCacheNodeIds(read.label).length > 0;
+      if (prefersLocalCopy && tryAssignLocally(read)) {
         continue;
       }
       otherReads.add(read);
