@@ -1,5 +1,9 @@
 package dev.coppice.bench.workload;
 
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.Map;
+import java.util.stream.Collectors;
 import dev.coppice.bench.data.Dataset;
 import dev.coppice.bench.data.Family;
 import dev.coppice.bench.data.ImportedTrees;
@@ -25,7 +29,7 @@ import java.util.stream.LongStream;
 
 /**
  * Compares builds of the index module in one process, in CPU time on one thread, and checks their
- * answers. Each build gets the cells of an import, and then the writes of the steady scenario. The
+ * answers. Each build gets the cells of an import, and then the writes of the steady scenario, or one cell and those of a hotspot. The
  * builds then answer the same queries in turn. docs/scan-kernel.md describes the arguments.
  */
 final class ScanBenchmark {
@@ -47,22 +51,31 @@ final class ScanBenchmark {
 
   private static final int SCANS_PER_POLL = 700;
 
+  // The same for one copy of a hot cell.
+  private static final int HOT_WRITES_PER_POLL = 500;
+  private static final int HOT_SCANS_PER_POLL = 250;
+
+  private static final int POLLS_PER_SECOND = 10;
+  private static final int ALL_CELLS = -1;
+
   private record Build(Path path, CellStores stores) {}
 
   private final Dataset dataset;
   private final RoutingTree tree;
   private final int cellCount;
-  private final List<float[]> queries;
+  private List<float[]> queries = List.of();
+
+  /** The only cell that gets rows, or {@link #ALL_CELLS}. */
+  private int loadedCell = ALL_CELLS;
+
   private final Long2ObjectMap<float[]> liveRows = new Long2ObjectOpenHashMap<>();
   private final List<Build> builds = new ArrayList<>();
+  private boolean isWarm;
 
   private ScanBenchmark(Dataset dataset) {
     this.dataset = dataset;
     tree = ImportedTrees.planTree(dataset.shuffledBase(), MAX_CELL_SIZE, SEED);
     cellCount = tree.findOwners(TreeNode.ROOT_ID).length;
-    Rows rows = Boolean.getBoolean("uniform") ? dataset.uniformQueries() : dataset.skewedQueries();
-    queries =
-        LongStream.range(0, QUERY_COUNT).mapToObj(row -> rows.readRow(row % rows.count())).toList();
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -78,12 +91,10 @@ final class ScanBenchmark {
                   path, benchmark.tree.getDimension(), benchmark.cellCount, files)));
     }
     try {
-      benchmark.loadRows();
-      benchmark.applyWrites();
-      for (int k : parseList("k", "20")) {
-        for (int batchSize : parseList("batches", "16")) {
-          benchmark.measureSearches(k, batchSize);
-        }
+      if (System.getProperty("hotSeconds") == null) {
+        benchmark.runSteady();
+      } else {
+        benchmark.runHotspot(parseList("hotSeconds", ""));
       }
     } finally {
       for (int index = 1; index < arguments.length; index++) {
@@ -92,6 +103,74 @@ final class ScanBenchmark {
       }
       Files.delete(directory);
     }
+  }
+
+  private void runSteady() {
+    Rows rows = Boolean.getBoolean("uniform") ? dataset.uniformQueries() : dataset.skewedQueries();
+    queries = readQueries(rows).limit(QUERY_COUNT).toList();
+    loadRows();
+    LongFunction<Mutation> writes =
+        new WritePatterns(dataset, dataset.base().count(), new RandomStream(SEED))
+            .createMixedWrites();
+    applyWrites(index -> writes.apply(index + 1), 0, WRITE_SECONDS, WRITES_PER_POLL, SCANS_PER_POLL);
+    measureSearches();
+  }
+
+  /** Measures the hottest cell, which never splits, after each of {@code seconds} and when idle. */
+  private void runHotspot(int[] seconds) {
+    Phase phase = createHotPhase(seconds[seconds.length - 1]);
+    Map<Integer, Long> countsByCell =
+        readQueries(phase.queries())
+            .limit(QUERY_COUNT)
+            .collect(
+                Collectors.groupingBy(
+                    query -> ScanPlan.findCell(tree, query), Collectors.counting()));
+    loadedCell = Collections.max(countsByCell.entrySet(), Map.Entry.comparingByValue()).getKey();
+    queries = readQueries(phase.queries()).filter(this::isLoaded).limit(QUERY_COUNT).toList();
+    loadRows();
+    for (int index = 0; index < seconds.length; index++) {
+      System.out.printf("After %d s:%n", seconds[index]);
+      applyWrites(
+          phase.writes().reader(),
+          index == 0 ? 0 : seconds[index - 1],
+          seconds[index],
+          WRITES_PER_POLL + HOT_WRITES_PER_POLL,
+          HOT_SCANS_PER_POLL);
+      measureSearches();
+    }
+    System.out.println("Idle:");
+    runMaintenance(new int[cellCount], true, new long[builds.size()]);
+    measureSearches();
+  }
+
+  /** Returns the hot phase of {@link Scenario#HOTSPOT_JUMP}, with only its hot queries. */
+  private Phase createHotPhase(int seconds) {
+    // The builder takes the data from the dataset, and ignores the family and the cluster size.
+    var spec =
+        new WorkloadSpec(
+            Scenario.HOTSPOT_JUMP,
+            Family.TOWNS,
+            /* files= */ null,
+            dataset.base().count(),
+            SEED,
+            tree.getDimension(),
+            /* clusterSize= */ ROW_COUNT,
+            /* k= */ 1,
+            Math.max(10, seconds),
+            /* queryRate= */ 0,
+            POLLS_PER_SECOND * WRITES_PER_POLL,
+            /* hotQueryShare= */ 1,
+            POLLS_PER_SECOND * HOT_WRITES_PER_POLL,
+            /* isDrifting= */ false);
+    return new ScenarioBuilder(spec, dataset).buildWorkload().phases().getLast();
+  }
+
+  private static Stream<float[]> readQueries(Rows rows) {
+    return LongStream.iterate(0, row -> (row + 1) % rows.count()).mapToObj(rows::readRow);
+  }
+
+  private boolean isLoaded(float[] vector) {
+    return loadedCell == ALL_CELLS || ScanPlan.findCell(tree, vector) == loadedCell;
   }
 
   private void closeBuild(Build build) {
@@ -140,24 +219,23 @@ final class ScanBenchmark {
           "%s: %d cells, build %.2f us/row, %.1f bytes/row%n",
           builds.get(index).path(),
           cellCount,
-          cpuNanos[index] / 1e3 / base.count(),
-          (double) builds.get(index).stores().getByteCount() / base.count());
+          cpuNanos[index] / 1e3 / liveRows.size(),
+          (double) builds.get(index).stores().getByteCount() / liveRows.size());
     }
   }
 
-  private void applyWrites() {
+  private void applyWrites(
+      LongFunction<Mutation> writes, int fromSecond, int toSecond, int writesPerPoll, int scansPerPoll) {
     int[] scanCounts = new int[cellCount];
-    IntStream.range(0, SCANS_PER_POLL)
+    IntStream.range(0, scansPerPoll)
         .forEach(index -> scanCounts[ScanPlan.findCell(tree, queries.get(index % QUERY_COUNT))]++);
-    LongFunction<Mutation> writes =
-        new WritePatterns(dataset, dataset.base().count(), new RandomStream(SEED))
-            .createMixedWrites();
-    int writeCount = 10 * WRITE_SECONDS * WRITES_PER_POLL;
+    int firstIndex = fromSecond * POLLS_PER_SECOND * writesPerPoll;
+    int writeCount = (toSecond - fromSecond) * POLLS_PER_SECOND * writesPerPoll;
     long[] cpuNanos = new long[builds.size()];
-    for (int index = 1; index <= writeCount; index++) {
+    for (int index = firstIndex; index < firstIndex + writeCount; index++) {
       Mutation write = writes.apply(index);
       writeRow(write.id(), write.readVector());
-      if (index % WRITES_PER_POLL == 0) {
+      if ((index + 1) % writesPerPoll == 0) {
         runMaintenance(scanCounts, false, cpuNanos);
       }
     }
@@ -168,8 +246,9 @@ final class ScanBenchmark {
     }
   }
 
-  /** Replaces the vector of an id, or removes the id if {@code vector} is null. */
-  private void writeRow(long id, float[] vector) {
+  /** Replaces the vector of an id, or removes the id if {@code newVector} is null or not loaded. */
+  private void writeRow(long id, float[] newVector) {
+    float[] vector = newVector != null && isLoaded(newVector) ? newVector : null;
     float[] oldVector = vector == null ? liveRows.remove(id) : liveRows.put(id, vector);
     if (oldVector != null) {
       int cell = ScanPlan.findCell(tree, oldVector);
@@ -192,12 +271,21 @@ final class ScanBenchmark {
     }
   }
 
+  private void measureSearches() {
+    for (int k : parseList("k", "20")) {
+      for (int batchSize : parseList("batches", "16")) {
+        measureSearches(k, batchSize);
+      }
+    }
+  }
+
   private void measureSearches(int k, int batchSize) {
     var plan = new ScanPlan(tree, builds.getFirst().stores(), queries, k, batchSize);
     plan.checkAgainstLinearScan(liveRows);
     double[][] micros = new double[builds.size()][ROUND_COUNT];
     long[] scannedCounts = new long[builds.size()];
-    long warmUpEndNanos = getCpuNanos() + WARM_UP_NANOS_PER_BUILD * builds.size();
+    long warmUpEndNanos = getCpuNanos() + (isWarm ? 0 : WARM_UP_NANOS_PER_BUILD * builds.size());
+ isWarm = true;
     for (int slice = 0; getCpuNanos() < warmUpEndNanos; slice = (slice + 1) % SLICE_COUNT) {
       for (Build build : builds) {
         plan.runAndCheckPasses(build.stores(), slice, SLICE_COUNT);
