@@ -126,6 +126,12 @@ final class MaintenancePolicy {
     return null;
   }
 
+  /** Returns the large merge that an idle store would start, or null. */
+  @Nullable Plan planIdleMerge(List<StoreMember> members) {
+    List<StoreMember> merged = chooseSegments(members, 0, Mode.IDLE, /* canRewriteLarge= */ true);
+    return merged.size() > 1 && isLarge(sumWeights(merged)) ? new Plan(merged, isSearchable) : null;
+  }
+
   /** Returns whether a searched store would compact a segment that has only these live rows. */
   static boolean isWorthCompacting(RowView view) {
     return view.rowCount() - view.getLiveRowCount()

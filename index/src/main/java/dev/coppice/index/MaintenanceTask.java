@@ -148,7 +148,7 @@ public final class MaintenanceTask implements Runnable {
     return false;
   }
 
-  /** Discards the result. A running task ends when it reads its next row. */
+  /** Discards the result. A running task ends before its next part. */
   void cancel() {
     isCancelled = true;
   }

@@ -42,6 +42,12 @@ public final class PointStore {
     PURGE
   }
 
+  private enum MergeRequest {
+    NONE,
+    WAITING,
+    STARTED
+  }
+
   private final int dimension;
   private final boolean isSearchable;
   private final SegmentCatalog catalog;
@@ -67,6 +73,7 @@ public final class PointStore {
 
   private Fields fields = Fields.NONE;
   private boolean defersLargeRewrites;
+  private MergeRequest mergeRequest = MergeRequest.NONE;
   private long rowCount;
 
   /** Creates an empty store with default options. */
@@ -317,6 +324,27 @@ public final class PointStore {
     this.defersLargeRewrites = defersLargeRewrites;
   }
 
+  /**
+   * Makes {@link #startMaintenance} merge the segments as in an idle store, even while large
+   * rewrites are deferred. That happens only once until the next {@link #close}.
+   *
+   * @return whether that merge has ended or is not needed
+   */
+  public boolean requestMerge() {
+    if (mergeRequest == MergeRequest.NONE) {
+      mergeRequest = MergeRequest.WAITING;
+    }
+    return !tasks.containsKey(TaskKind.LARGE_REWRITE) && planRequestedMerge() == null;
+  }
+
+  private MaintenancePolicy.@Nullable Plan planRequestedMerge() {
+    if (mergeRequest != MergeRequest.WAITING || tasks.containsKey(TaskKind.LARGE_REWRITE)) {
+      return null;
+    }
+    return policy.planIdleMerge(
+        listIdleMembers().stream().filter(member -> member.getLiveRowCount() > 0).toList());
+  }
+
   /** Sets the fields that get columns. They affect the cost of filters, never their results. */
   public void setFields(Fields fields) {
     this.fields = fields;
@@ -332,6 +360,11 @@ public final class PointStore {
    */
   public @Nullable MaintenanceTask startMaintenance(boolean isIdle) {
     removeMembers(member -> member.getLiveRowCount() == 0 && !isTaskInput(member));
+    MaintenancePolicy.Plan requestedMerge = planRequestedMerge();
+    if (requestedMerge != null) {
+      mergeRequest = MergeRequest.STARTED;
+      return createTask(TaskKind.LARGE_REWRITE, requestedMerge);
+    }
     List<StoreMember> candidates = listIdleMembers();
     boolean canRewriteLarge = !defersLargeRewrites && !tasks.containsKey(TaskKind.LARGE_REWRITE);
     if (!tasks.containsKey(TaskKind.FLUSH_OR_SMALL_REWRITE)) {
@@ -562,6 +595,7 @@ public final class PointStore {
   /** Removes all rows and drops this store's references to its files. Snapshots stay valid. */
   public void close() {
     tasks.values().forEach(MaintenanceTask::cancel);
+    mergeRequest = MergeRequest.NONE;
     removeMembers(_ -> true);
     invalidateSnapshot();
   }

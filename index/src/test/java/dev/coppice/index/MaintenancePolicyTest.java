@@ -136,14 +136,14 @@ class MaintenancePolicyTest {
   }
 
   @Test
-  void buildEndsAtTheRowAfterItsCancellation() {
+  void buildEndsAtTheStepAfterItsCancellation() {
     List<RowView> views = createStoreOfSmallSegments().acquireSnapshot().getViews();
-    var readCount = new AtomicInteger();
-    var writer = new SegmentWriter(DIMENSION, views, () -> readCount.incrementAndGet() > 1500);
+    var checkCount = new AtomicInteger();
+    var writer = new SegmentWriter(DIMENSION, views, () -> checkCount.incrementAndGet() > 1);
 
     assertThatThrownBy(() -> writer.buildFile(true, true, List.of(), Arena.ofAuto()::allocate))
         .isInstanceOf(CancellationException.class);
-    assertThat(readCount).hasValue(1501);
+    assertThat(checkCount).hasValue(2);
   }
 
   @Test
@@ -162,6 +162,24 @@ class MaintenancePolicyTest {
     assertThat(store.acquireSnapshot().getViews())
         .singleElement()
         .matches(view -> view.rowCount() == store.getRowCount());
+  }
+
+  @Test
+  void requestedMergeRunsOnceDespiteDeferral() {
+    var store = createStoreOfSmallSegments();
+    store.setDefersLargeRewrites(true);
+
+    assertThat(store.requestMerge()).isFalse();
+    MaintenanceTask merge = store.startMaintenance(false);
+    assertThat(store.requestMerge()).isFalse();
+    insertRows(store, sampler, 1024, 256);
+    runMaintenance(store, false);
+    merge.run();
+    store.finishMaintenance(merge);
+
+    assertThat(store.requestMerge()).isTrue();
+    assertThat(runMaintenance(store, false)).isZero();
+    assertThat(storage.getFileIds()).hasSize(2);
   }
 
   /** Returns a store of four segments, whose merge is large and due. */

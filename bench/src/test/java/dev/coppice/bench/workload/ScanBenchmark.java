@@ -1,9 +1,5 @@
 package dev.coppice.bench.workload;
 
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.Map;
-import java.util.stream.Collectors;
 import dev.coppice.bench.data.Dataset;
 import dev.coppice.bench.data.Family;
 import dev.coppice.bench.data.ImportedTrees;
@@ -20,17 +16,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Compares builds of the index module in one process, in CPU time on one thread, and checks their
- * answers. Each build gets the cells of an import, and then the writes of the steady scenario, or one cell and those of a hotspot. The
- * builds then answer the same queries in turn. docs/scan-kernel.md describes the arguments.
+ * answers. Each build gets the cells of an import, and then the writes of the steady scenario, or
+ * one cell and those of a hotspot. The builds then answer the same queries in turn.
+ * docs/scan-kernel.md describes the arguments.
  */
 final class ScanBenchmark {
   private static final int ROW_COUNT = Integer.getInteger("count", 1_000_000);
@@ -112,7 +113,8 @@ final class ScanBenchmark {
     LongFunction<Mutation> writes =
         new WritePatterns(dataset, dataset.base().count(), new RandomStream(SEED))
             .createMixedWrites();
-    applyWrites(index -> writes.apply(index + 1), 0, WRITE_SECONDS, WRITES_PER_POLL, SCANS_PER_POLL);
+    applyWrites(
+        index -> writes.apply(index + 1), 0, WRITE_SECONDS, WRITES_PER_POLL, SCANS_PER_POLL);
     measureSearches();
   }
 
@@ -225,7 +227,11 @@ final class ScanBenchmark {
   }
 
   private void applyWrites(
-      LongFunction<Mutation> writes, int fromSecond, int toSecond, int writesPerPoll, int scansPerPoll) {
+      LongFunction<Mutation> writes,
+      int fromSecond,
+      int toSecond,
+      int writesPerPoll,
+      int scansPerPoll) {
     int[] scanCounts = new int[cellCount];
     IntStream.range(0, scansPerPoll)
         .forEach(index -> scanCounts[ScanPlan.findCell(tree, queries.get(index % QUERY_COUNT))]++);
@@ -285,7 +291,7 @@ final class ScanBenchmark {
     double[][] micros = new double[builds.size()][ROUND_COUNT];
     long[] scannedCounts = new long[builds.size()];
     long warmUpEndNanos = getCpuNanos() + (isWarm ? 0 : WARM_UP_NANOS_PER_BUILD * builds.size());
- isWarm = true;
+    isWarm = true;
     for (int slice = 0; getCpuNanos() < warmUpEndNanos; slice = (slice + 1) % SLICE_COUNT) {
       for (Build build : builds) {
         plan.runAndCheckPasses(build.stores(), slice, SLICE_COUNT);

@@ -59,9 +59,15 @@ public final class PartEncoder {
    * Divides the first {@code rowCount} rows of {@code source} into parts and encodes them, largest
    * first. The rows of a part that {@link PartModel#hasIdenticalRows} are in ascending order of
    * unsigned id.
+   *
+   * @param checkCancellation runs between the steps, and may throw to end them
    */
   public static List<EncodedPart> encodeRows(
-      VectorSource source, IntToLongFunction getId, int rowCount, int dimension) {
+      VectorSource source,
+      IntToLongFunction getId,
+      int rowCount,
+      int dimension,
+      Runnable checkCancellation) {
     int maxRowCount = Math.min(rowCount, Partitioner.getMaxPartRowCount(dimension));
     var encoder = new PartEncoder(source, dimension, maxRowCount);
     List<EncodedPart> parts = new ArrayList<>();
@@ -70,7 +76,9 @@ public final class PartEncoder {
     int[] rows = duplicates.otherRows();
     for (int round = 0; rows.length > 0; round++) {
       var outliers = new IntArrayList();
-      for (int[] group : Partitioner.partitionRows(source, rows, dimension, round, outliers)) {
+      for (int[] group :
+          Partitioner.partitionRows(source, rows, dimension, round, outliers, checkCancellation)) {
+        checkCancellation.run();
         parts.add(encoder.encodePart(group, round == 0 ? outliers : null));
       }
       rows = outliers.toIntArray();

@@ -67,9 +67,12 @@ final class Partitioner {
   private final SplittableRandom random = new SplittableRandom(0);
   private final List<int[]> parts = new ArrayList<>();
   private final IntArrayList outliers;
+  private final Runnable checkCancellation;
   private final float[] vector;
 
-  private Partitioner(VectorSource source, int dimension, IntArrayList outliers) {
+  private Partitioner(
+      VectorSource source, int dimension, IntArrayList outliers, Runnable checkCancellation) {
+    this.checkCancellation = checkCancellation;
     this.outliers = outliers;
     this.source = source;
     this.dimension = dimension;
@@ -89,8 +92,13 @@ final class Partitioner {
    * @param round how often these rows have been outliers before; later rounds split less
    */
   static List<int[]> partitionRows(
-      VectorSource source, int[] rows, int dimension, int round, IntArrayList outliers) {
-    var partitioner = new Partitioner(source, dimension, outliers);
+      VectorSource source,
+      int[] rows,
+      int dimension,
+      int round,
+      IntArrayList outliers,
+      Runnable checkCancellation) {
+    var partitioner = new Partitioner(source, dimension, outliers, checkCancellation);
     partitioner.divideRows(rows, round * DEPTH_PER_ROUND, rows.length);
     return partitioner.parts;
   }
@@ -100,6 +108,7 @@ final class Partitioner {
    * little, so only a group of at most {@code maxGraphRowCount} rows gets one.
    */
   private void divideRows(int[] rows, int depth, int maxGraphRowCount) {
+    checkCancellation.run();
     boolean isTooLarge = rows.length > maxPartRowCount;
     if (!isTooLarge && (rows.length <= ScoreKernels.BLOCK_SIZE || depth >= MAX_DEPTH)) {
       parts.add(rows);

@@ -89,6 +89,7 @@ public final class SegmentWriter {
     if (hasSectionTable && lookupBytes > 0) {
       sizes.put(SectionType.LOOKUP_CODES, lookupBytes);
     }
+    checkCancellation();
     long fileBytes =
         hasSectionTable ? SectionTable.getFileBytes(sizes) : SectionTable.getEndOffset(sizes);
     MemorySegment file = allocateZeros.apply(fileBytes);
@@ -138,7 +139,8 @@ public final class SegmentWriter {
             this::copyVector,
             input -> getSource(input).getId(sourceRows[input]),
             order.length,
-            dimension);
+            dimension,
+            this::checkCancellation);
     int firstRow = 0;
     for (EncodedPart part : parts) {
       System.arraycopy(part.rows(), 0, order, firstRow, part.rows().length);
@@ -147,10 +149,14 @@ public final class SegmentWriter {
     return parts;
   }
 
-  private RowSource getSource(int input) {
+  /** Not called for each row: the first exception would discard the compiled loops over rows. */
+  private void checkCancellation() {
     if (isCancelled.getAsBoolean()) {
       throw new CancellationException();
     }
+  }
+
+  private RowSource getSource(int input) {
     return views.get(viewIndexes[input]).source();
   }
 

@@ -279,7 +279,8 @@ public final class Cell implements StateMachine {
 
   /**
    * Returns whether this replica is ready for the seal of its handoff. A recipient's replica is
-   * ready once it has codes for at least {@code minChunkCount} chunks.
+   * ready once it has codes for at least {@code minChunkCount} chunks. If it has caches, it first
+   * merges its segments, which each of them would otherwise do after copying them.
    */
   public boolean prepareForSeal(int minChunkCount) {
     IncomingHandoff incoming = getIncoming();
@@ -288,6 +289,7 @@ public final class Cell implements StateMachine {
       return movingPoints != null && movingPoints.isPrepared();
     }
     return incoming.chunkCount() >= minChunkCount
+        && (!stagger.hasCaches() || getHandoffPoints().requestMerge())
         && getHandoffPoints().getUnindexedRowCount()
             < (long) MAX_UNINDEXED_FLUSH_COUNT * context.tuning().store().flushRowCount();
   }

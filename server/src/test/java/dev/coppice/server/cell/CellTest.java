@@ -11,6 +11,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.CellCommand.Abort;
 import dev.coppice.server.cell.CellCommand.Activate;
@@ -234,6 +235,28 @@ final class CellTest {
 
     assertThat(recipient.prepareForSeal(1)).isTrue();
     assertThat(recipient.prepareForSeal(2)).isFalse();
+  }
+
+  @Test
+  void reportsRecipientWithCachesReadyOnceMerged() {
+    var cacheSet = new CacheSet(recipient.getLabel(), 1, new long[] {7});
+    fixture.context.map().publishFacts(List.of(cacheSet));
+    var attempt = new HandoffAttempt(DONOR, 7, 1);
+    fixture.apply(recipient, new Stage(attempt));
+    PointStore staged = recipient.getHandoffPoints();
+    staged.setDefersLargeRewrites(true);
+    for (int chunk = 0; chunk < 3; chunk++) {
+      fixture.apply(
+          recipient,
+          new StageChunk(attempt, chunk, createInsertions(0, 100L * chunk, 100L * chunk + 99)));
+      runMaintenance(staged, false);
+    }
+    assertThat(recipient.prepareForSeal(3)).isFalse();
+
+    runMaintenance(staged, false);
+
+    assertThat(recipient.prepareForSeal(3)).isTrue();
+    assertThat(staged.getFileIds()).hasSize(1);
   }
 
   @Test
