@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the points of one collection through an import by files, so either all of them or none.
- * Several importers share the backup's ID shards, because one of those fills few of the cluster's.
  */
 final class CollectionImport {
   private static final int MAX_PART_COUNT = 8;
-  private static final int MIN_POINTS_PER_IMPORTER = 100_000;
+
+  // A little more than a full part of an import.
+  private static final int LARGE_SHARD_POINT_COUNT = 320_000;
+  private static final long LARGE_SHARD_BYTES = 150 << 20;
 
   private final CoppiceClient client;
   private final CollectionBackup collection;
@@ -44,15 +46,28 @@ final class CollectionImport {
     this.collection = collection;
     this.onStored = onStored;
     reader = new BackupReader(repository, collection);
-    int shardCount = collection.shards().size();
-    // An importer's temporary files have a part for each ID shard that it is filling.
-    int partCount = Math.ceilDiv(client.getSpec().shardCount(), shardCount);
     importerCount =
-        Math.clamp(
-            Math.min(
-                collection.getPointCount() / MIN_POINTS_PER_IMPORTER, MAX_PART_COUNT / partCount),
-            1,
-            shardCount);
+        chooseImporterCount(
+            collection.getPointCount(),
+            collection.spec().dimension(),
+            collection.shards().size(),
+            client.getSpec().shardCount());
+  }
+
+  /**
+   * An importer spools rows until one ID shard has a full part, and then sends all parts at once.
+   * With small shards, one importer therefore fills them all in parallel, and several would exhaust
+   * the temporary directory. With large shards, it fills only those that it is reading.
+   */
+  static int chooseImporterCount(
+      long pointCount, int dimension, int backupShardCount, int clusterShardCount) {
+    long shardPointCount = pointCount / clusterShardCount;
+    if (shardPointCount < LARGE_SHARD_POINT_COUNT
+        && shardPointCount * dimension * Float.BYTES < LARGE_SHARD_BYTES) {
+      return 1;
+    }
+    int partsPerImporter = Math.ceilDiv(clusterShardCount, backupShardCount);
+    return Math.clamp(MAX_PART_COUNT / partsPerImporter, 1, backupShardCount);
   }
 
   /** Begins or resumes the import {@code key}. Returns false if the collection is not empty. */
