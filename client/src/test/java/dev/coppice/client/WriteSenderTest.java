@@ -17,6 +17,7 @@ import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
@@ -164,19 +165,24 @@ final class WriteSenderTest implements Transport, Connection {
 
     assertThat(result.join()).isNull();
     assertThat(third.sequence()).isEqualTo(first.sequence());
+    FirstAttempt date = third.precondition().getFirstAttempt();
+    assertThat(date.mayHaveEffect()).isFalse();
     assertThat(third.precondition())
         .usingRecursiveComparison()
         .isEqualTo(
-            WritePrecondition.create(createToken(2), createToken(2), false, false, false, 0));
+            WritePrecondition.create(createToken(2), createToken(2), false, false, false, 0)
+                .withFirstAttempt(date));
   }
 
   @Test
   void retryAcknowledgesAnIdThatADeferralLeftUnknown() throws InterruptedException {
     var result = upsert(null, FIRST_ID);
-    answerRequest(requests.take(), createUnknownDeferral());
-    answerRequest(requests.take(), ACKNOWLEDGED);
+    WriteRequest first = answerRequest(requests.take(), createUnknownDeferral());
+    WriteRequest second = answerRequest(requests.take(), ACKNOWLEDGED);
 
     assertThat(result.join()).isNull();
+    assertThat(second.precondition().getFirstAttempt())
+        .isEqualTo(first.precondition().getFirstAttempt().withPossibleEffect());
   }
 
   @Test
