@@ -187,7 +187,11 @@ class QueryBenchmark:
             self.report_run(name, expensive)
 
     def run_write_flood(self) -> None:
-        flood = self.start_load("uniform", INTERFERENCE_LOAD, f"--write-rate={FLOOD_WRITE_RATE}")
+        """Half of the queries come from a second generator, since the flooding one pauses to collect garbage."""
+        start = f"--start-at={round(1000 * (time.time() + 2 * GENERATOR_START_SECONDS))}"
+        flood = self.start_load("uniform", INTERFERENCE_LOAD / 2, start, f"--write-rate={FLOOD_WRITE_RATE}")
+        queries = self.start_load("uniform", INTERFERENCE_LOAD / 2, start, "--write-rate=0", check_count=0)
+        self.report_run("beside-write-flood", queries)
         self.report_run("write-flood", flood)
 
     def run_import(self) -> None:
