@@ -80,6 +80,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Write relays, and a simulator that shows why they are needed](write-relays.md)
 - [Pauses that ended in a wrong answer](pauses.md) **Removed:** pause detection.
 - [Cheaper live writes](cheap-writes.md)
+- [Queries beside a flood of writes](write-floods.md)
 - [Retries after a session has expired](expired-sessions.md)
 - [Import by files](import-by-files.md)
 
