@@ -11,7 +11,7 @@ The host's speed varied: loading the points took 8 s in the early runs, and 12 t
 ## The generator's own delay
 | Run, while the host was fast | p99 in the flooding process | Its longest collection (serial) | p99 in the second process | Writes/s |
 |---|---|---|---|---|
-| 8 s, with a profiler on one node | 593 ms | 600 ms | **24.5 ms** | 4,700 |
+| 8 s, on restarted nodes, with a profiler on one | 593 ms | 600 ms | **24.5 ms** | 4,700 |
 | 8 s, with traces | 504 ms | 476 ms | **39 ms** | 6,900 |
 | 32 s, with the variants below, and one split | 504 ms | 605 ms | **27 ms** | 7,400 |
 
@@ -22,7 +22,7 @@ The second run traced the turns and the confirmations of all nodes.
 
 | Cause | Finding |
 |---|---|
-| Saturation | The event loops ran for 59 to 71% of the time, and waited for their core for another 28 to 30%. C2 took 20 to 27%, and the log thread 6 to 9%. |
+| Saturation | The event loops ran for 55 to 67% of the time, and waited for their core for another 26 to 28%. C2 took 19 to 25%, and the log thread 5 to 9%. |
 | Long turns | 26% of the loops' busy time was in turns of over 4 ms. By CPU time it was 11%, so other threads prolong most of them. |
 | The probe's round trip, which waits for turns on two nodes | 4.9 ms on average, and over 16 ms in 3.6% of the rounds |
 | The tick of the probes | 0.9 ms on average |
@@ -59,7 +59,7 @@ the loop was over 70% busy, and scans took under half of that time. It ran alter
 | 4 | 105 | 2,802 | 854 | 3,450 | 900 | 3,800 |
 
 **These runs are weak evidence.** The generators' core was saturated, the flooding process stalled for seconds, and its queries failed in both builds. A ninth run, which switched the rule every 3 s, had the same defects.
-The p90 was lower in each pair, but the loops stayed about 90% busy with the queries alone and a quarter of the writes. The share of the scans therefore does not show whether writes saturate a cold node,
+The p90 was lower in each pair, but the loops stayed runnable for about 90% of the time at a quarter of the minimum rate. The share of the scans therefore does not show whether writes saturate a cold node,
 and the rule could starve hot writes. It needs runs with a core for each generator, and beside a hotspot.
 
 ## Not built
