@@ -28,11 +28,22 @@ final class LookupEndpoint {
   /** The id in the sets of the lookup, and in the list of missing ids. */
   private static final int BYTES_PER_REQUESTED_ID = 64;
 
-  /** {@code baseBytes} is the memory that the lookup holds apart from its points. */
-  private record HttpLookupCaller(Request request, long baseBytes) implements LookupCaller {
+  private static final class HttpLookupCaller implements LookupCaller {
+    private final Request request;
+    private final long baseBytes;
+
+    /** The retries of a refused lookup would keep the nodes too busy for the admitted ones. */
+    private boolean isRefused;
+
+    /** {@code baseBytes} is the memory that the lookup holds apart from its points. */
+    HttpLookupCaller(Request request, long baseBytes) {
+      this.request = request;
+      this.baseBytes = baseBytes;
+    }
+
     @Override
     public boolean isAbandoned() {
-      return request.isCancelled();
+      return isRefused || request.isCancelled();
     }
 
     @Override
@@ -44,6 +55,7 @@ final class LookupEndpoint {
         // The lookup drops its points now, but ends only after its shards have answered. If it kept
         // their memory until then, the concurrent lookups could all be refused too.
         request.releaseExcessMemory(baseBytes);
+        isRefused = true;
         throw refusal;
       }
     }

@@ -174,6 +174,8 @@ class HttpConnectionTest {
             .hasMessageContaining("free request memory");
 
         assertThatNoException().isThrownBy(() -> secondCaller.reserveMemory(200_000));
+        assertThat(firstCaller.isAbandoned()).isTrue();
+        assertThat(secondCaller.isAbandoned()).isFalse();
       } finally {
         page.complete(new PointPage(new PointBatch(new long[0], new float[0]), null));
       }
