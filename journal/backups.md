@@ -35,7 +35,7 @@ The test that prunes at each operation of a backup found one mistake: a backup t
 
 A restore could recognize its earlier run by the import's key in the collection's record. But that record stays after later writes, so a restore that was meant to undo them would have reported success. It compares the sum of the points' hashes instead.
 
-One importer that reads the shards in turn would fill one shard of the cluster at a time. Up to 8 importers therefore each take a range of shards. The first shards are a uniform sample for the routing tree, so no pass reads everything twice, as `import` does.
+One importer that reads large shards in turn would fill one shard of the cluster at a time. Up to 8 importers therefore each take a range of such shards. The first shards are a uniform sample for the routing tree, so no pass reads everything twice, as `import` does.
 
 ## Access
 
@@ -43,3 +43,31 @@ A list of permitted directories on each node would need a restart before the fir
 An endpoint in the request would let a caller make nodes contact any host, so the nodes have their own.
 
 The AWS SDK adds 8.6 MB of jars with the JDK's HTTP client, and needs no Netty. Its default search for credentials and a region queries the instance metadata service, so both are given explicitly.
+
+## Measurements
+
+Three nodes of one core each, and the command on a fourth; 64 dimensions, 16 ID shards, and a directory on the nodes' disk. Other work ran on the machine's other cores.
+The times are in seconds, include the start of the JVM, and are those of three alternating runs. The timed restores were checked only by their own counts and checksums.
+
+| Points | `export` | Full backup | After 2% of overwrites | `import` of the export | Restore |
+|---|---|---|---|---|---|
+| 1,000 | 3.3, 4.2, 4.1 | 2.8, 2.8, 2.7 | 2.6, 2.8, 2.4 | 3.2, 3.8, 2.9 | 3.6, 3.3, 3.3 |
+| 1,000 in 256 shards | 5.0, 5.4, 5.6 | 3.4, 3.2, 3.4 | 2.6, 2.9, 3.0 | 3.3, 3.6, 4.2 | 5.7, 4.9, 4.9 |
+| 500,000 | 4.3, 4.2, 4.0 | 3.3, 2.4, 2.5 | 2.7, 2.1, 2.5 | 16.4, 13.9, 16.4 | 18.6, 15.9, 16.2 |
+| 1,000,000 | 4.1, 5.0, 4.5 | 2.5, 1.8, 1.7 | 2.2, 2.1, 1.5 | 21.6, 20.5, 21.3 | 23.1, 24.0, 21.5 |
+
+The backup after 2% uploaded 2.0% of the first: 5.5 of 276 MB. A full backup of 400,000 points to SeaweedFS on the same three cores took 3.8, 2.2 and 2.0 s without the JVM's start.
+
+At 1,000 queries/s, the p99 was 4.6, 2.5 and 1.6 ms without a backup, 3.8, 2.6 and 3.5 ms beside repeated full backups, and 4.4, 3.3 and 3.6 ms beside exports. The nodes were uploading for only about a third of that time.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| `create` with C1 and the serial collector; only the last row above has it | 2.3, 3.1, 2.1 | 1.7, 1.7, 1.4 | Yes |
+| One importer instead of 5, for 500,000 points; on a busier machine | 27.1, 28.7, 28.0 | 25.3, 28.1, 23.9 | Yes; no row above has it |
+| Drawing the sample before the importers start; the same runs | 27.1, 28.7, 28.0 | 29.2, 26.3, 27.4 | No |
+| 3 importers instead of one, for 3 shards of 670,000 points with 8 dimensions | 16.9, 17.7, 16.4 | 15.9, 16.8, 16.6 | Yes |
+
+The last gain is within the noise, since each of three nodes stores every shard. Several importers are meant for larger clusters, where they have not been measured.
+
+A restore of this size, like an import, spends most of the command's CPU time on planning the routing tree and on compiling. A small restore into 256 shards stays slower than upserts, because it builds a segment for each shard.
+That is the cost of storing all points or none. One process still reads the whole backup; dividing its importers among machines is the next step.
