@@ -110,9 +110,10 @@ final class PartQueue {
 
   /**
    * Lists the parts with boxes whose bounds enclose the query, and returns their number. {@link
-   * #getListedPart} returns them nearest first. No part may have been taken.
+   * #getListedPart} returns them nearest first. It returns 0 if all are in one segment, whose parts
+   * hardly overlap. No part may have been taken.
    */
-  int listEnclosingParts(List<RowView> views) {
+  int listOverlappingParts(List<RowView> views) {
     listParts(0);
     int count = 0;
     for (int index = 0, viewIndex = 0; index < listedCount; index++) {
@@ -124,10 +125,11 @@ final class PartQueue {
       listedKeys[count] = part;
       count += segment.getPart(part - firstParts[viewIndex]).hasBoxes() ? 1 : 0;
     }
-    listedCount = count;
-    if (count > 1) {
-      sortListedParts(views);
+    if (count < 2 || findViewIndex(listedKeys[0]) == findViewIndex(listedKeys[count - 1])) {
+      return 0;
     }
+    listedCount = count;
+    sortListedParts(views);
     return count;
   }
 

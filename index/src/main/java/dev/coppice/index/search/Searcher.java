@@ -179,12 +179,12 @@ public final class Searcher {
 
   /**
    * Gives a query that came without a radius one from the nearest blocks of all parts around it, if
-   * there are several. The segments of a region under writes overlap in that way.
+   * several segments have one. The segments of a region under writes overlap in that way.
    */
   private long probeParts(List<RowView> views, QueryScan scan) {
     PartQueue parts = scan.getParts();
-    int partCount = scan.needsSeeding() ? parts.listEnclosingParts(views) : 0;
-    if (partCount < 2) {
+    int partCount = scan.needsSeeding() ? parts.listOverlappingParts(views) : 0;
+    if (partCount == 0) {
       return 0;
     }
     long scannedCount = 0;
