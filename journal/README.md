@@ -10,11 +10,11 @@ Each file records one design decision or one bug: the problem, the options, and 
 ### Routing and partitioning
 
 - [The cover tree](cover-tree.md)
-- [Routing geometry](routing-geometry.md)
+- [Routing geometry](routing-geometry.md) **Removed:** fan-out repair.
 - [Routing among 60,000 clusters](routing-index.md)
 - [Cells and routing time among many small clusters](routing-small-clusters.md)
 - [Dropping the balls of deleted clusters](dropping-balls.md)
-- [Rebuilding subtrees that span several cells](subtree-rebuild.md)
+- [Rebuilding subtrees that span several cells](subtree-rebuild.md) **Removed:** subtree rebuilds.
 - [Handoff](handoff.md)
 - [Routing and coverage by cell](routing-by-cell.md)
 
@@ -124,6 +124,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [0.6.0 is the oldest release that works with this one](oldest-supported-release.md)
 - [The slow seconds of a hotspot](slow-seconds.md)
 - [Why the splits of a hot cell have slow seconds](hot-cell-splits.md)
+- [Backups](backups.md)
+- [Dividing the large packages, and one meaning per term](package-structure.md)
 
 ### Interfaces and commands
 
@@ -135,6 +137,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Import and export](import-and-export.md)
 - [Commands lose data only on request](tools-lose-no-data.md)
 - [Counting the failures that callers see](failure-counts.md)
+- [Estimating the cost of a query from a sample](estimate.md)
 
 ### Tests and measurements
 
@@ -150,6 +153,9 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [What became of the limits and leads of 0.5.0](known-bugs-of-0.5.0.md)
 - [Checks that were weakened before 0.5.0](weakened-checks.md)
+- [A billion points on 134 machines](billion-points.md)
+- [Figures of earlier releases](figures-of-earlier-releases.md)
+- [Data that Coppice was not tuned on](holdout-data.md)
 
 ### Spin models
 
@@ -234,6 +240,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A leader with a full disk always chose another full voter as its successor](transfer-to-full-voter.md)
 - [A leadership transfer stopped reads while most disks were stalled](transfer-to-stalled-majority.md)
 - [The end of the log could be lost without an error](wal-tail-damage-counts-as-torn.md)
+- [Two full-disk tests that depended on timing](two-full-disk-failures.md)
 
 ### Import
 
