@@ -28,3 +28,13 @@ The names in stored records, messages, the Java API and the command's output sta
 
 The five *fences* turned out to be one concept, a durable version after which older attempts are refused. So none was renamed. The glossary defines the concept and names each kind.
 The planner still calls the replacement of a voter a repair, as does the event kind that users see.
+
+## A test with a new reader
+
+A model that had seen no code read the README, the architecture, the glossary, the guarantees and the pages on the protocols and the index. It wrote down how a query, a write and a split work, and in which
+classes, and then read those classes. It had the steps of the query and the write right, and every class that the protocol pages name existed. It had these wrong or missing, and the pages now state them:
+
+- It expected every request at `NodeServices`. With several cores, `QueryLoop` and `PublishedScanner` serve most queries without it.
+- It expected every split to sample its points. A cell with planned cells inside it gives half of those away.
+- It could not tell which class receives a cell's write (`CellLeader`, which a package's comment placed in `handoff`), nor which runs the planner (`DirectoryLeader`).
+- It needed a second reading for the choice of the probed voter, and for the two meanings of *drain* and of *cut*.

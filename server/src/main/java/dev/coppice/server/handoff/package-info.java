@@ -1,7 +1,4 @@
-/**
- * What the leader of a cell does: it proposes writes, and plans and drives splits, merges and
- * rebuilds.
- */
+/** The part of a cell's leader that plans and drives splits, merges and rebuilds. */
 @NullMarked
 package dev.coppice.server.handoff;
 
