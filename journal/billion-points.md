@@ -45,3 +45,11 @@ No measured request failed. The answers of the first three rows and the ramp wer
 - **A write to an existing id read 8 MiB.** That is these disks' read-ahead. The ID shards do not fit the page cache, so one node read 150 MB/s, which displaces pages of the cells.
   The prefetch of lookups now goes through a second mapping without read-ahead. With cold files on one machine, a lookup reads 8 KiB instead of 4,650 to 5,180, in 0.29 to 0.35 ms instead of 3.2 to 3.7 (three runs each).
   Turning read-ahead off on the only mapping was not tried: checksums, merges and copies read whole files through it.
+
+## A hot scene on 48 machines
+
+**Question.** At a billion points, a hotspot lies in one scene of 380 cells, which has four or five block voters and 44 striped ones. By the costs above, its queries need about twice the messages
+that those machines can handle. Do requests fail, and by which mechanism? On 16 machines a scene has a quarter of the cluster to itself, and on one machine messages are ten times cheaper.
+
+**Size.** 48 nodes and 12 generators for 20 minutes, with 360 million points in 12 scenes. A scene then has the same block voters and 16 striped ones. A hotspot of 60% gives the block voters half
+of their load in the large run, and each striped voter one and a half times its load.
