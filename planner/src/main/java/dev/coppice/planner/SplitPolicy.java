@@ -33,6 +33,7 @@ final class SplitPolicy {
   private final CacheTracker caches;
   private final CopyBudget budget;
   private final Allocator allocator;
+  private final PlanPositionAssigner positionAssigner;
   private int remainingSelections;
 
   /** The eligible nodes in the order of a plan, or empty until this round needs them. */
@@ -52,6 +53,7 @@ final class SplitPolicy {
     this.caches = caches;
     this.budget = budget;
     this.allocator = allocator;
+    positionAssigner = new PlanPositionAssigner(model);
   }
 
   void planSplits(ClusterView view) {
@@ -83,8 +85,8 @@ final class SplitPolicy {
       return false;
     }
     boolean isPlanned = cell.getPlannedCellCount() > 1;
-    if (isPlanned && model.cells.size() == 1) {
-      cell.planPosition = new PlanPosition(0, cell.getPlannedCellCount());
+    if (isPlanned && !positionAssigner.prepareSplit(cell)) {
+      return false;
     }
     PlanPosition position =
         isPlanned && cell.planPosition != null

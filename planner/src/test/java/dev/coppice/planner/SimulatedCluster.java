@@ -126,7 +126,13 @@ final class SimulatedCluster implements ClusterView {
 
   /** Runs the import of {@link #createLoaded} on an empty {@code cluster}, and returns it. */
   static SimulatedCluster importCells(SimulatedCluster cluster, int cellCount) {
+    return importCells(cluster, cellCount, () -> {});
+  }
+
+  /** Runs {@code onPlanned} as soon as the first cell has the plan. */
+  static SimulatedCluster importCells(SimulatedCluster cluster, int cellCount, Runnable onPlanned) {
     cluster.groups.get(Ids.FIRST_LABEL).plannedCellCount = cellCount;
+    onPlanned.run();
     cluster.runUntilIdle(120);
     for (SimulatedGroup cell : cluster.getCells()) {
       cell.pointCount = cluster.random.nextDouble(0.45, 0.75) * MAX_CELL_SIZE;

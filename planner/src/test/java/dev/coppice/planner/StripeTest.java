@@ -32,6 +32,24 @@ final class StripeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {2, 8})
+  void importKeepsItsPlacementAcrossAChangeOfThePlanner(int cellCountAtChange) {
+    var cluster = new SimulatedCluster(1, 48);
+    SimulatedCluster.importCells(
+        cluster,
+        40 * 48,
+        () -> {
+          while (cluster.getCells().size() < cellCountAtChange) {
+            cluster.runFor(0.1);
+          }
+          cluster.replacePlanner(/* isBalancerEnabled= */ true, PlannerOptions.createDefault());
+        });
+
+    assertThat(computeLocalShare(cluster)).isGreaterThan(0.9);
+    assertThat(computeRecognizedShare(cluster)).isGreaterThan(0.9);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {20, 21, 24, 25, 134})
   void callersRecognizeTheStripedVoterAndItDoesNotLead(int nodeCount) {
     SimulatedCluster cluster = importCells(new SimulatedCluster(1, nodeCount), nodeCount);
