@@ -1,6 +1,7 @@
 package dev.coppice.planner;
 
-import dev.coppice.geometry.partition.RebuildPlanner;
+import static dev.coppice.geometry.partition.RebuildPlanner.MIN_COST_RATIO;
+
 import dev.coppice.planner.model.ConditionTimer;
 import dev.coppice.planner.model.PlannerOptions;
 import java.util.OptionalDouble;
@@ -8,7 +9,7 @@ import java.util.OptionalDouble;
 /**
  * Decides when one collection's tree is estimated, and from which cost on the estimate includes a
  * plan. Measuring the cost takes a few thousand searches, and a plan up to minutes of one core. So
- * writes pay for the first, and the second needs a cost above what the last plan could reach.
+ * the first needs writes, and the second a cost above that of the last plan or import.
  */
 final class EstimateSchedule {
   /** The writes between two estimates, as a share of the points. */
@@ -20,39 +21,38 @@ final class EstimateSchedule {
   /** After a declined plan the cost must rise by this factor, which exceeds its sampling error. */
   private static final double MIN_COST_GROWTH = 1.08;
 
-  /** Estimates take at most the time divided by this. */
-  private static final int INTERVAL_PER_DURATION = 5;
+  /** The pause after an estimate, as a multiple of its duration. */
+  private static final int PAUSE_PER_DURATION = 5;
 
   private final PlannerOptions options;
   private final ConditionTimer calmTimer = new ConditionTimer();
   private final ConditionTimer dueTimer = new ConditionTimer();
 
-  /** The writes and the size since the last estimate, and the writes since the last plan. */
+  // The writes since the last estimate, the size at that time, and the writes since the last plan.
   private double writeCount;
-
   private long estimatedPointCount;
   private double unplannedWriteCount;
 
   /** Other data may allow a lower cost, so it is planned after this many writes per point. */
   private double maxUnplannedShare = 1;
 
-  private double minPlannedCost = RebuildPlanner.MIN_COST_RATIO;
+  private double minPlannedCost = MIN_COST_RATIO;
 
   /** When a planner that has not seen the tree's origin estimates it without any write. */
   private long firstEstimateNanos;
 
-  /** Whether the tree was just planned for the points, so that its cost is the one to keep. */
-  private boolean isFresh;
+  private long nextEstimateNanos;
 
-  /** The cost of an imported tree, until the reports show that no writes had preceded it. */
+  /** Whether an import has planned the tree, whose cost is yet to be measured. */
+  private boolean isImported;
+
+  /** That cost, until the reports show that no writes had preceded the measurement; or 0. */
   private double importedCost;
 
   // The state at the start of the running estimate.
   private long startNanos;
   private long startPointCount;
   private double startWriteCount;
-
-  private long nextEstimateNanos;
 
   EstimateSchedule(PlannerOptions options, long pointCount, long nowNanos) {
     this.options = options;
@@ -67,20 +67,20 @@ final class EstimateSchedule {
 
   /** Notes that an import is about to fill the empty collection. */
   void recordImport() {
-    isFresh = true;
-    minPlannedCost = RebuildPlanner.MIN_COST_RATIO;
-    estimatedPointCount = 0;
+    isImported = true;
+    minPlannedCost = MIN_COST_RATIO;
     writeCount = 0;
+    estimatedPointCount = 0;
     unplannedWriteCount = 0;
     firstEstimateNanos = Long.MAX_VALUE;
+    calmTimer.reset();
   }
 
   /** Returns the cost from which the estimate that is due includes a plan; empty if none is due. */
   OptionalDouble findDueEstimate(long pointCount, double writeRate, long nowNanos) {
-    boolean isImported = isFresh && estimatedPointCount == 0;
-    boolean hasChanged =
-        Math.max(writeCount, isImported ? 0 : Math.abs((double) pointCount - estimatedPointCount))
-            >= MIN_WRITTEN_SHARE * pointCount;
+    // Reports omit low write rates for seconds, but every insertion shows in the size.
+    double growth = isImported ? 0 : Math.abs((double) pointCount - estimatedPointCount);
+    boolean hasChanged = Math.max(writeCount, growth) >= MIN_WRITTEN_SHARE * pointCount;
     boolean isCalm =
         calmTimer.update(
             writeRate * options.settleTimeNanos() / 1e9
@@ -88,22 +88,23 @@ final class EstimateSchedule {
             nowNanos,
             options.settleTimeNanos() / 4);
     boolean isOverdue = dueTimer.update(hasChanged, nowNanos, options.cooldownNanos());
-    if (importedCost > 0 && (hasChanged || nowNanos >= nextEstimateNanos)) {
-      minPlannedCost = RebuildPlanner.MIN_COST_RATIO * (hasChanged ? 1 : importedCost);
+    if (hasChanged) {
+      isImported = false;
       importedCost = 0;
     }
-    isFresh &= !hasChanged;
-    if (isFresh && isCalm) {
-      return OptionalDouble.of(Double.POSITIVE_INFINITY);
-    }
-    if (nowNanos < nextEstimateNanos
-        || !(isOverdue || (isCalm && (hasChanged || nowNanos >= firstEstimateNanos)))) {
+    if (nowNanos < nextEstimateNanos) {
       return OptionalDouble.empty();
     }
+    minPlannedCost = Math.max(minPlannedCost, MIN_COST_RATIO * importedCost);
+    importedCost = 0;
+    if (!isOverdue && !(isCalm && (hasChanged || isImported || nowNanos >= firstEstimateNanos))) {
+      return OptionalDouble.empty();
+    }
+    if (isImported) {
+      return OptionalDouble.of(Double.POSITIVE_INFINITY);
+    }
     return OptionalDouble.of(
-        unplannedWriteCount >= maxUnplannedShare * pointCount
-            ? RebuildPlanner.MIN_COST_RATIO
-            : minPlannedCost);
+        unplannedWriteCount >= maxUnplannedShare * pointCount ? MIN_COST_RATIO : minPlannedCost);
   }
 
   void recordStart(long pointCount, long nowNanos) {
@@ -115,39 +116,27 @@ final class EstimateSchedule {
   void recordResult(TreeEstimate estimate, long nowNanos) {
     nextEstimateNanos =
         nowNanos
-            + Math.max(
-                options.settleTimeNanos() / 4,
-                estimate.outcome() == TreeEstimate.Outcome.FAILED
-                    ? options.settleTimeNanos()
-                    : INTERVAL_PER_DURATION * (nowNanos - startNanos));
-    boolean wasFresh = isFresh;
-    isFresh = estimate.outcome() == TreeEstimate.Outcome.STARTED;
-    double reachableCost = RebuildPlanner.MIN_COST_RATIO * estimate.plannedCost();
+            + Math.max(options.settleTimeNanos() / 4, PAUSE_PER_DURATION * (nowNanos - startNanos));
     switch (estimate.outcome()) {
       case FAILED -> {
+        nextEstimateNanos += options.settleTimeNanos();
         return;
       }
-      case MEASURED -> {
-        if (wasFresh && estimatedPointCount == 0) {
-          importedCost = estimate.cost();
-        } else if (wasFresh) {
-          // The plan was judged with the radii of the old cells, which are too large.
-          minPlannedCost = Math.min(minPlannedCost, reachableCost);
-        }
-      }
+      case MEASURED -> importedCost = isImported ? estimate.cost() : 0;
       case DECLINED -> {
-        minPlannedCost = Math.max(reachableCost, MIN_COST_GROWTH * estimate.cost());
+        minPlannedCost =
+            Math.max(MIN_COST_RATIO * estimate.plannedCost(), MIN_COST_GROWTH * estimate.cost());
         maxUnplannedShare *= 2;
         unplannedWriteCount = 0;
       }
       case STARTED -> {
-        minPlannedCost = reachableCost;
+        minPlannedCost = MIN_COST_RATIO * estimate.plannedCost();
         maxUnplannedShare = 1;
         unplannedWriteCount = 0;
       }
     }
-    // The measurement of a fresh tree has not looked for a better one.
-    writeCount -= wasFresh ? 0 : startWriteCount;
+    isImported = false;
+    writeCount -= startWriteCount;
     estimatedPointCount = startPointCount;
     firstEstimateNanos = Long.MAX_VALUE;
     dueTimer.reset();

@@ -147,7 +147,9 @@ final class RebuildPolicy {
       return;
     }
     OptionalDouble minCost = state.schedule.findDueEstimate(pointCount, writeRate, model.nowNanos);
+    // Queries cost more during a rebuild, and cells that lack a replica are not drained.
     if (minCost.isPresent()
+        && model.downNodeCount == 0
         && listAvoidedCells(state).isEmpty()
         && state.cells.stream().allMatch(cell -> cell.getPlannedCellCount() == 1)) {
       startEstimate(state, minCost.getAsDouble(), /* isForced= */ false);

@@ -60,6 +60,19 @@ final class RebuildPolicyTest {
   }
 
   @Test
+  void importedTreeIsMeasuredButNotPlanned() {
+    cluster.hasRunningImport = true;
+    cluster.getCells().forEach(cell -> cell.pointCount = 0);
+    cluster.runFor(10);
+    cluster.getCells().forEach(cell -> cell.pointCount = 0.7 * SimulatedCluster.MAX_CELL_SIZE);
+    cluster.hasRunningImport = false;
+    cost = 10;
+    setWriteRate(50);
+    cluster.runFor(400);
+    assertThat(outcomes).hasSizeGreaterThan(2).containsOnly(Outcome.MEASURED);
+  }
+
+  @Test
   void estimateWaitsForTheEndOfAFloodOfWrites() {
     setWriteRate(1000);
     cluster.runFor(60);

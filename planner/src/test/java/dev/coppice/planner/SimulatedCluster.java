@@ -81,6 +81,7 @@ final class SimulatedCluster implements ClusterView {
 
   long maxCacheBytes = 512 << 20;
   boolean areCachesEnabled = true;
+  boolean hasRunningImport;
 
   /** Runs before every step. */
   Runnable stepListener = () -> {};
@@ -294,6 +295,11 @@ final class SimulatedCluster implements ClusterView {
   @Override
   public Collection<CacheSet> getCacheSets() {
     return cacheSets.values();
+  }
+
+  @Override
+  public boolean hasRunningImport(int collectionId) {
+    return hasRunningImport;
   }
 
   @Override
