@@ -243,11 +243,10 @@ final class ReadQueue {
             && !caller.selector.hasCaches(groupId));
   }
 
-  /** Near the node's threshold its report changes often, so congestion suffices to continue. */
+  /** Congestion suffices, because a node reports an overload only some turns after its start. */
   private boolean isOverloaded(CreditWindow window, long nowNanos) {
     return isBacklogIncreasing(nowNanos)
-        && (window.isOverloaded(nowNanos)
-            || (nowNanos < overtakingEndNanos && window.isCongested(nowNanos)));
+        && (window.isOverloaded(nowNanos) || window.isCongested(nowNanos));
   }
 
   boolean mayOvertake(ReplicaCall call, long nowNanos) {
