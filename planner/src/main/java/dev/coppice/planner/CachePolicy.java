@@ -32,6 +32,9 @@ final class CachePolicy {
   /** A demand of this many times the provisioned one exceeds the noise of the reports. */
   private static final double MIN_GROWTH = 1.1;
 
+  /** The same while clients wait for credits, and so report their demand in bursts. */
+  private static final double MIN_SATURATED_GROWTH = 1.3;
+
   private final ClusterModel model;
   private final CacheTracker caches;
   private final CopyBudget budget;
@@ -116,9 +119,13 @@ final class CachePolicy {
    * its caches. One that returns to its caches is none.
    */
   private boolean isHotspot(GroupModel cell) {
-    return cell.caches.isEmpty()
-        ? model.hasShareGrown(cell)
-        : cell.forecastRate > MIN_GROWTH * cell.provisionedRate;
+    if (cell.caches.isEmpty()) {
+      // A new planner does not know the shares from before a hotspot.
+      return model.hasShareGrown(cell)
+          || (cell.isSaturated() && model.nowNanos < model.options.settleTimeNanos() / 4);
+    }
+    double minGrowth = cell.isSaturated() ? MIN_SATURATED_GROWTH : MIN_GROWTH;
+    return cell.forecastRate > minGrowth * cell.provisionedRate;
   }
 
   /**

@@ -199,6 +199,11 @@ public final class GroupModel {
     return caches.size() >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
   }
 
+  /** Returns whether the offered scans need more cores than the serving copies have. */
+  public boolean isSaturated() {
+    return scanCores > servingCores;
+  }
+
   public boolean hasUnreadyCache() {
     return !caches.isEmpty() && !caches.stream().allMatch(ReplicaModel::answersScans);
   }

@@ -38,9 +38,7 @@ final class HiddenDemand {
       cell.plannedCoresPerScan = coresPerScan > 0 ? coresPerScan : Double.MAX_VALUE;
       // The clients of saturated nodes reveal a jump gradually, which looks like a ramp.
       double trendCores =
-          cell.scanCores > cell.servingCores
-              ? 0
-              : cell.trend.predictRampIncrease(coresPerScan) * coresPerScan;
+          cell.isSaturated() ? 0 : cell.trend.predictRampIncrease(coresPerScan) * coresPerScan;
       double scanRate = cell.scanRate;
       if (cell.newCacheScanRate > 0) {
         // New caches report the clients' backlog at once, while the voters' reports still count it.
@@ -65,7 +63,7 @@ final class HiddenDemand {
     record Implied(double scanRate, double coresPerScan) {}
     Map<GroupModel, Implied> impliedByCell = new LinkedHashMap<>();
     for (GroupModel cell : model.cells) {
-      if (cell.scanRate == 0 || cell.scanCores <= cell.servingCores) {
+      if (cell.scanRate == 0 || !cell.isSaturated()) {
         continue;
       }
       for (Long2DoubleMap.Entry entry : cell.coVisits.getShares().long2DoubleEntrySet()) {
