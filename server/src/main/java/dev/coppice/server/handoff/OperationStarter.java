@@ -45,6 +45,9 @@ final class OperationStarter {
   /** Bounds the CPU time of a plan, which competes with queries. */
   private static final int MAX_SAMPLE_COMPONENTS = 1 << 20;
 
+  /** Every scan on a cache waits for the cell's leader, so that node plans for a shorter time. */
+  private static final int MAX_HOT_SAMPLE_COMPONENTS = 1 << 18;
+
   /**
    * A cell of this many times the maximum size plans all its splits at once. One plan takes longer
    * than one copy, so the splits then catch up sooner.
@@ -255,13 +258,19 @@ final class OperationStarter {
             Workers.Lane.PLANNING,
             Math.min(
                 CellSample.MAX_POINT_COUNT,
-                MAX_SAMPLE_COMPONENTS / cell.getCollection().getRoutingDimension()),
+                getMaxSampleComponentCount() / cell.getCollection().getRoutingDimension()),
             (sample, _, random) -> plan.apply(sample, random),
             result -> {
               if (!isClosed.getAsBoolean()) {
                 onPlanned.accept(result);
               }
             });
+  }
+
+  private int getMaxSampleComponentCount() {
+    return context.map().getCacheNodeIds(cell.getLabel()).length > 0
+        ? MAX_HOT_SAMPLE_COMPONENTS
+        : MAX_SAMPLE_COMPONENTS;
   }
 
   private void beginToNewCell(CellRegions regions, SplitPlan plan, Split split) {
