@@ -8,6 +8,7 @@ import dev.coppice.simulation.MeteredCluster.Second;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -89,6 +90,22 @@ class OverloadTest {
     // Most seeds of the far case miss the bound and some meet it, so neither result is a failure.
     assumeTrue(
         maxP99Millis <= 50, "known issue: maxP99Millis=%.1f exceeds 50".formatted(maxP99Millis));
+  }
+
+  /** The overload lasts longer than a query may wait, but its backlog does not. */
+  @Test
+  void failsNoQueryInASmallOverload() {
+    startCluster(/* clientCount= */ 8, /* costFactor= */ 2, /* seed= */ 8);
+    nearDeviation = 0.1;
+    sendQueries(() -> search(/* isFar= */ false));
+    queryRate = 17_000;
+    Second overload = cluster.runPeriod(6);
+    queryRate = 1000;
+    Second recovery = cluster.runPeriod(2);
+
+    assertThat(overload.p99Millis()).as("a backlog has formed").isGreaterThan(500);
+    assertThat(List.of(overload, recovery))
+        .allMatch(period -> period.failedQueryCount() == 0 && period.p99Millis() < 2500);
   }
 
   @ParameterizedTest
