@@ -178,10 +178,16 @@ The rounded square is therefore at most `r^2 + 2^-150`, and takes the role of `f
 **An empty ball.** `Searcher.mayHaveRowWithin` answers false only if every row is deleted or fails one of these tests at the given radius: filter 1, filter 2,
 its byte code, or, for the last rows of a write buffer, filter 5. It needs no bound of its own. Its data was copied to the heap from a verified file, so later damage cannot affect it.
 
+**Heap codes** are the words of filter 4, copied from a verified file. Their kernel computes the same sums modulo `2^16`, so they need no bound of their own.
+
+**Probes.** A probe scans the blocks of a part whose boxes score at most some `T`, like any others, and records them. The later visit scans the remaining blocks whose boxes pass at the radius of that time, so no row is offered twice.
+It is omitted if the probe's threshold for that radius is at most `T`. A row within the radius then lies in a block that scores at most `T`, which the probe has scanned.
+With lookup codes the probe's threshold holds for every smaller radius, as that of a deferred row does, and the probe includes the blocks of the rows that a guessed radius has picked.
+
 The partitioning, the choice of axes, stages and widths, the visiting order and the "likely" threshold affect only speed.
 `SearcherTest` compares searches with a linear scan on 14 data families, including denormals, components near the largest
-float and ties, at vector widths of 512, 256 and 128 bits. `LowerBoundTest` checks that every row passes filters 1 to 4, after every stage, at a
-radius of its own distance. `LookupBoundTest` does so for lookup codes and their boxes, at scales from `2^-135` to `2^123`, with offsets, lattices, duplicates, and queries up to `2^24` radii away.
+float and ties, at vector widths of 512, 256 and 128 bits, and on overlapping segments, which it probes. `LowerBoundTest` checks that every row passes filters 1 to 4, after every stage, at a
+radius of its own distance, also with heap codes. `LookupBoundTest` does so for lookup codes and their boxes, at scales from `2^-135` to `2^123`, with offsets, lattices, duplicates, and queries up to `2^24` radii away.
 `PartBoundsTest` does so for filter 1, at scales from `2^-140` to `2^105`, with offsets, ties and
 duplicates, and with queries on the normal through the outermost row, where a half-space is tight. `ByteCodesTest` puts each row exactly on the radius, at magnitudes
 from `2^-150` to `2^126`. Every search of `SearcherTest` also checks that the ball through its nearest row is not reported as empty.
