@@ -80,7 +80,6 @@ public final class SoleVoterCheck {
     if (!isActive) {
       return;
     }
-    context.map().getActivePlacements().forEach(this::detectRollback);
     seeds.stream().filter(seed -> !checkedAddresses.contains(seed)).forEach(this::askAddress);
     for (NodeRecord node : List.copyOf(context.map().getNodes())) {
       // A new node may run at the address of an evicted one.
