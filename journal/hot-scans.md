@@ -26,7 +26,7 @@ The gains below depend on such near-duplicates, as consecutive video frames have
 
 At 12 s, a query of `towns` with seed 8202 scores 77,000 rows in an estimated 2.7 stages: 6,500 blocks, or 2 MB. With AVX2 a block takes 74 vector operations.
 In C that was 9 ns on a quiet core and 14 to 21 ns on a busy one, so **60 to 135 us per query** is the limit of these codes. From memory, 2 MB take another 200 us, which a batch shares.
-The new scan took 91 to 160 us there. The first phase therefore cannot become several times cheaper with this kernel.
+The new scan took 91 to 200 us there. The first phase therefore cannot become several times cheaper with this kernel.
 
 | Kernel with AVX2, ns per cached block | Fastest | Median |
 |---|---|---|
@@ -86,7 +86,7 @@ Learned embeddings were not measured.
 - A log of the builds on nine nodes showed the new cell's caches copying about 11 segments of 5,000 rows, which each then merged in 0.25 to 0.7 s of CPU time. Now the voters merge them before they report that they are ready.
 
 These three were not timed alone. With the first two, ten nodes with AVX2 split the hot cell of `towns` in 8.8 and 7.5 s at 20,000 queries/s, and failed no query in 50 s. But 32 of 48 seconds had a p99 over 25 ms.
-Two later runs, one with the third change, fell into a period when the machine was about half as fast. They were overloaded, failed most queries, and took 9 to 18 s per split, of which 4 to 10 s came before `Begin`.
+Two later runs, one with the third change, fell into a period when the machine was about half as fast. They were overloaded, failed 47% and 68% of the queries, and took 9 to 18 s per split, of which 4 to 10 s came before `Begin`.
 
 ## Not kept, or not built
 
@@ -94,8 +94,8 @@ Two later runs, one with the third change, fell into a period when the machine w
 |---|---|
 | Shipping every large segment to the caches | Not built. In the first of those runs all builds took 9% of the nodes' CPU time, including the flushes and the voters' builds, which would stay. Scans took 37%. |
 | One thread for all builds | Not built. A flush would wait for a merge, and with cancellation a copy has at most one of each. |
-| Heap codes without early loads | 11% faster for a cached cell and single queries, but 13% slower on ordinary `drives`. The loads are now skipped only where most blocks are needed. |
-| Probes of half or twice the size | Within 6% |
+| Heap codes without early loads | Up to 16% faster for a cached cell and single queries, but 13% slower on ordinary `drives`. The loads are now skipped only where most blocks are needed. |
+| Probes of half or twice the size | Within 9% |
 | Flushing at half the size | Scans took up to 18% less, which was about what the builds added. |
 | Recognizing near-duplicates by their centers alone | `grains` took 1.15 times as long: its centers share a subspace, but its rows do not. |
 | Larger batches in an overload | Not built. A hot batch had about six scans there, and the kernel is limited by its operations. |
