@@ -95,6 +95,7 @@ Two later runs, one with the third change, fell into a period when the machine w
 | Shipping every large segment to the caches | Not built. In the first of those runs all builds took 9% of the nodes' CPU time, including the flushes and the voters' builds, which would stay. Scans took 37%. |
 | One thread for all builds | Not built. A flush would wait for a merge, and with cancellation a copy has at most one of each. |
 | Heap codes without early loads | Up to 16% faster for a cached cell and single queries, but 13% slower on ordinary `drives`. The loads are now skipped only where most blocks are needed. |
+| Probes within one segment | They cost up to 14% where they cannot shrink the radius. Without them, a query whose near-duplicates are not in the part with the nearest centroid scans that part with a large radius, and a fully merged hot cell takes up to 1.2 times as long. |
 | Probes of half or twice the size | Within 9% |
 | Flushing at half the size | Scans took up to 18% less, which was about what the builds added. |
 | Recognizing near-duplicates by their centers alone | `grains` took 1.15 times as long: its centers share a subspace, but its rows do not. |

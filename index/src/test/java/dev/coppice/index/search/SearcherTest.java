@@ -257,9 +257,11 @@ class SearcherTest {
     Snapshot snapshot =
         createSegments(createNearCopies(sources), 1, 18_000, rows).acquireSnapshot();
 
-    assertThat(snapshot.getViews().getFirst().source().getPartCount()).isLessThan(20);
-    assertThat(checkSearch(searcher, snapshot, rows, new ScanQuery(sources.getFirst(), 20)))
-        .isLessThan(2000);
+    assertThat(snapshot.getViews().getFirst().source().getPartCount())
+        .isLessThan(sources.size() / 5);
+    for (float[] query : sources.subList(0, 5)) {
+      checkSearch(searcher, snapshot, rows, new ScanQuery(query, 20));
+    }
   }
 
   @Test
