@@ -31,6 +31,11 @@ It failed on paper with two prunes: the second deletes a base that the first nev
 
 The test that prunes at each operation of a backup found one mistake: a backup that was pruned just before it listed its uploads reported that the target was not shared.
 
+A model that reviewed the code found two ways to lose backups, which that test had missed because each needs three events:
+
+- A prune read a backup as unfinished, and paused. The backup completed, and a second prune deleted its base. The first found no base, and deleted the objects that the backup shared with it. It now reads the backup's manifest again.
+- A backup wrote its manifest, a prune deleted all older ones, and the backup's last read failed. It then deleted its own start, which left no backup. It now keeps the start.
+
 ## Restoring
 
 A restore could recognize its earlier run by the import's key in the collection's record. But that record stays after later writes, so a restore that was meant to undo them would have reported success. It compares the sum of the points' hashes instead.

@@ -71,6 +71,7 @@ public final class BackupCreator {
             clusterId,
             startMillis,
             base == null ? BackupIds.NONE : base.start().id());
+    Manifest manifest;
     try {
       repository.writeStart(start);
       // From now on a prune keeps the base's objects, unless it has deleted the base before.
@@ -78,15 +79,12 @@ public final class BackupCreator {
         repository.deleteStart(start.id());
         return createBackup(isFull, startMillis, listener);
       }
-      var manifest =
+      manifest =
           new Manifest(
               start,
               uploadCollections(
                   start.id(), catalog, base == null ? List.of() : base.collections(), listener));
       checkUploadsAreVisible(manifest);
-      repository.writeManifest(manifest);
-      checkNotPruned(start.id());
-      return manifest;
     } catch (RuntimeException failure) {
       try {
         repository.deleteStart(start.id());
@@ -95,6 +93,10 @@ public final class BackupCreator {
       }
       throw failure;
     }
+    // A failure now leaves the start, because a prune may already have kept only this backup.
+    repository.writeManifest(manifest);
+    checkNotPruned(start.id());
+    return manifest;
   }
 
   /** Returns this cluster's newest readable backup. */

@@ -149,14 +149,20 @@ public final class BackupPruner {
       }
     }
 
-    /** If the base has no manifest any more, the backup will find that out, and not use it. */
+    /**
+     * If another prune has deleted the base's manifest, either the backup will find that out and
+     * not use the base, or it has become complete since it was read.
+     */
     private void keepUnfinished(BackupStart start) {
       dataKeys.removeIf(key -> Repository.getBackupId(key) == start.id());
       manifestIds.remove(start.baseId());
-      Manifest base =
-          start.baseId() == BackupIds.NONE ? null : repository.readManifest(start.baseId());
-      if (base != null) {
-        keepObjects(base);
+      if (start.baseId() == BackupIds.NONE) {
+        return;
+      }
+      Manifest base = repository.readManifest(start.baseId());
+      Manifest manifest = base == null ? repository.readManifest(start.id()) : base;
+      if (manifest != null) {
+        keepObjects(manifest);
       }
     }
 

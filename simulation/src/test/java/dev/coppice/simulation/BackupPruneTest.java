@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.backup.BackupPruner;
 import dev.coppice.backup.format.BackupIds;
+import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ShardBackup;
@@ -28,8 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class BackupPruneTest {
   private final InMemoryObjectStore store = new InMemoryObjectStore();
   private final BackupCluster cluster = new BackupCluster(1, store);
-  private final Map<String, byte[]> initialObjects;
   private final Set<Long> initialIds;
+  private Map<String, byte[]> initialObjects;
 
   BackupPruneTest() {
     cluster.insertPoints(DEFAULT, 150);
@@ -94,6 +95,52 @@ final class BackupPruneTest {
           newIds.clear();
           new BackupPruner(new Repository(commandStore)).keepNewest(1);
           assertThat(cluster.checkBackups()).isNotEmpty().containsAll(newIds);
+        });
+  }
+
+  /** The other prune deletes the base's manifest, which the paused one may have yet to read. */
+  @Test
+  void pausedPruneKeepsTheObjectsOfABackupThatCompletesMeanwhile() {
+    Manifest manifest = cluster.createBackup();
+    long id = manifest.start().id();
+    cluster.repository.deleteManifest(id);
+    initialObjects = Map.copyOf(store.objects);
+    InMemoryObjectStore commandStore = store.createView();
+    Runnable completeAndPrune =
+        () -> {
+          cluster.repository.writeManifest(manifest);
+          createPruner().keepNewest(1);
+        };
+    forEachOperation(
+        commandStore,
+        completeAndPrune,
+        () -> {
+          try {
+            new BackupPruner(new Repository(commandStore)).deleteBackups(initialIds);
+          } catch (IllegalArgumentException e) {
+            assertThat(e).hasMessageStartingWith("the target has no backup");
+          }
+          if (cluster.repository.readManifest(id) == null) {
+            cluster.repository.writeManifest(manifest);
+          }
+          assertThat(cluster.checkBackups()).containsExactly(id);
+        });
+  }
+
+  /** A prune relies on a backup as soon as its manifest exists. */
+  @Test
+  void backupThatFailsAfterItsManifestLeavesACompleteOne() {
+    InMemoryObjectStore commandStore = store.createView();
+    forEachOperation(
+        commandStore,
+        () -> {
+          createPruner().keepNewest(1);
+          throw new UncheckedIOException(new InterruptedIOException());
+        },
+        () -> {
+          runUntilInterrupted(() -> cluster.createBackup(commandStore));
+          assertThat(cluster.repository.listBackups().getCompleteIds()).isNotEmpty();
+          cluster.checkBackups();
         });
   }
 
