@@ -34,4 +34,7 @@ A second application still needed only a wrong clock and, while the caller waite
 The table of expired sessions now drops the entry with the earliest date, not the oldest one. A date from a clock that is far ahead thus stays in the table, and does not raise the bound for others.
 An HTTP token contains its date, so a caller only has to repeat its first token beside the new one. Callers that do not, and the clients of 0.6.0, have the table and the read-only period, as before.
 
+A model that reviewed this found a gap: the shard compared dates only if it had no record of the request. A copy of the first attempt can create a new record, through a row that
+is unmatched or was not accepted the first time, and the next retry then applied the other rows again. The comparison now covers every row that the record lacks.
+
 Below feature level 4 the log has no dates and a snapshot omits the entries, because 0.6.0 could not read them.

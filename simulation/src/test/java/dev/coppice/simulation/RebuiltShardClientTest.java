@@ -2,7 +2,9 @@ package dev.coppice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.coppice.client.PointBatch;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
@@ -11,6 +13,7 @@ import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.simulation.ManualCluster.Server;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +70,41 @@ final class RebuiltShardClientTest {
         .hasMessageContaining("1 have an unknown outcome");
 
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
+  }
+
+  /**
+   * A copy of the first attempt gives the request a new session record, because its row of the
+   * absent id 8 needs no token. That record does not show that the row of id 7 was applied.
+   */
+  @Test
+  void retryAfterACopyOfTheFirstAttemptDoesNotApplyAgain() {
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    var gateway = new SimulatedGateway(cluster, servers.getFirst());
+    long[] ids = {7, 8};
+    cluster.await(() -> gateway.writeWithRedirects(new long[] {7}, new float[] {0}));
+    PointBatch updates = PointBatch.create(ids, new float[0], Collections.nCopies(2, "{\"a\":1}"));
+    var identity = new WriteIdentity("caller", 1);
+    HttpToken firstToken = cluster.await(() -> gateway.issueFreshToken(ids));
+    FirstAttempt first = gateway.getDate();
+    cluster.await(() -> gateway.updatePayloads(updates, firstToken, identity, first));
+    cluster.await(() -> gateway.writeWithRedirects(new long[] {7}, new float[] {2}));
+    rebuildShard();
+    cluster.runSeconds(130);
+    assertThatThrownBy(
+            () -> cluster.await(() -> gateway.updatePayloads(updates, firstToken, identity, first)))
+        .hasMessageContaining("may have been written again");
+    HttpToken token = cluster.await(() -> gateway.issueFreshToken(ids));
+
+    Throwable failure =
+        catchThrowable(
+            () ->
+                cluster.await(
+                    () ->
+                        gateway.updatePayloads(
+                            updates, token, identity, first.withPossibleEffect())));
+
+    assertThat(cluster.await(() -> gateway.client.getPoint(7)).getPayloadJson(0)).isEqualTo("{}");
+    assertThat(failure).hasMessageContaining("have an unknown outcome");
   }
 
   private void rebuildShard() {

@@ -1,6 +1,7 @@
 package dev.coppice.simulation;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.client.PointBatch;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.client.write.WriteCaller;
@@ -11,6 +12,7 @@ import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.write.order.HttpTokenIssuer;
 import dev.coppice.simulation.ManualCluster.Server;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +98,23 @@ final class SimulatedGateway {
       @Nullable WriteIdentity identity,
       long turnKey,
       FirstAttempt firstAttempt) {
+    return resolveCaller(ids, token, turnKey, firstAttempt)
+        .thenCompose(
+            caller ->
+                vectors.length == 0
+                    ? client.delete(ids, identity, caller)
+                    : client.upsert(ids, vectors, identity, caller));
+  }
+
+  CompletableFuture<Void> updatePayloads(
+      PointBatch updates, HttpToken token, WriteIdentity identity, FirstAttempt firstAttempt) {
+    return resolveCaller(updates.ids(), token, 0, firstAttempt)
+        .thenCompose(
+            caller -> client.updatePayloads(updates, identity, caller, new LongOpenHashSet()));
+  }
+
+  private CompletableFuture<Caller> resolveCaller(
+      long[] ids, HttpToken token, long turnKey, FirstAttempt firstAttempt) {
     return callNode(
             () ->
                 getIssuer()
@@ -103,16 +122,13 @@ final class SimulatedGateway {
                         token,
                         getCollection(),
                         HttpTokenIssuer.findShardIndexes(getCollection(), ids)))
-        .thenCompose(
+        .thenApply(
             tokens -> {
               if (tokens.isEmpty()) {
                 throw new WriteException(
                     ErrorCode.UNAVAILABLE, "unknown token", ids, new long[0], /* isStale= */ true);
               }
-              var caller = new Caller(getIssuer(), tokens.get(), turnKey, firstAttempt);
-              return vectors.length == 0
-                  ? client.delete(ids, identity, caller)
-                  : client.upsert(ids, vectors, identity, caller);
+              return new Caller(getIssuer(), tokens.get(), turnKey, firstAttempt);
             });
   }
 

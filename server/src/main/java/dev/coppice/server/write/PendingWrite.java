@@ -388,11 +388,7 @@ public final class PendingWrite implements IdReservations.Attempt {
     if (remainingIds == null) {
       isAbandoned |= mayBeForgotten();
       if (isAbandoned) {
-        context.counters().increment(Counter.WRITES_ABANDONED);
-        String reason =
-            "sequence=%d is older than a later write of its client, or than the loss of its session"
-                .formatted(message.sequence());
-        sendReply(new WriteReply(new long[0], message.ids(), reason));
+        replyAsUnknown();
       }
       return isAbandoned;
     }
@@ -406,6 +402,11 @@ public final class PendingWrite implements IdReservations.Attempt {
     }
     long storedHash = shard.getSessions().getContentHash(message.clientId(), message.sequence());
     LongSet remaining = RefusedRows.decodeIds(remainingIds, message.ids(), storedHash);
+    // A copy of the first attempt may have created this record after the original one was lost.
+    if (!remaining.isEmpty() && mayBeForgotten()) {
+      replyAsUnknown();
+      return true;
+    }
     BitSet unmatchedRows = RefusedRows.decodeUnmatchedRows(remainingIds, message.ids(), storedHash);
     for (int row = 0; row < message.ids().length; row++) {
       if (!isAccepted(row) && !remaining.contains(message.ids()[row])) {
@@ -422,6 +423,14 @@ public final class PendingWrite implements IdReservations.Attempt {
     }
     finishAcceptance();
     return true;
+  }
+
+  private void replyAsUnknown() {
+    context.counters().increment(Counter.WRITES_ABANDONED);
+    String reason =
+        "sequence=%d is older than a later write of its client, or than the loss of its session"
+            .formatted(message.sequence());
+    sendReply(new WriteReply(new long[0], message.ids(), reason));
   }
 
   /** Returns whether the shard may have accepted an earlier attempt, and lost its record since. */
