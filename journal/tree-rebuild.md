@@ -62,6 +62,7 @@ Queries first get more expensive, because they visit cells of both trees. Each c
 | `drives` | 11.4, 13.9, 1.8 | 513, 3,611, 416 | 6 |
 | `towns` | 3.0, 3.0, 2.1 | 1,081, 2,535, 799 | 4 |
 | `grains` | 12.5, 18.2, 3.3 (after 5% more growth) | 1,286, 8,199, 1,060 | 18 |
+| `drives`, 2 million points in 1,080 cells; an import visits 10.95 | 124, 211, 11.0 | 7,656, 63,480, 1,980 | 21 |
 
 ## On real processes
 
@@ -71,11 +72,20 @@ Three nodes on a shared machine, default settings but for the cell size, one run
 |---|---|---|---|---|
 | 20,000 vectors of one subspace are replaced by those of another; cells of 1,000 | 16.4 | 5.3 | 5.0, for the first subspace | 17 s |
 | `drives` grows from 60,000 to 600,000 points, cluster by cluster; cells of 15,000 | 5.7 | 1.73 | 1.75 | 35 s |
+| The first run with another seed, and a `purge` during the rebuild | | 5.2 | 5.4 | |
 
 The figures before are the planner's own estimates. In the second run, one-core nodes answered 1,000 queries/s without an error or a wrong answer. The p99 of each second was 8 to 54 ms during the rebuild, and mostly 1 to 5 ms
 after it. A profile of one node showed 0.55 cores in use: 0.24 on the event loop, queries included, 0.12 for segment builds, 0.09 for classifying points and 0.06 for the compiler.
 
+`grains` grew in the same way, under 1,000 queries/s and 1,000 writes/s from the client of release 0.6.0, which kept the nodes 89% busy. The estimate was 14.8 cells. **That rebuild had not ended after 130 s**
+and 1,500 handoffs, when the run did; queries then visited 21 cells, and a new import 3.0. The p99 of each second rose from 20 to 35 ms to 45 to 150 ms. None of 569 checked answers was wrong, and no write was lost.
+
+Steady writes degrade a small import quickly. Under 580 writes/s, 200,000 `grains` went from 1.69 to 2.22 cells within a minute, and a rebuild started for a planned 1.87. The 90 s had no error at 2,000 queries/s, and a p99 of 27 ms.
+No estimate ran during the two hotspots that followed.
+
 ## Tests
+
+A chaos run of 130 s on five nodes, with ten rebuilds logged, broke no promise.
 
 The simulator finds three mutations within four seeds: a drain that ignores later insertions, a query that does not restart, and a handoff without the description of the old leaves. A random scenario
 for the deposed leader of an ID shard missed its mutation in 150 seeds, probably because the handoffs of a small cluster carry the watermarks everywhere. `TreeRebuildTest` builds that case and the one of
@@ -85,4 +95,5 @@ for the deposed leader of an ID shard missed its mutation in 150 seeds, probably
 
 - The plan is one computation over the whole collection, like an import's. At 3 billion points, a heap of 5 GB holds 2.5 million of the 4 million rows that an import samples. That size was not run.
 - A new plan cuts a large cluster by other bisectors than the old one, so points move that could stay. Keeping the good subtrees would copy less, and bound the sample.
+- Drains do not slow down for busy nodes, and a query costs most halfway through them.
 - Each handoff makes every replica of the donor classify all its points, however few move.

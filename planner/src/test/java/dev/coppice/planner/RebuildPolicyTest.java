@@ -84,6 +84,19 @@ final class RebuildPolicyTest {
   }
 
   @Test
+  void estimateWaitsForTheEndOfAHotspot() {
+    startHotspot();
+    cost = 10;
+    setWriteRate(100);
+    cluster.runFor(400);
+    assertThat(outcomes).isEmpty();
+
+    cluster.hotspotShare = 0;
+    cluster.runFor(30);
+    assertThat(outcomes).containsOnlyOnce(Outcome.DECLINED);
+  }
+
+  @Test
   void newPlannerEstimatesOnce() {
     cluster.replacePlanner(true, PlannerOptions.createDefault());
     cluster.runFor(300);
@@ -95,11 +108,7 @@ final class RebuildPolicyTest {
 
   @Test
   void rebuildAvoidsAHotCellAndMergesNoCell() {
-    SimulatedGroup hotCell = cluster.getCells().getFirst();
-    hotCell.hotspotPopularity = 1;
-    cluster.demandCores = 3;
-    cluster.hotspotShare = 0.7;
-    cluster.runFor(10);
+    SimulatedGroup hotCell = startHotspot();
     cluster.getCells().getLast().pointCount = 100;
     cluster.tree.merge(List.of(cluster.tree.getNode(TreeNode.ROOT_ID).withSuccessor(1 << 20)));
     cluster.replacePlanner(true, PlannerOptions.createDefault());
@@ -113,6 +122,15 @@ final class RebuildPolicyTest {
     cluster.hotspotShare = 0;
     cluster.runFor(60);
     assertThat(drains).map(DrainLeaves::groupId).contains(hotCell.id);
+  }
+
+  private SimulatedGroup startHotspot() {
+    SimulatedGroup hotCell = cluster.getCells().getFirst();
+    hotCell.hotspotPopularity = 1;
+    cluster.demandCores = 3;
+    cluster.hotspotShare = 0.7;
+    cluster.runFor(10);
+    return hotCell;
   }
 
   private void setWriteRate(double writeRate) {

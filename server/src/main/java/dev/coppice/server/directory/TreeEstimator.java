@@ -13,6 +13,7 @@ import dev.coppice.geometry.partition.RebuildPlanner;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.TreeEstimate;
 import dev.coppice.planner.message.Operation.EstimateTree;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Workers;
@@ -62,6 +63,7 @@ final class TreeEstimator {
   private final EstimateTree order;
   private final int collectionId;
   private final int dimension;
+  private final long startImportId;
 
   /** Any thread may call it. */
   private final BooleanSupplier isClosed;
@@ -81,6 +83,7 @@ final class TreeEstimator {
     this.onEnded = onEnded;
     collectionId = Ids.getCollectionId(order.groupId());
     dimension = getTree().getDimension();
+    startImportId = getImportId();
   }
 
   void start() {
@@ -89,6 +92,11 @@ final class TreeEstimator {
 
   private RoutingTree getTree() {
     return context.map().getTree(collectionId);
+  }
+
+  private long getImportId() {
+    CollectionRecord record = context.map().getCollections().findRecord(collectionId);
+    return record == null ? 0 : record.getImport().id();
   }
 
   private void measureCost(List<PointSample> samples) {
@@ -151,7 +159,8 @@ final class TreeEstimator {
   /** The owner of the tree's last leaf is the only cell that can change the root. */
   private void startRebuild(CostedPlan plan, int remainingAttemptCount) {
     TreeNode node = requireNonNull(getTree().getNode(TreeNode.ROOT_ID));
-    if (node.hasSuccessor() || remainingAttemptCount == 0) {
+    // An import has replaced the sampled points, and cannot fill a tree that has a successor.
+    if (node.hasSuccessor() || remainingAttemptCount == 0 || getImportId() != startImportId) {
       endEstimate(
           node.hasSuccessor() ? TreeEstimate.Outcome.STARTED : TreeEstimate.Outcome.FAILED,
           plan.cost);
