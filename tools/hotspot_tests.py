@@ -49,6 +49,16 @@ class HotspotTests(QueryBenchmark):
         super().__init__(arguments)
         self.miss_count = 0
 
+    def prepare_cluster(self) -> None:
+        """A given highest rate replaces the search, but not the warm-up, which compiles the nodes' code."""
+        super().prepare_cluster()
+        if self.arguments.max_rate:
+            rate = f"--query-rate={round(PEAK_LOAD * self.max_rate)}"
+            phase_count = self.arguments.warm_up / self.arguments.duration
+            self.start_bench(
+                "uniform", "--skip-load", "--warm-up=5", "--check-count=0", rate, phase_count=phase_count
+            ).wait()
+
     def start_hotspot(self, scenario: str, load: float, *options: object, seconds: int = 0) -> BenchRun:
         rate = f"--query-rate={round(load * self.max_rate)}"
         all_options = ("--skip-load", "--warm-up=6", "--check-count=200", rate, *options)
