@@ -72,6 +72,7 @@ The spikes remain, and no gain in latency was shown.
 ## Recommended design
 
 None of this was built or measured then, except as stated above. [The cost of a hot cell](hot-scans.md) has what followed for the first two.
+[The tail latency](hot-tail-latency.md) has the next two.
 
 1. **Build each large segment once, and ship it.** The voters of a hot cell get no queries and had spare CPU time. One follower merges, classifies and compacts, and the caches fetch the result through the copy tree,
    with a row mapping for the deletions since then. A cache then only flushes. That removes the merges of cause 4 and the work after `Begin`, and the donor has no deleted rows after the seal.

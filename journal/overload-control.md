@@ -24,7 +24,7 @@ speed varies by about 30% between runs. They are single runs unless stated. Simu
   query wait in that class. Cheap queries beside their own client's far flood went from a p99 of 0.6 to 1.3 s to 12 to 19 ms (simulation).
 
 An overload shorter than half of the timeout is treated as a hotspot or a burst: its excess is answered late instead of failing. Nothing
-distinguishes the two at their start, and a hotspot must fail no query.
+distinguishes the two at their start, and a hotspot must fail no query. [Later](hot-tail-latency.md#the-clients-order), FIFO order was kept for longer.
 
 ## What failed on the way
 

@@ -433,6 +433,17 @@ final class QueryLoadTest {
   }
 
   @Test
+  void newPlannerAddsCachesToASaturatedCellAtOnce() {
+    SimulatedCluster cluster = createServing(1, 60);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.replacePlanner(true, PlannerOptions.createDefault());
+
+    cluster.runFor(2);
+
+    assertThat(cluster.countCaches()).isPositive();
+  }
+
+  @Test
   void newPlannerKeepsTheCaches() {
     SimulatedCluster cluster = createServing(20, 80);
     cluster.setHotspot(10, 1, 0.4);
