@@ -87,6 +87,8 @@ Learned embeddings were not measured.
 
 These three were not timed alone. With the first two, ten nodes with AVX2 split the hot cell of `towns` in 8.8 and 7.5 s at 20,000 queries/s, and failed no query in 50 s. But 32 of 48 seconds had a p99 over 25 ms.
 Two later runs, one with the third change, fell into a period when the machine was about half as fast. They were overloaded, failed 47% and 68% of the queries, and took 9 to 18 s per split, of which 4 to 10 s came before `Begin`.
+With all three and lookup codes, nine nodes at 12,800 queries/s split it in 6.8, 7.6 and 5.8 s, and failed no query in 60 s. Their worst second had a p99 of 106 ms, and 37 of 58 seconds were over 25 ms.
+A scan then read at most 84,000 rows, in 200 us. Each of these is one run on a busy machine, without a run of the old build beside it.
 
 ## Not kept, or not built
 
@@ -96,6 +98,7 @@ Two later runs, one with the third change, fell into a period when the machine w
 | One thread for all builds | Not built. A flush would wait for a merge, and with cancellation a copy has at most one of each. |
 | Heap codes without early loads | Up to 16% faster for a cached cell and single queries, but 13% slower on ordinary `drives`. The loads are now skipped only where most blocks are needed. |
 | Probes within one segment | They cost up to 14% where they cannot shrink the radius. Without them, a query whose near-duplicates are not in the part with the nearest centroid scans that part with a large radius, and a fully merged hot cell takes up to 1.2 times as long. |
+| A second heap kernel, unrolled for stages of 12 features; fewer broadcasts in the first | Within the noise of equal builds: the vector units are the limit. |
 | Probes of half or twice the size | Within 9% |
 | Flushing at half the size | Scans took up to 18% less, which was about what the builds added. |
 | Recognizing near-duplicates by their centers alone | `grains` took 1.15 times as long: its centers share a subspace, but its rows do not. |
