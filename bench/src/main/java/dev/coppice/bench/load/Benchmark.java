@@ -30,8 +30,8 @@ public record Benchmark(
     BenchOptions options,
     ClientOptions clientOptions,
     Consumer<String> log) {
-  /** The time between the warm-up and a fixed start, in which the warm-up's queries drain. */
-  private static final double DRAIN_SECONDS = 2.0 * PhaseRunner.TRIAL_TIMEOUT.toSeconds();
+  /** The time that a generator with a fixed start leaves for creating its intervals. */
+  private static final double SETUP_SECONDS = 1;
 
   /** Gives the other generators time to finish before this one changes the data. */
   private static final long UNDO_DELAY_NANOS = 20 * RunClock.NANOS_PER_SECOND;
@@ -150,10 +150,8 @@ public record Benchmark(
           "start_at=%d passed %.1f s before this generator was ready"
               .formatted(startAtMillis, -RunClock.toSeconds(remainingNanos)));
     }
-    double warmUpSeconds =
-        Math.min(options.warmUpSeconds(), RunClock.toSeconds(remainingNanos) - DRAIN_SECONDS);
-    RunClock.sleepUntil(startNanos - RunClock.toNanos(warmUpSeconds + DRAIN_SECONDS));
-    phaseRunner.runWarmUp(warmUpSeconds);
+    phaseRunner.prependWarmUp(
+        Math.min(options.warmUpSeconds(), RunClock.toSeconds(remainingNanos) - SETUP_SECONDS));
     return startNanos;
   }
 }

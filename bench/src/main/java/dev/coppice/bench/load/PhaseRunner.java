@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the phases of a workload into intervals of load, and keeps their results and writes. */
@@ -30,7 +31,7 @@ final class PhaseRunner {
   /**
    * The query timeout of unreported load, which bounds the time that an overload takes to drain.
    */
-  static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(1);
 
   private static final double TRIAL_RAMP_SECONDS = 1;
   private static final double TRIAL_SECONDS = 3;
@@ -53,6 +54,7 @@ final class PhaseRunner {
   private final long[] sentWriteCounts;
   private final Queue<WriteEvent> writeEvents = new ConcurrentLinkedQueue<>();
   private final List<PhaseResult> results = new ArrayList<>();
+  private List<Interval> warmUpSteps = List.of();
 
   PhaseRunner(
       Workload workload,
@@ -77,18 +79,31 @@ final class PhaseRunner {
    * first deletes and moves make the nodes discard compiled code.
    */
   void runWarmUp(double seconds) {
+    List<Interval> steps = createWarmUpSteps(seconds);
+    if (!steps.isEmpty()) {
+      runNow(steps);
+    }
+  }
+
+  /**
+   * Makes {@link #runPhases} begin with a warm-up that ends at its {@code startNanos}. After a
+   * pause, the return of the load would be a surge, for which the planner adds caches.
+   */
+  void prependWarmUp(double seconds) {
+    warmUpSteps = createWarmUpSteps(seconds);
+  }
+
+  private List<Interval> createWarmUpSteps(double seconds) {
     if (seconds <= 0 || workload.phases().isEmpty()) {
-      return;
+      return List.of();
     }
     log.accept(String.format(Locale.ROOT, "Warming up for %.0f s", seconds));
     Phase phase = workload.phases().getFirst();
     double stepSeconds = seconds / WARM_UP_RATE_FACTORS.length;
     if (options.p99LimitMillis() != null) {
-      runNow(
-          Arrays.stream(WARM_UP_RATE_FACTORS)
-              .mapToObj(factor -> createTrialInterval(0, factor * getQueryRate(phase), stepSeconds))
-              .toList());
-      return;
+      return Arrays.stream(WARM_UP_RATE_FACTORS)
+          .mapToObj(factor -> createTrialInterval(0, factor * getQueryRate(phase), stepSeconds))
+          .toList();
     }
     Points base = workload.base();
     long[] rows =
@@ -123,14 +138,16 @@ final class PhaseRunner {
               writes,
               (_, _, _, _) -> {}));
     }
-    runNow(steps);
+    return steps;
   }
 
   /** Runs every phase, the first of them not before {@code startNanos}. */
   void runPhases(long startNanos) {
     Double p99LimitMillis = options.p99LimitMillis();
+    long warmUpStartNanos =
+        startNanos - warmUpSteps.stream().mapToLong(Interval::getDurationNanos).sum();
     if (p99LimitMillis != null) {
-      RunClock.sleepUntil(startNanos);
+      runner.runIntervals(warmUpSteps, warmUpStartNanos);
       IntStream.range(0, workload.phases().size())
           .forEach(index -> results.add(searchMaxRate(index, p99LimitMillis)));
       return;
@@ -146,9 +163,11 @@ final class PhaseRunner {
             "Running %d phases for %.0f s",
             intervals.size(),
             intervals.stream().mapToDouble(Interval::seconds).sum()));
-    for (Result result :
+    List<Result> allResults =
         runner.runIntervals(
-            intervals, startNanos + (options.startAtMillis() == null ? START_DELAY_NANOS : 0))) {
+            Stream.concat(warmUpSteps.stream(), intervals.stream()).toList(),
+            warmUpStartNanos + (options.startAtMillis() == null ? START_DELAY_NANOS : 0));
+    for (Result result : allResults.subList(warmUpSteps.size(), allResults.size())) {
       results.add(new PhaseResult(result, result.answers(), null));
     }
   }
