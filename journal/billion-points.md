@@ -53,3 +53,32 @@ that those machines can handle. Do requests fail, and by which mechanism? On 16 
 
 **Size.** 48 nodes and 12 generators for 20 minutes, with 360 million points in 12 scenes. A scene then has the same block voters and 16 striped ones. A hotspot of 60% gives the block voters half
 of their load in the large run, and each striped voter one and a half times its load.
+
+**Result.** The build was 51eeab32 with shared probes, and the run took 79 core-hours. The import took 378 s. The hosts stole 15% of the nodes' time and 30% of the generators', whose machines were a third busy.
+
+| Phase of 50 s, at 30,000 queries/s | p50, p99 (ms) | TCP echo | Failed queries, writes | Nodes per query at p99 | Copied to caches |
+|---|---|---|---|---|---|
+| Uniform | 132, 922 | 15, 120 | 1, 1 | 30 | 37 GB |
+| A jump of 60%, after a ramp elsewhere | 118, 1,073 | 10, 98 | 13, 0 | 30 | 28 GB |
+
+The answers were not checked. The hotspot was not the problem: **uniform load already took 35 packets and 7 to 9 probes per query.** The first guess was a feedback loop, in which waits send queries to striped voters, and those
+cause more messages. A second run turned off caches and raised the thresholds for striped voters, and the packets stayed at 30 per query. Its latencies are unknown, because the cluster was released before its records had been fetched.
+
+**The import's placement had been lost.** Half of the cells shared no two nodes with 30 others, where a block has about 100. The node that led both the directory and the first cell stalled on the plan, and lost the directory's
+leadership within 0.1 s of the first split. The positions of planned cells existed only in its planner, so the next one placed 4,380 cells by score.
+
+| Option | Cells that share a node with their six neighbors, if the planner changes at 2, 8, 60 and 300 of 1,920 cells (simulated) |
+|---|---|
+| Before | 21%, 24%, 29%, 16% |
+| **A new planner gives each cell as many consecutive indexes as it has planned cells** | 99%, 97%, 76%, 26% |
+| It also infers their order from their voters | 100%, 100%, 93%, 61%. This needs an order of the nodes on which all planners agree, and that order changed the outcome of five seeded tests of other policies. Not kept. |
+| The cells store their index | Exact, but changes three formats. Not built. |
+
+The benchmark also paused for 2 s between its warm-up and its first phase, and the planner ordered over 400 caches when the load returned. The warm-up now runs into the phase.
+
+## The large run
+
+**Question.** Does this release serve a billion points at 83,000 queries/s, through two hotspots and the loss of a node, without a failed request? The spread of a hot scene over 44 striped voters, the messages among
+134 nodes and the import of 12,000 cells exist only at that size.
+
+**Size.** 134 nodes of four cores, and 32 generators of four cores; the one that plans the tree has eight. At most 43 minutes.

@@ -119,6 +119,24 @@ class ReplayTest {
   }
 
   @Test
+  void warmUpBeforeAFixedStartIsNotReported() {
+    long startNanos = RunClock.getNanos() + RunClock.toNanos(0.3);
+    RunRecord record =
+        runGenerator(
+            new InMemoryService(workload.base(), Behavior.CORRECT),
+            Generator.SINGLE,
+            startNanos,
+            0.25);
+    Report report = ReportBuilder.buildReport(workload, List.of(record), Duration.ZERO);
+
+    assertThat(report.defects()).isEmpty();
+    assertThat(report.phases())
+        .extracting(PhaseReport::writeCount)
+        .containsExactly(200L, 200L, 200L);
+    assertThat(record.writes()).allMatch(write -> write.startNanos() >= startNanos);
+  }
+
+  @Test
   void refusesFileThatIsNoRecord() throws IOException {
     Path file = Files.writeString(directory.resolve("report.json"), "{}");
     assertThatIOException()
@@ -153,6 +171,11 @@ class ReplayTest {
   }
 
   private RunRecord runGenerator(PointService service, Generator generator, long startNanos) {
+    return runGenerator(service, generator, startNanos, 0);
+  }
+
+  private RunRecord runGenerator(
+      PointService service, Generator generator, long startNanos, double warmUpSeconds) {
     var options = new BenchOptions(generator, 6, 2, null, null, 300, 0, 0, null, false, null);
     var loadRunner =
         new LoadRunner(
@@ -162,6 +185,7 @@ class ReplayTest {
             () -> CompletableFuture.completedFuture(ClusterSnapshot.EMPTY));
     var runner =
         new PhaseRunner(workload, writtenIds, options, Duration.ofSeconds(10), loadRunner, _ -> {});
+    runner.prependWarmUp(warmUpSeconds);
     runner.runPhases(startNanos);
     List<WriteEvent> writes = runner.getWriteEvents();
     var verification =
