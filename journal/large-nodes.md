@@ -27,6 +27,8 @@ A node of 2 cores beside two of one core, with 580 writes/s. It had 1,000 querie
 A visit costs 2 to 6 us per replica, mostly in cache misses. So the report and the tick still take a fifth of the owner's busy time, or 4 to 8% of a core. Tracking which replicas
 have changed would save that, but a report has a dozen inputs, and a missed one would mislead the planner.
 
+Simulated turns take no time, so the simulator never ends a slice. With a throwaway patch that ended one after every step, 107 of its tests passed.
+
 A cell also stays published for 30 s instead of 1 s unless it is written, because one unpublished cell sends a whole request through the owner thread.
 
 One node of 8 cores, for 20 s at rates up to an overload:
@@ -37,10 +39,10 @@ One node of 8 cores, for 20 s at rates up to an overload:
 | After, three runs | 2; 3; 15 | 11; 15; 22 | 33; 33; 60 |
 
 Young collections pause all threads for 4 to 8 ms on average, three to five times a second, because a query of 110 cells allocates about 200 KB. With a young generation of 384 instead of 160 MB
-there were 36 pauses instead of 81, and neither the rate nor the p99 changed. It was not adopted.
+there were 36 pauses instead of 81, and neither the rate nor the p99 changed. That run, under the profiler, had 29 turns above 10 ms, of up to 24. The size was not adopted.
 
-**A node's death still causes long turns.** With cold code and two saturated survivors, 289 turns in 20 s exceeded 10 ms, and the longest took 100 ms. In over a third of them, each failed check of the
-dead peer had started a pass over all replicas. An index by leader replaced that pass; the run was not repeated. The rest is the Raft work of 800 elections and 2,500 demotions.
+**A node's death still causes long turns.** With cold code and two saturated survivors, 289 turns in 20 s exceeded 10 ms, and the longest took 100 ms. Many were passes over all replicas, of which each failed check of the
+dead peer started one. An index by leader replaced that pass; the run was not repeated. The rest is the Raft work of 800 elections and 2,500 demotions.
 
 **Not built: flushing replicas in slices.** A Raft step can send a message, and the probe state that it depends on is stored by the flush. Today both happen before the turn's output leaves.
 

@@ -35,3 +35,6 @@ one full buffer. With many small ones, the limit of their sum stopped both at on
 **Fix.** At that limit only upserts stop. Insertions stop at 9/8 of it, and proposed ones still at 10/8.
 
 **Test.** `FullFollowerTest.upsertThatFillsTheWriteMemoryIsCompleted`. The failing case had passed with 40 other seeds, because one buffer usually filled first.
+
+**Remaining.** With that test's sizes, one full voter is often demoted before the other refuses upserts. A loss of the third node then stops the groups, with 3 of 6 seeds before the fix
+and 4 after. That is the [known case](full-disks-refuse-deletes.md) of a full voter that lacks later upserts, so the test ends before such a loss.
