@@ -259,9 +259,14 @@ class SearcherTest {
 
     assertThat(snapshot.getViews().getFirst().source().getPartCount())
         .isLessThan(sources.size() / 5);
-    for (float[] query : sources.subList(0, 5)) {
-      checkSearch(searcher, snapshot, rows, new ScanQuery(query, 20));
-    }
+    // A query that takes another part first scans it with a large radius, so a quartile counts.
+    long[] scannedCounts =
+        sources.stream()
+            .limit(15)
+            .mapToLong(query -> checkSearch(searcher, snapshot, rows, new ScanQuery(query, 20)))
+            .sorted()
+            .toArray();
+    assertThat(scannedCounts[scannedCounts.length / 4]).isLessThan(2000);
   }
 
   @Test
