@@ -80,6 +80,9 @@ after it. A profile of one node showed 0.55 cores in use: 0.24 on the event loop
 `grains` grew in the same way, under 1,000 queries/s and 1,000 writes/s from the client of release 0.6.0, which kept the nodes 89% busy. The estimate was 14.8 cells. **That rebuild had not ended after 130 s**
 and 1,500 handoffs, when the run did; queries then visited 21 cells, and a new import 3.0. The p99 of each second rose from 20 to 35 ms to 45 to 150 ms. None of 569 checked answers was wrong, and no write was lost.
 
+A second run had 300 queries/s from that client, and no writes. The rebuild took about 130 s and 1,700 handoffs, and queries went from an estimated 16.0 cells to 2.86. There was no error, and none of 600 answers was wrong.
+The p99 of a second was 10 to 15 ms before, mostly 20 to 95 ms during, and 5 ms after it. The figures 2.86 and 3.0 come from short runs whose cold client saturated its core and got `OVERLOADED`, on the new import too.
+
 Steady writes degrade a small import quickly. Under 580 writes/s, 200,000 `grains` went from 1.69 to 2.22 cells within a minute, and a rebuild started for a planned 1.87. The 90 s had no error at 2,000 queries/s, and a p99 of 27 ms.
 No estimate ran during the two hotspots that followed.
 
