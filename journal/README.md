@@ -39,6 +39,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Shared passes on data where little prunes](shared-passes.md)
 - [A section table in segment files](segment-sections.md)
 - [One pass over a row, and one wait for many parts](row-checksums.md)
+- [The cost of a hot cell on each of its copies](hot-scans.md)
 
 ### Queries
 
@@ -126,6 +127,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Why the splits of a hot cell have slow seconds](hot-cell-splits.md)
 - [Backups](backups.md)
 - [Dividing the large packages, and one meaning per term](package-structure.md)
+- [Large nodes](large-nodes.md)
 
 ### Interfaces and commands
 

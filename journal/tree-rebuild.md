@@ -86,6 +86,9 @@ The p99 of a second was 10 to 15 ms before, mostly 20 to 95 ms during, and 5 ms 
 Steady writes degrade a small import quickly. Under 580 writes/s, 200,000 `grains` went from 1.69 to 2.22 cells within a minute, and a rebuild started for a planned 1.87. The 90 s had no error at 2,000 queries/s, and a p99 of 27 ms.
 No estimate ran during the two hotspots that followed.
 
+A rebuild on busy nodes thus raises the p99 two to four times, for a gain that can wait. An estimate therefore starts only after scans have used at most a third of the cores for 20 s, or after an hour.
+Pausing the drains instead would keep the tree at its most expensive, halfway through. This rule was added after the runs above; `RebuildPolicyTest` checks it.
+
 ## Tests
 
 A chaos run of 130 s on five nodes, with ten rebuilds logged, broke no promise.
@@ -98,5 +101,5 @@ for the deposed leader of an ID shard missed its mutation in 150 seeds, probably
 
 - The plan is one computation over the whole collection, like an import's. At 3 billion points, a heap of 5 GB holds 2.5 million of the 4 million rows that an import samples. That size was not run.
 - A new plan cuts a large cluster by other bisectors than the old one, so points move that could stay. Keeping the good subtrees would copy less, and bound the sample.
-- Drains do not slow down for busy nodes, and a query costs most halfway through them.
+- Once a rebuild has started, its drains do not slow down for busy nodes, and a query costs most halfway through them.
 - Each handoff makes every replica of the donor classify all its points, however few move.

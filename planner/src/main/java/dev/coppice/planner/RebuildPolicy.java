@@ -8,6 +8,7 @@ import dev.coppice.planner.model.ClusterModel;
 import dev.coppice.planner.model.ClusterView;
 import dev.coppice.planner.model.ConditionTimer;
 import dev.coppice.planner.model.GroupModel;
+import dev.coppice.planner.model.NodeModel;
 import dev.coppice.planner.model.PendingHandoff;
 import dev.coppice.planner.model.Priority;
 import dev.coppice.protocol.cluster.Ids;
@@ -38,8 +39,14 @@ final class RebuildPolicy {
   /** A cell without caches can be hot only with this multiple of the mean load. */
   private static final double MIN_HOT_LOAD_RATIO = 3;
 
-  /** A rebuild waits this many cooldowns for a hot cell, whose queries it would move elsewhere. */
-  private static final int MAX_HOT_COOLDOWN_COUNT = 12;
+  /** A rebuild needs CPU time, and makes queries more expensive until it has ended. */
+  private static final double MAX_SCAN_UTILIZATION = 1.0 / 3;
+
+  /**
+   * A rebuild waits this many cooldowns for less load, and as many for a hot cell, whose queries it
+   * would move elsewhere.
+   */
+  private static final int MAX_WAIT_COOLDOWN_COUNT = 12;
 
   /** The search for old leaves reads the whole tree, so it waits this long per tree node. */
   private static final long SEARCH_INTERVAL_NANOS_PER_TREE_NODE = 20_000;
@@ -50,6 +57,7 @@ final class RebuildPolicy {
     final List<GroupModel> cells = new ArrayList<>();
     final ConditionTimer assignedTimer = new ConditionTimer();
     final ConditionTimer hotTimer = new ConditionTimer();
+    final ConditionTimer dueTimer = new ConditionTimer();
     LongSet drainingLabels = LongSet.of();
     long lastSearchNanos = ClusterModel.NEVER;
 
@@ -69,6 +77,8 @@ final class RebuildPolicy {
   /** One estimate runs at a time, because a plan takes a share of the heap. */
   private boolean isEstimating;
 
+  private final ConditionTimer lowLoadTimer = new ConditionTimer();
+  private boolean hasLowLoad;
   private double meanScanCores;
 
   RebuildPolicy(ClusterModel model, OperationTracker tracker) {
@@ -79,6 +89,12 @@ final class RebuildPolicy {
   void planRebuilds(ClusterView view) {
     groupCells();
     meanScanCores = model.cells.stream().mapToDouble(cell -> cell.scanCores).average().orElse(0);
+    double cores = model.eligibleNodes.stream().mapToDouble(NodeModel::getCores).sum();
+    hasLowLoad =
+        lowLoadTimer.update(
+            meanScanCores * model.cells.size() <= MAX_SCAN_UTILIZATION * cores,
+            model.nowNanos,
+            model.options.settleTimeNanos());
     statesByCollectionId.forEach(
         (collectionId, state) -> {
           RoutingTree tree = view.getTree(collectionId);
@@ -147,8 +163,14 @@ final class RebuildPolicy {
       return;
     }
     OptionalDouble minCost = state.schedule.findDueEstimate(pointCount, writeRate, model.nowNanos);
-    // Queries cost more during a rebuild, and cells that lack a replica are not drained.
+    boolean isOverdue =
+        state.dueTimer.update(
+            minCost.isPresent(),
+            model.nowNanos,
+            MAX_WAIT_COOLDOWN_COUNT * model.options.cooldownNanos());
+    // An infinite cost starts no rebuild. Cells that lack a replica are not drained.
     if (minCost.isPresent()
+        && (hasLowLoad || isOverdue || Double.isInfinite(minCost.getAsDouble()))
         && model.downNodeCount == 0
         && listAvoidedCells(state).isEmpty()
         && state.cells.stream().allMatch(cell -> cell.getPlannedCellCount() == 1)) {
@@ -170,6 +192,7 @@ final class RebuildPolicy {
     double maxPointCount =
         model.settings.maxCellSize() * Math.min(1, (double) pointCount / Math.max(1, size));
     isEstimating = true;
+    state.dueTimer.reset();
     state.schedule.recordStart(pointCount, model.nowNanos);
     var order =
         new EstimateTree(
@@ -242,7 +265,7 @@ final class RebuildPolicy {
     return state.hotTimer.update(
             !hotCells.isEmpty(),
             model.nowNanos,
-            MAX_HOT_COOLDOWN_COUNT * model.options.cooldownNanos())
+            MAX_WAIT_COOLDOWN_COUNT * model.options.cooldownNanos())
         ? List.of()
         : hotCells;
   }

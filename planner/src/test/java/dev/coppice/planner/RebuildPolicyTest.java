@@ -97,6 +97,23 @@ final class RebuildPolicyTest {
   }
 
   @Test
+  void estimateWaitsForLowLoadButAtMostAnHour() {
+    cluster.demandCores = 5;
+    cluster.runFor(10);
+    cost = 10;
+    setWriteRate(100);
+    cluster.runFor(3500);
+    assertThat(outcomes).isEmpty();
+
+    cluster.runFor(300);
+    assertThat(outcomes).containsExactly(Outcome.DECLINED);
+
+    cluster.demandCores = 1;
+    cluster.runFor(40);
+    assertThat(outcomes).containsExactly(Outcome.DECLINED, Outcome.MEASURED);
+  }
+
+  @Test
   void newPlannerEstimatesOnce() {
     cluster.replacePlanner(true, PlannerOptions.createDefault());
     cluster.runFor(300);
@@ -127,8 +144,8 @@ final class RebuildPolicyTest {
   private SimulatedGroup startHotspot() {
     SimulatedGroup hotCell = cluster.getCells().getFirst();
     hotCell.hotspotPopularity = 1;
-    cluster.demandCores = 3;
-    cluster.hotspotShare = 0.7;
+    cluster.demandCores = 2.4;
+    cluster.hotspotShare = 0.875;
     cluster.runFor(10);
     return hotCell;
   }
