@@ -89,13 +89,13 @@ A model that made none of these changes read them, and ran the old check where o
 
 The other changes add cases, payloads or arguments, or follow the new formats.
 
-## Tests that changed from c2c4f6e2 to 213fbd65
+## Tests that changed from c2c4f6e2 to f3c4c7eb
 
 A model that made none of these changes read each one. No fault test has a looser limit or another seed, and none is newly skipped or expected to fail.
 
 | Test | Result |
 |---|---|
-| `mutations.toml` | **Restored.** The code of two mutations had moved, so the simulator could not apply them. Nothing noticed, because `.ci/run` runs no mutation. All 93 compile again. |
+| `mutations.toml` | **Restored.** The code of two mutations had moved, so the simulator could not apply them. Nothing noticed, because `.ci/run` runs no mutation. All 93 compile again, and only those two were run. The simulator catches `handoffs-begin-during-recovery` after 4 seeds. **It missed `recipient-takes-writes-before-seal` in 3,000**, which it once caught after 738; when that changed is unknown. `CellTest` catches it. |
 | `SearcherTest`, near-duplicates; new in this range | It had lost its limit of 2,000 scanned rows. **Restored** for the lower quartile of 15 queries; the median was 2,028 with one of six seeds. Its limit of parts stays at 60 instead of 20, against 228 without the rule. |
 | Tests of the fan-out repair and the subtree rebuild, and the empty-scan ratio in `CellMemoryTest` | Removed with their code. `RebuildPolicyTest`, `RebuildTest` and `TreeRebuildTest` cover the replacement. |
 | The simulator's orders and steps | Those of the new rebuild replace those of the old, in the same scenarios and at the same intervals |
@@ -104,6 +104,7 @@ A model that made none of these changes read each one. No fault test has a loose
 | `BatchBuilderTest` | As strict: it pins the new bound of 5 ms exactly |
 | `ExpiredSessionTest` | The other clients now write distinct ids concurrently. The assertions are equal, and a case with 2,100 clients is new. |
 | `MemorySegmentStorageTest` | The same assertions, after a wait for the thread that closes arenas |
+| `RebuildPolicyTest`, new in this range | Its hotspot still needs 2.1 cores. The other load fell from 0.9 to 0.3, so that the hotspot and not the total load delays the estimate. |
 | `WriteAdmissionTest`, `WriteQueueTest`, `FullFollowerTest`, `WriteSenderTest` | As strict, or stricter |
 
 ## Tests that changed from b719639a to a0448003
