@@ -17,6 +17,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Rebuilding subtrees that span several cells](subtree-rebuild.md) **Removed:** subtree rebuilds.
 - [Handoff](handoff.md)
 - [Routing and coverage by cell](routing-by-cell.md)
+- [Ranking centers in 16 bits, and empty balls](center-codes.md)
+- [Distances to subspaces as routing predicates](subspace-predicate.md)
 
 ### Collections
 
@@ -57,6 +59,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Reporting that `k` has cut off a search](has-more.md)
 - [Exact filtered search](filtered-search.md)
 - [The coordinator's share of a cheap query](single-cell-queries.md)
+- [Fewer probes per wide query](fewer-probes.md)
+- [Why a node needs a minute of load](warm-up.md)
 
 ### Overload
 

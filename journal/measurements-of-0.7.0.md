@@ -5,6 +5,37 @@ Its host is shared, and its speed varies. Entries list every run.
 
 ## Highest rate
 
+0.6.0 (8351f2d8) and 7d916344 alternated, with seeds 9310, 9311 and 9312, by the method of [the earlier runs](#with-a-warm-up-of-20-s). The warm-up was 60 s, at a rate near
+the expected one, and each build searched with its own generator; [the newer one](warm-up.md) warms up with real writes. Each search checked 648 to 2,476 answers; none was wrong, and no write was lost.
+
+**The generator of 0.6.0 lacks `arcs` and `grains`, so those six searches failed at the start.** Only two clusters then ran beside each other, against four of 7d916344, which favors 0.6.0.
+The virtual CPUs waited for the host for 325, 43 and 2 s in the runs of 7d916344, and for 101, 0.5 and 0.5 s in those of 0.6.0.
+
+| Data | 7d916344, queries/s of the cluster | 0.6.0 | Ratio | FAISS IVF at recall 0.999 per core, beside 7d916344 | Beside 0.6.0 | Ratio per core to FAISS |
+|---|---|---|---|---|---|---|
+| `towns` | 11,750; 65,119; 32,501 | 17,063; 37,260; 27,000 | **0.69**; 1.75; 1.20 | 1,055; 3,040; 1,814 | 1,213; 3,647; 2,063 | 2.78; 5.36; 4.48 |
+| `drives` | 20,250; 53,842; 29,062 | 19,500; 49,008; 22,080 | 1.04; 1.10; 1.32 | 2,343; 3,500; 2,625 | 2,786; 5,078; 3,875 | 2.16; 3.85; 2.77 |
+| `arcs` | **0**; 57,500; 64,687 | Not run | | 8,438; 11,156; 9,761 | 12,499; 13,928; 13,899 | **0**; 1.29; 1.66 |
+| `grains` | 16,875; 24,150; 32,501 | Not run | | 7,052; 10,392; 9,214 | 11,222; 15,600; 14,420 | **0.60; 0.58; 0.88** |
+
+The best trial of 3 s, and the last phase of each search:
+
+| Data | Build | Best trial, queries/s | p99, ms | Server CPU per query, us | Client CPU per query, us | Rows scored per query |
+|---|---|---|---|---|---|---|
+| `towns` | 7d916344 | 14,688; 65,119; 54,168 | 23.2; 21.3; 12.0 | 333; 60; 113 | 73; 18; 30 | 30,457; 6,885; 13,144 |
+| | 0.6.0 | 21,329; 40,500; 27,000 | 24.7; 10.8; 22.7 | 229; 102; 143 | 47; 27; 35 | 31,099; 7,281; 13,458 |
+| `drives` | 7d916344 | 33,750; 58,524; 29,062 | 18.6; 8.2; 21.8 | 193; 70; 133 | 46; 19; 31 | 14,398; 13,284; 18,147 |
+| | 0.6.0 | 19,500; 49,008; 24,000 | 13.8; 16.8; 22.0 | 198; 81; 170 | 43; 18; 38 | 15,308; 14,407; 19,202 |
+| `arcs` | 7d916344 | 62,500; 62,500; 70,312 | **63.5**; 11.6; 16.4 | 105; 67; 59 | 37; 24; 21 | 1,463; 1,396; 1,524 |
+| `grains` | 7d916344 | 28,125; 26,250; 54,168 | 19.5; 16.1; 15.7 | 228; 154; 111 | 66; 46; 36 | 2,549; 3,373; 2,438 |
+
+- **These runs show no gain over a92d9f48.** The median ratios to FAISS rose on `towns`, stayed on `drives`, and fell on `arcs` and `grains`. The seeds and the host differ, and the ranges overlap.
+- FAISS was 12 to 37% slower beside four clusters than beside two, on the same data. So the clusters probably slow each other down too.
+- Five of the twelve searches of 7d916344 passed at most their fourth phase, at 60% of their best trial. Three were in the run with the longest wait for the host. The other two, `towns` and `grains` with seed 9312,
+  had the same best trial. The cause was not isolated.
+
+### With a warm-up of 20 s
+
 0.6.0 (8351f2d8) and a92d9f48 alternated, with seeds 8710, 8711 and 8712. Four clusters ran at once, one per family, each with default settings, four one-core
 nodes, 1 million points and 580 writes/s. Each build used its own generator, with three cores, two event loops and four clients. `tools/query_benchmark.py` waited
 at most 60 s for idle nodes after the import, warmed up for 20 s, and confirmed the rate over 10 s. One FAISS process per family ran beside each build, on its own core.

@@ -30,10 +30,7 @@ The former filter excluded a ball only by its center's distance. Each survivor t
 `BallCodes` computes the dot products of all centers with the query and with one pivot in the same pass, and from them the bound of that bisector.
 It replaces the service by which `geometry` borrowed the codes of `index`.
 
-**Margins.** Let u = 2^-24, d be the dimension, and N the sum of the squared norms of the query and a decoded center. The codes need no analysis: each ball stores the
-float64 distance of its decoded center from the true one, which the triangle inequality subtracts or adds. The dot product errs by at most (d + 1) u N, the query's norm by (d + 4) u N,
-and the conversion and the remaining operations by less than 10 u N. The kernel allows (4 d + 64) u N. A squared distance is at most 2 N, so over 25 u of it is left for the root, the square
-and the differences that follow. Radii and the pivot's values are rounded outward by 2^-20. A length of 2^-50 covers underflow, and values above 2^50 take the float32 tables instead.
+[Codes with 16-bit products](center-codes.md) have since replaced this kernel.
 
 ## Results
 
