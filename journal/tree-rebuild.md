@@ -97,6 +97,24 @@ The simulator finds three mutations within four seeds: a drain that ignores late
 for the deposed leader of an ID shard missed its mutation in 150 seeds, probably because the handoffs of a small cluster carry the watermarks everywhere. `TreeRebuildTest` builds that case and the one of
 `recover` by hand, and fails without either rule.
 
+## Two gaps that a review closed
+
+**An import and a rebuild could block each other forever.** No cell is filled during a rebuild, and no leaf is drained during a fill. The directory checked each against its map, which can lag.
+Allowing fills before the first forwarding would have needed the same ordering. The import's fence now also goes to the cells, so the log of the root's last leaf orders the two: a cell in a rebuild rejects
+the fence, and a cell with the import's record refuses an older start. That costs one log entry per cell and import.
+
+**`recover --accept-data-loss` restored deleted points.** A replica proves a delete if it owns the point's space, lacks the point, and has a watermark that covers it. It knew its new leaves' space only
+through the leaves that it had forwarded itself. So a point that was written and deleted in other forwarded space came back from an outdated replica. Counting all of a new leaf would lose the points that are still in old leaves.
+The repair now counts forwarded space if the replica has the new leaf's current version, and either has the forwarded leaf or belongs to another cell than the one that forwarded it.
+That relies on a map having a leaf's handoff to a cell once it has that cell's later forwarding. `TreeRebuildTest` has both the restored and the lost point.
+
+Two cases remain, by reasoning. The repair keeps the point in both, because it cannot tell them from a live point that only the outdated replica has:
+
+- The point was deleted before its leaf was forwarded, and the new owner has no watermark that covers it. The old owner's watermark does not help, since it also covers points that were written to the new owner afterwards.
+- The tree was promoted, and the replica with the delete missed that. No record then says which cell forwarded the space.
+
+A proof needs each forwarded leaf to store the watermarks and the new leaves of its cell at that time, beyond the promotion.
+
 ## What remains
 
 - The plan is one computation over the whole collection, like an import's. At 3 billion points, a heap of 5 GB holds 2.5 million of the 4 million rows that an import samples. That size was not run.

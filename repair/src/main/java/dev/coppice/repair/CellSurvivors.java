@@ -34,7 +34,8 @@ final class CellSurvivors {
   void addSurvivor(RowSource source, CellSurvivor survivor, boolean hasAllCommits) {
     var regions = new ArrayList<Region>();
     for (LeafTransfer region : survivor.regions()) {
-      Predicate<float[]> area = createArea(region.getPaths());
+      Predicate<float[]> area =
+          createArea(region.getPaths()).or(createForwardedArea(region.getPaths()));
       if (hasAllCommits) {
         area = area.or(createOwnedArea(region.getPaths(), source.groupId()));
       }
@@ -59,7 +60,7 @@ final class CellSurvivors {
 
   /** Returns the replicas that may cover the routing vector {@code vector}. */
   List<RowHolder> findHolders(float[] vector) {
-    return streamPathIds(vector)
+    return streamPathIds(tree.findLeaf(vector))
         .boxed()
         .flatMap(nodeId -> holdersByLeafId.getOrDefault(nodeId, Set.of()).stream())
         .toList();
@@ -67,8 +68,8 @@ final class CellSurvivors {
 
   /**
    * The current tree stands in for incomplete paths only if they are current, because a dropped
-   * ball enlarges a leaf, as does each step of a rebuild. Otherwise the area is empty, so that the
-   * replica excludes no row in it.
+   * ball enlarges a leaf, and only for old leaves, because each step of a rebuild enlarges new
+   * ones. Otherwise the area is empty, so that the replica excludes no row in it.
    */
   private Predicate<float[]> createArea(LeafPaths paths) {
     long[] leafIds = paths.getLeafIds();
@@ -80,12 +81,36 @@ final class CellSurvivors {
       };
     }
     boolean isCurrent =
-        paths.countNewLeaves() == 0
-            && paths.partialNodes().stream().allMatch(node -> hasVersion(node.id(), node.version()))
+        paths.partialNodes().stream().allMatch(node -> hasVersion(node.id(), node.version()))
             && paths.nodes().stream()
                 .allMatch(node -> node.isLeaf() || hasVersion(node.id(), node.version()));
     return vector ->
-        isCurrent && streamPathIds(vector).anyMatch(id -> Arrays.binarySearch(leafIds, id) >= 0);
+        isCurrent
+            && streamPathIds(tree.findOldLeaf(vector))
+                .anyMatch(id -> Arrays.binarySearch(leafIds, id) >= 0);
+  }
+
+  /**
+   * Returns the space that the new leaves of {@code paths} have got by forwarding. A cell forwards
+   * a row only to a leaf that it owns. So if another cell has forwarded the row, that was before
+   * the new leaf got its current owner, and every replica with the leaf's current version has had
+   * the row.
+   */
+  private Predicate<float[]> createForwardedArea(LeafPaths paths) {
+    if (tree.getSuccessorId() == 0) {
+      return _ -> false;
+    }
+    var versionsById = new HashMap<Long, Long>();
+    paths.nodes().forEach(node -> versionsById.put(node.id(), node.version()));
+    Predicate<TreeNode> isInPaths =
+        node -> versionsById.getOrDefault(node.id(), -1L) == node.version();
+    return vector -> {
+      TreeNode oldLeaf = tree.findOldLeaf(vector);
+      TreeNode newLeaf = tree.findNewLeaf(vector);
+      return oldLeaf.isForwarded()
+          && isInPaths.test(newLeaf)
+          && (oldLeaf.owner() != newLeaf.owner() || isInPaths.test(oldLeaf));
+    };
   }
 
   /**
@@ -102,7 +127,7 @@ final class CellSurvivors {
       TreeNode leaf = tree.findLeaf(vector);
       return leaf.owner() == label
           && (leaf.version() > versionsById.getOrDefault(leaf.id(), Long.MAX_VALUE)
-              || streamPathIds(vector).anyMatch(id -> Arrays.binarySearch(leafIds, id) >= 0));
+              || streamPathIds(leaf).anyMatch(id -> Arrays.binarySearch(leafIds, id) >= 0));
     };
   }
 
@@ -111,11 +136,10 @@ final class CellSurvivors {
     return node != null && node.version() == version;
   }
 
-  /** Returns the leaf of {@code vector} and its ancestors. */
-  private LongStream streamPathIds(float[] vector) {
+  /** Returns the ids of {@code leaf} and its ancestors. */
+  private LongStream streamPathIds(TreeNode leaf) {
     return LongStream.concat(
-        LongStream.iterate(
-            tree.findLeaf(vector).id(), id -> id != TreeNode.ROOT_ID, tree::getParentId),
+        LongStream.iterate(leaf.id(), id -> id != TreeNode.ROOT_ID, tree::getParentId),
         LongStream.of(TreeNode.ROOT_ID));
   }
 }

@@ -26,6 +26,7 @@ import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -199,11 +200,16 @@ final class ImportTest {
     var test = new ImportCluster(2, 3, /* hasChurn= */ false);
     SimulatedImporter importer = test.startImporter();
     test.cluster.waitUntil(() -> test.getImport().stage() == stage);
-    test.servers.forEach(
-        server ->
-            server.disk.setCapacityBytes(
-                server.disk.list().stream().mapToLong(server.disk::getSize).sum()));
+    test.servers.forEach(server -> limitFreeBytes(server.disk, 0));
+    // A truncation of the log could free the 64 KiB from which a disk no longer counts as full.
+    test.cluster.events.runUntil(
+        () -> {
+          test.servers.forEach(server -> limitFreeBytes(server.disk, 60 << 10));
+          return importer.result.isDone();
+        },
+        SECONDS.toNanos(400));
 
+    assertThat(importer.result).isDone();
     assertThatThrownBy(() -> test.awaitResult(importer)).hasMessageContaining("disk");
 
     test.servers.forEach(server -> server.disk.setCapacityBytes(1L << 40));
@@ -472,5 +478,11 @@ final class ImportTest {
     return test.servers.stream()
         .mapToLong(server -> server.node.getContext().counters().get(counter))
         .sum();
+  }
+
+  private static void limitFreeBytes(InMemoryDisk disk, long maxFreeBytes) {
+    if (disk.getFreeBytes() > maxFreeBytes) {
+      disk.setCapacityBytes(disk.list().stream().mapToLong(disk::getSize).sum() + maxFreeBytes);
+    }
   }
 }

@@ -12,10 +12,14 @@ import dev.coppice.geometry.partition.RebuildPlan;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.message.Operation.DrainLeaves;
 import dev.coppice.planner.message.Operation.Reconfigure;
+import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
+import dev.coppice.protocol.message.ImportMessage.ImportAction;
+import dev.coppice.protocol.message.ImportMessage.ImportControl;
+import dev.coppice.protocol.message.ImportMessage.ImportStatus;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
@@ -110,23 +114,110 @@ final class TreeRebuildTest {
     assertThat(searchAll()).containsExactlyInAnyOrder(OUTER_IDS);
   }
 
+  /** The ID shard's remaining replica has the point, and the cell's has only its removal. */
+  @Test
+  void repairKeepsADeleteInTheSpaceOfAForwardedLeaf() {
+    dropMessages(servers, Set.of("OperationOrder"), servers, SECONDS.toNanos(30));
+    placeGroup(rightLabel, 0, 1, 3);
+    placeGroup(SHARD, 0, 1, 4);
+    startRebuild();
+    drainLeftCell();
+    cluster.await(() -> client.upsert(INNER_IDS, INNER_VECTOR, null));
+    cluster.runSeconds(2);
+    dropMessages(
+        servers.subList(0, 2), Set.of("RaftBatch"), servers.subList(4, 5), SECONDS.toNanos(5));
+    cluster.await(() -> client.delete(INNER_IDS, null));
+    cluster.runSeconds(1);
+    servers.subList(0, 2).forEach(Server::kill);
+
+    cluster.runRepair(ADDRESSES.subList(2, 5));
+
+    assertThat(searchAll()).containsExactlyInAnyOrder(OUTER_IDS);
+  }
+
+  /** The cell's remaining replica has the watermark of a point that it got only later. */
+  @Test
+  void repairKeepsAPointThatAnOutdatedOwnerOfItsNewLeafLacks() {
+    dropMessages(servers, Set.of("OperationOrder"), servers, SECONDS.toNanos(30));
+    placeGroup(rightLabel, 0, 1, 3);
+    placeGroup(SHARD, 0, 1, 4);
+    cluster.await(() -> client.upsert(INNER_IDS, INNER_VECTOR, null));
+    cluster.runSeconds(1);
+    // A watermark ends at the removed version, so only the second overwrite covers the point.
+    cluster.await(() -> client.upsert(OUTER_IDS, new float[] {-101, 101}, null));
+    cluster.await(() -> client.upsert(OUTER_IDS, new float[] {-102, 102}, null));
+    cluster.runSeconds(1);
+    startRebuild();
+    dropMessages(
+        servers.subList(0, 2), Set.of("RaftBatch"), servers.subList(3, 4), SECONDS.toNanos(10));
+    drainLeftCell();
+    cluster.runSeconds(1);
+    drainCell(rightLabel);
+    cluster.waitUntil(() -> getTree(servers.getLast()).findOldLeaf(INNER_VECTOR).isForwarded());
+    assertThat(getTree(servers.getLast()).getSuccessorId()).isNotZero();
+    servers.subList(0, 2).forEach(Server::kill);
+
+    cluster.runRepair(ADDRESSES.subList(2, 5));
+
+    assertThat(searchAll()).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  /** The directory has not learned of the rebuild, which would abort the import. */
+  @Test
+  void importIsAbortedByARebuildThatOnlyACellKnows() {
+    cluster.await(() -> client.delete(OUTER_IDS, null));
+    cluster.runSeconds(2);
+    placeGroup(rightLabel, 4, 1, 2);
+    dropMessages(servers, Set.of("NodeReport", "SyncReply"), servers, SECONDS.toNanos(8));
+    startRebuild();
+    assertThat(getTree(servers.get(3)).getSuccessorId()).isZero();
+
+    assertThat(beginImport().abortReason()).contains("being rebuilt");
+  }
+
+  @Test
+  void rebuildThatWasPlannedBeforeAnImportDoesNotStart() {
+    cluster.await(() -> client.delete(OUTER_IDS, null));
+    cluster.runSeconds(2);
+    assertThat(beginImport().stage()).isEqualTo(BulkImport.Stage.LOADING);
+
+    assertThat(requestRebuild()).isEqualTo(new HandoffReply(HandoffStatus.REFUSED));
+  }
+
+  /** Returns the state of the import once its fences are complete, or it is aborted. */
+  private BulkImport beginImport() {
+    var begin =
+        new ImportControl(CollectionSpec.DEFAULT_ID, ImportAction.BEGIN, 0, 7, 0, 1, 60_000);
+    cluster.await(() -> cluster.call(ADDRESSES.get(3), begin));
+    cluster.runSeconds(2);
+    return ((ImportStatus) cluster.await(() -> cluster.call(ADDRESSES.get(3), begin))).state();
+  }
+
   private void startRebuild() {
+    assertThat(requestRebuild()).isEqualTo(new HandoffReply(HandoffStatus.ACCEPTED));
+    cluster.runSeconds(2);
+  }
+
+  private Message requestRebuild() {
     var plan =
         new RebuildPlan(
             createHalves(-20),
             List.of(
                 new LeafAssignment(LEFT_LABEL, new long[] {1}),
                 new LeafAssignment(rightLabel, new long[] {2})));
-    assertThat(callLeader(rightLabel, new StartRebuild(rightLabel, plan)))
-        .isEqualTo(new HandoffReply(HandoffStatus.ACCEPTED));
-    cluster.runSeconds(2);
+    return callLeader(rightLabel, new StartRebuild(rightLabel, plan, /* lastImportId= */ 0));
   }
 
   private void drainLeftCell() {
-    Server leader = ReplicaFinder.findLeader(servers, LEFT_LABEL);
-    var _ =
-        cluster.call(leader.address, new OperationOrder(new DrainLeaves(LEFT_LABEL, new long[0])));
+    Server leader = drainCell(LEFT_LABEL);
     cluster.waitUntil(() -> getTree(leader).findLeaf(INNER_VECTOR).owner() == rightLabel);
+  }
+
+  /** Returns the leader that gets the order. */
+  private Server drainCell(long label) {
+    Server leader = ReplicaFinder.findLeader(servers, label);
+    var _ = cluster.call(leader.address, new OperationOrder(new DrainLeaves(label, new long[0])));
+    return leader;
   }
 
   private static List<TreeNode> createHalves(float boundary) {

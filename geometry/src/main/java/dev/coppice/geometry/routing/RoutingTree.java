@@ -177,6 +177,18 @@ public final class RoutingTree {
     return descend(successor == null ? root : successor, Router::findChild);
   }
 
+  /** Returns the leaf of {@code vector} without the successor, which may be a forwarded one. */
+  public TreeNode findOldLeaf(float[] vector) {
+    checkLength(vector);
+    checkNotVisiting();
+    traversal.start(vector, 0);
+    TreeEntry entry = root;
+    while (!entry.node.isLeaf()) {
+      entry = getRouter(entry).findChild(traversal);
+    }
+    return entry.node;
+  }
+
   /** Returns the leaf that contains {@code vector}. */
   public TreeNode findLeaf(float[] vector) {
     checkLength(vector);

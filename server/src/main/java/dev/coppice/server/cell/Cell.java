@@ -530,7 +530,12 @@ public final class Cell implements StateMachine {
   }
 
   private Message applyAssignLeaves(CellCommand.AssignLeaves assign) {
-    if (!canChangeRegions(assign.epoch())) {
+    // No cell can be filled during a rebuild, and no leaf can be drained during a fill.
+    boolean followsImport =
+        !assign.nodes().isEmpty()
+            && record != null
+            && record.getImport().id() > assign.lastImportId();
+    if (!canChangeRegions(assign.epoch()) || followsImport) {
       return REFUSED;
     }
     changeRegions(LeafPaths.of(assign.nodes()), regions.plannedGroups());

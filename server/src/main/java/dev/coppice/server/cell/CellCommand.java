@@ -52,9 +52,12 @@ public sealed interface CellCommand {
 
   /**
    * Merges {@code nodes}, which start a rebuild or are none, and replaces the cell's assignments.
+   *
+   * @param lastImportId a start is refused if the cell's log has the record of a later import
    */
   @Added
-  record AssignLeaves(long epoch, List<TreeNode> nodes, List<LeafAssignment> assignments)
+  record AssignLeaves(
+      long epoch, List<TreeNode> nodes, List<LeafAssignment> assignments, long lastImportId)
       implements CellCommand {}
 
   /** Ends a rebuild in this cell: the root's successor replaces the old tree. */

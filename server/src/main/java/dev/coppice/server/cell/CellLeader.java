@@ -3,6 +3,7 @@ package dev.coppice.server.cell;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.CatalogMessage.RebuildConflict;
 import dev.coppice.server.message.CatalogMessage.RecordUpdate;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
@@ -53,11 +54,19 @@ public final class CellLeader implements LeaderRole {
         operations.handleRequest(request);
       }
       case RecordUpdate update when cell.hasRecord(update.record().version()) ->
-          request.reply(cell.createRecordReply());
+          answerUpdate(update, request, cell.createRecordReply());
       case RecordUpdate update ->
-          replica.propose(new CellCommand.StoreRecord(update.record()).encode(), request::reply);
+          replica.propose(
+              new CellCommand.StoreRecord(update.record()).encode(),
+              reply -> answerUpdate(update, request, reply));
       default -> operations.handleRequest(request);
     }
+  }
+
+  /** A rebuild that precedes the record of an import in the log aborts that import. */
+  private void answerUpdate(RecordUpdate update, Request request, Message reply) {
+    boolean isRebuilding = cell.getRegions().getPaths().getSuccessorId() != 0;
+    request.reply(update.checksFence() && isRebuilding ? new RebuildConflict() : reply);
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.coppice.protocol.message.ImportMessage.ImportStatus;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.collection.RecordBroadcast.Scope;
+import dev.coppice.server.message.CatalogMessage.RebuildConflict;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -40,6 +41,7 @@ final class ImportCoordinator {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportCoordinator.class);
+  private static final String REBUILD_REASON = "the collection's routing tree is being rebuilt";
 
   private final NodeContext context;
   private final ClusterMap map;
@@ -212,7 +214,7 @@ final class ImportCoordinator {
         return "'coppice recover' has run, and may have lost its rows";
       }
       if (map.getTree(collectionId).getSuccessorId() != 0) {
-        return "the collection's routing tree is being rebuilt";
+        return REBUILD_REASON;
       }
       for (int index = 0; index < contactNanos.length; index++) {
         if (!finishedImporters.get(index)
@@ -235,7 +237,10 @@ final class ImportCoordinator {
                 if (conflict == null) {
                   onDone.run();
                 } else {
-                  abortReason = "the collection is not empty";
+                  abortReason =
+                      conflict instanceof RebuildConflict
+                          ? REBUILD_REASON
+                          : "the collection is not empty";
                   advance();
                 }
               });

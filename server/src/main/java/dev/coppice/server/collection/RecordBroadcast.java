@@ -13,6 +13,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Backoff;
 import dev.coppice.server.message.CatalogMessage.FenceConflict;
 import dev.coppice.server.message.CatalogMessage.FieldConflict;
+import dev.coppice.server.message.CatalogMessage.RebuildConflict;
 import dev.coppice.server.message.CatalogMessage.RecordCommitted;
 import dev.coppice.server.message.CatalogMessage.RecordUpdate;
 import dev.coppice.server.message.FillMessage.FillRequest;
@@ -42,7 +43,7 @@ final class RecordBroadcast {
     ALL_GROUPS,
     ID_SHARDS,
     FIELD_CHECK,
-    /** The ID shards must also have the fence of the record's import. */
+    /** The ID shards must also have the fence of the record's import, and the cells no rebuild. */
     IMPORT_FENCE,
     /** Only the cells answer, once they have their rows of the record's import. */
     IMPORT_FILL
@@ -112,7 +113,7 @@ final class RecordBroadcast {
         .mapToLong(Ids::getShardGroupId)
         .filter(groupId -> scope != Scope.IMPORT_FILL && !committedShardIds.contains(groupId))
         .forEach(groupIds::add);
-    if (scope == Scope.ALL_GROUPS || scope == Scope.IMPORT_FILL) {
+    if (scope != Scope.ID_SHARDS && scope != Scope.FIELD_CHECK) {
       RoutingTree tree = context.map().getTree(record.getId());
       var nodeIds = LongArrayList.of(TreeNode.ROOT_ID);
       while (!nodeIds.isEmpty()) {
@@ -148,7 +149,9 @@ final class RecordBroadcast {
   private void handleReply(long groupId, Message reply) {
     callCount--;
     recordOutcome(reply);
-    if (reply instanceof FieldConflict || reply instanceof FenceConflict) {
+    if (reply instanceof FieldConflict
+        || reply instanceof FenceConflict
+        || reply instanceof RebuildConflict) {
       finish(reply);
     } else if (reply instanceof RecordCommitted && Ids.isShard(groupId)) {
       committedShardIds.add(groupId);

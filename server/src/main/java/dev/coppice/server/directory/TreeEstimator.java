@@ -13,6 +13,7 @@ import dev.coppice.geometry.partition.RebuildPlanner;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.TreeEstimate;
 import dev.coppice.planner.message.Operation.EstimateTree;
+import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
@@ -83,7 +84,7 @@ final class TreeEstimator {
     this.onEnded = onEnded;
     collectionId = Ids.getCollectionId(order.groupId());
     dimension = getTree().getDimension();
-    startImportId = getImportId();
+    startImportId = getImport().id();
   }
 
   void start() {
@@ -94,9 +95,9 @@ final class TreeEstimator {
     return context.map().getTree(collectionId);
   }
 
-  private long getImportId() {
+  private BulkImport getImport() {
     CollectionRecord record = context.map().getCollections().findRecord(collectionId);
-    return record == null ? 0 : record.getImport().id();
+    return record == null ? BulkImport.NONE : record.getImport();
   }
 
   private void measureCost(List<PointSample> samples) {
@@ -160,7 +161,10 @@ final class TreeEstimator {
   private void startRebuild(CostedPlan plan, int remainingAttemptCount) {
     TreeNode node = requireNonNull(getTree().getNode(TreeNode.ROOT_ID));
     // An import has replaced the sampled points, and cannot fill a tree that has a successor.
-    if (node.hasSuccessor() || remainingAttemptCount == 0 || getImportId() != startImportId) {
+    if (node.hasSuccessor()
+        || remainingAttemptCount == 0
+        || getImport().id() != startImportId
+        || getImport().isRunning()) {
       endEstimate(
           node.hasSuccessor() ? TreeEstimate.Outcome.STARTED : TreeEstimate.Outcome.FAILED,
           plan.cost);
@@ -170,7 +174,7 @@ final class TreeEstimator {
       node = requireNonNull(getTree().getNode(node.firstChildId() + node.getChildCount() - 1));
     }
     callCell(
-        new StartRebuild(node.owner(), plan.plan),
+        new StartRebuild(node.owner(), plan.plan, startImportId),
         reply -> {
           if (reply.equals(new HandoffReply(HandoffStatus.ACCEPTED))) {
             endEstimate(TreeEstimate.Outcome.STARTED, plan.cost);

@@ -118,7 +118,8 @@ public final class HandoffLeader implements CellLeader.Operations {
                           result
                               .<Message>map(PointSampleReply::new)
                               .orElse(new HandoffReply(HandoffStatus.REFUSED))));
-      case StartRebuild start when !isBusy() -> starter.startRebuild(start.plan(), request::reply);
+      case StartRebuild start when !isBusy() ->
+          starter.startRebuild(start.plan(), start.lastImportId(), request::reply);
       case StartRebuild _, SubtreeSampleRequest _, SubtreeTransferRequest _, QuerySampleUpdate _ ->
           request.reply(new HandoffReply(HandoffStatus.REFUSED));
       case OverlapTransferRequest transfer ->

@@ -155,8 +155,8 @@ final class OperationStarter {
   }
 
   /** Starts the rebuild of the tree, and passes on whether the cell has accepted it. */
-  void startRebuild(RebuildPlan plan, Consumer<Message> onReply) {
-    CellCommand command = rebuildSteps.createStart(plan);
+  void startRebuild(RebuildPlan plan, long lastImportId, Consumer<Message> onReply) {
+    CellCommand command = rebuildSteps.createStart(plan, lastImportId);
     if (command == null) {
       onReply.accept(new HandoffReply(HandoffStatus.REFUSED));
       return;

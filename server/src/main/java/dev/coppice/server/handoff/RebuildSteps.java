@@ -49,7 +49,7 @@ final class RebuildSteps {
   }
 
   /** Returns the entry that starts a rebuild, or null if this cell cannot change the root now. */
-  @Nullable CellCommand createStart(RebuildPlan plan) {
+  @Nullable CellCommand createStart(RebuildPlan plan, long lastImportId) {
     CellRegions regions = cell.getRegions();
     LeafPaths paths = regions.getPaths();
     if (context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
@@ -60,7 +60,7 @@ final class RebuildSteps {
     }
     RebuildPlan rebased =
         plan.rebase(paths.nodes().getFirst(), cell.getLabel(), regions.nextNodeId());
-    return new AssignLeaves(regions.epoch(), rebased.nodes(), rebased.assignments());
+    return new AssignLeaves(regions.epoch(), rebased.nodes(), rebased.assignments(), lastImportId);
   }
 
   /** Returns an entry that is due, or null. */
@@ -74,7 +74,8 @@ final class RebuildSteps {
               .map(
                   each ->
                       hasCell(each) ? each : new LeafAssignment(cell.getLabel(), each.leafIds()))
-              .toList());
+              .toList(),
+          /* lastImportId= */ 0);
     }
     return isPromotionDue(regions.getPaths()) ? new PromoteSuccessor(regions.epoch()) : null;
   }

@@ -15,7 +15,8 @@ public sealed interface CatalogMessage extends NodeMessage {
    * Asks a group to commit {@code record}, unless it has that or a later one.
    *
    * @param checksField an ID shard then also checks its payloads against the pending field
-   * @param checksFence an ID shard then also checks that it has the fence of the record's import
+   * @param checksFence an ID shard then also checks that it has the fence of the record's import,
+   *     and a cell that it is in no rebuild
    */
   @Added
   record RecordUpdate(
@@ -41,4 +42,8 @@ public sealed interface CatalogMessage extends NodeMessage {
   /** The ID shard has points or open intents, and so has no fence for the import. */
   @Added
   record FenceConflict() implements CatalogMessage {}
+
+  /** The cell takes part in a rebuild of the routing tree, so an import could not fill it. */
+  @Added
+  record RebuildConflict() implements CatalogMessage {}
 }

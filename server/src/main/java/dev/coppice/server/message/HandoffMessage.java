@@ -64,9 +64,14 @@ public sealed interface HandoffMessage extends NodeMessage {
   @Added
   record PointSampleReply(PointSample sample) implements HandoffMessage {}
 
-  /** Asks the owner of the tree's last leaf to make {@code plan} the successor of the root. */
+  /**
+   * Asks the owner of the tree's last leaf to make {@code plan} the successor of the root.
+   *
+   * @param lastImportId that of an import which has ended, or 0; a later one prevents the start
+   */
   @Added
-  record StartRebuild(long groupId, RebuildPlan plan) implements HandoffMessage, LeaderRequest {}
+  record StartRebuild(long groupId, RebuildPlan plan, long lastImportId)
+      implements HandoffMessage, LeaderRequest {}
 
   /**
    * Asks a cell to hand over the parts of its leaves that the collector needs to drop unused balls.
