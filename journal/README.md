@@ -149,6 +149,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 - [Baseline](baseline.md)
 - [Independent audit of the guarantees](audit.md)
+- [A promise check of backups and rebuilds](promise-check-of-backups-and-rebuilds.md)
 - [Checking answers in a distributed benchmark](benchmark-oracle.md)
 - [Fault tests of real processes](chaos.md)
 - [Whole-system simulation](simulation.md)
