@@ -89,7 +89,7 @@ A model that made none of these changes read them, and ran the old check where o
 
 The other changes add cases, payloads or arguments, or follow the new formats.
 
-## Tests that changed from c2c4f6e2 to f3c4c7eb
+## Tests that changed from c2c4f6e2 to 89888011
 
 A model that made none of these changes read each one. No fault test has a looser limit or another seed, and none is newly skipped or expected to fail.
 
@@ -105,6 +105,8 @@ A model that made none of these changes read each one. No fault test has a loose
 | `ExpiredSessionTest` | The other clients now write distinct ids concurrently. The assertions are equal, and a case with 2,100 clients is new. |
 | `MemorySegmentStorageTest` | The same assertions, after a wait for the thread that closes arenas |
 | `RebuildPolicyTest`, new in this range | Its hotspot still needs 2.1 cores. The other load fell from 0.9 to 0.3, so that the hotspot and not the total load delays the estimate. |
+| `tools/rolling_change.py` | **Weaker, and justified:** 0.6.0 may refuse an upgraded log with exit code 1 instead of 2, but only with the message about a later release. That release cannot change, and the node must still start with the new one afterwards. |
+| `ImportTest`, a full disk | Changed by the reviewing model itself, so not yet checked by another. A truncation of the log could end the full state, so the test now caps the free space at 60 KiB. Its seed and assertions are equal. |
 | `WriteAdmissionTest`, `WriteQueueTest`, `FullFollowerTest`, `WriteSenderTest` | As strict, or stricter |
 
 ## Tests that changed from b719639a to a0448003
