@@ -1,6 +1,6 @@
 # A promise check of backups and rebuilds
 
-A model that wrote none of the code tested five builds from 4c2fc4a5 to d799a4f3 for 45 minutes. It found no lost data, wrong answer, crash or leaked secret, and four smaller issues.
+A model that wrote none of the code tested five builds from 4c2fc4a5 to d799a4f3 for 45 minutes. It found no lost data, wrong answer, crash or leaked secret, and four smaller issues. A short repetition on 7e334958, which the counts omit, found nothing.
 
 ## Method
 
@@ -12,7 +12,7 @@ the Java client, made clocks jump by up to 25 hours, and ran them up to 20 times
 
 | Promise | Test | Checked |
 |---|---|---|
-| A [backup](../docs/backups.md) has every write that was acknowledged before it began | A restored collection counts as a read during its backup. The targets were a directory, and SeaweedFS behind a proxy that broke connections. Commands were killed and paused, and ran concurrently with prunes. | 26 restores with 2.9 million points; 20 backups and 14 restores that met a fault or a concurrent command |
+| A [backup](../docs/backups.md) has every write that was acknowledged before it began | A restored collection counts as a read during its backup. The targets were a directory, and SeaweedFS behind a proxy that broke connections. Commands were killed and paused, and ran concurrently with prunes. | 26 restores with 2.9 million points; 18 faults of nodes, 8 killed commands, 35 broken connections |
 | Increments are right after a purge, a `recover` from an old disk and a collection's replacement | A restore into a new cluster, compared bit by bit, with settings and aliases | 3 restores of 6 collections |
 | Damage fails a restore and leaves the collection empty; the next backup is intact | Flipped, truncated, swapped and removed objects. The next backup had `--full` after a flipped chunk. | 9 kinds. A damaged start is harmless to a restore. |
 | No log has a secret; tokens have their roles | TLS, the log level `TRACE`, wrong keys; full and unshared targets | 370 KB of logs |
