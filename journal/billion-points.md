@@ -64,7 +64,7 @@ of their load in the large run, and each striped voter one and a half times its 
 The answers were not checked. The hotspot was not the problem: **uniform load already took 35 packets and 7 to 9 probes per query.** The first guess was a feedback loop, in which waits send queries to striped voters, and those
 cause more messages. A second run turned off caches and raised the thresholds for striped voters, and the packets stayed at 30 per query. Its latencies are unknown, because the cluster was released before its records had been fetched.
 
-**The import's placement had been lost.** Half of the cells shared no two nodes with 30 others, where a block has about 100. The node that led both the directory and the first cell stalled on the plan, and lost the directory's
+**The import's placement had been lost.** For 42% of the cells, no pair of their nodes shared 30 cells, where a block has about 100. The node that led both the directory and the first cell stalled on the plan, and lost the directory's
 leadership within 0.1 s of the first split. The positions of planned cells existed only in its planner, so the next one placed 4,380 cells by score.
 
 | Option | Cells that share a node with their six neighbors, if the planner changes at 2, 8, 60 and 300 of 1,920 cells (simulated) |

@@ -95,7 +95,7 @@ In the two runs with one vector, the uniform phase had p99 near 10 s. In the sec
 
 ### 1,001 nodes
 
-Build be5d6b6. Planning and creating the cells took 20 s, and 48 importers loaded the points in 48 s. `docs/capacity.md` has the phases.
+Build be5d6b6. Planning and creating the cells took 20 s, and 48 importers loaded the points in 48 s.
 
 - **The second hotspot was not relieved in 30 s.** The planner ordered 371 replicas of 14 cells within 0.8 s. But placement by locality puts
   neighboring cells on different nodes of the *same machines*, so a few links carried all hot queries and the first copies. The TCP echo took up to
@@ -119,6 +119,18 @@ Build be5d6b6. Planning and creating the cells took 20 s, and 48 importers loade
 ## Release 0.5.0
 
 Single runs on virtual machines like those above. No TCP echo ran beside them.
+
+| Cluster | Load, in queries/s | p50, p99 (ms) | Failed queries | Mean node CPU | CPU per answer (ms) |
+|---|---|---|---|---|---|
+| 1,001 one-core nodes, 50 million points, 2,000 clients | 250,000 | 5.5, 35 | 0 | 20% | 0.8 |
+| | Then a hotspot | 24, timeout | 26% | 36% | 1.9 |
+| | Then another | 18, timeout | 6% | 37% | 1.5 |
+| | Then 10 nodes killed, 7 cut off | 66, timeout | 36% | | |
+| 134 four-core nodes, 1 billion points, 680 clients | 50,000 | 5.9, 36 | 0 | 28% | 3.0 |
+| | 83,000, one node killed | 7.7, 90 | 3 in 15 s | 38% | 2.4 |
+| | Then two hotspots | 30 to timeout | 40 to 65% | 39% | 4.6 to 6.6 |
+
+From these, 3 billion points on 400 nodes of four cores were estimated to serve 70,000 queries/s of `drives`, 250,000 of `blobs` and 3,500 of `tiles`. [Later runs](billion-points.md) are of 0.7.0.
 
 ### A query of every cell
 
