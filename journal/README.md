@@ -157,6 +157,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Testing the rolling upgrade from 0.6.0](rolling-upgrade-test.md)
 - [What the first cluster runs showed](first-cluster-runs.md)
 - [From 8 nodes to 1,000](scale.md)
+- [A billion points on 134 machines](billion-points.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [What became of the limits and leads of 0.5.0](known-bugs-of-0.5.0.md)
 - [Checks that were weakened before 0.5.0](weakened-checks.md)

@@ -82,3 +82,44 @@ The benchmark also paused for 2 s between its warm-up and its first phase, and t
 134 nodes and the import of 12,000 cells exist only at that size.
 
 **Size.** 134 nodes of four cores, and 32 generators of four cores; the one that plans the tree has eight. At most 43 minutes.
+
+**Result: the targets are missed.** The build was dc2965bb, and the cluster took 351 core-hours in 31 minutes. The answers of the last attempt were checked, in 3,300 CPU-seconds, and none of 1,566 was wrong. [Capacity](../docs/capacity.md) has the table.
+
+| Target | Measured |
+|---|---|
+| No failed request | 9 at 83,000 uniform queries/s; at 75,000, 0.09% in a ramp and 0.25% in a jump, against 40 to 65% with 0.5.0 |
+| A uniform p99 of 45 ms | 815 ms, beside 84 ms for the echo |
+| At most twice that in a hotspot | 2 to 5 s |
+| The busiest node under 75% | Its process took 46%. But the busiest machines were at 80%, and the query loops of the hot nodes were busy for up to 88% of the time, because they waited for cores. |
+
+The import took 154 s for the ID shards and 236 s for the cells, with the machines a third busy. The first figure includes the plan. Its cells appeared in 22 s, and 98% of them lay in their blocks.
+Four nodes reported a disk that stalled for over 5 s, and recovered.
+
+### Three attempts
+
+| Attempt | Outcome |
+|---|---|
+| Four uniform rates | Complete |
+| The hotspots | **Spoiled by the script.** It rounded 1% of the nodes up to two, and those shared cells, which lost their majority. The generators then failed to undo their writes, and so wrote no record. Five had also missed the start. |
+| The hotspots again | Three of 32 generators missed the start, so the load was 75,000 queries/s instead of 83,000. The other records were renumbered for the merge. The killed node was chosen as the busiest of the previous jump. |
+
+The last attempt thus ran on a cluster that had seen both hotspots, and had repaired two nodes. Their return left them nearly empty. About 1,600 caches existed at its start, half as many as at the end of the second attempt. Some may have been those of the hotspots, which would flatter the result.
+A generator needed 80 to 150 s to start this workload, against 25 s for uniform load; the cause was not found. Many therefore warmed up for under 60 s, and the one with 2 s caused all failures of the uniform phase.
+A fourth attempt and a search for the highest rate were left out, since no rate had met the limit.
+
+### Where the time goes
+
+- **Steal.** A tenth of the nodes lost over a quarter of their time to it, and five over half. Only nine were reported as slow in the first attempt, because a node that waits for a core counts as busy. A pause of the garbage collector took 12 ms at the median and 57 at p99.
+- **Round trips.** Uniform load took 20 packets and 3.5 probes per query, 15% of them hedged. With leases, 0.5.0 had a p99 of 90 ms here. No echo or steal was recorded then, and it was not run again, so
+  **it is unknown how much of the difference is the machines and how much the probes.**
+- **The profile** of four nodes under uniform load: tests of pruned cells 16%, the coordinator's handling of replies and further rounds 18%, sending 15%, receiving with TLS about 13%, waiting for sockets 6%.
+- **The hot scene.** In the jump, the packets rose to 36 per query, and a query needed 48 nodes at p99. Two block voters still ran 55,000 and 68,000 scans/s each, 96% of them pruned, and marked about 60% of their own queries as congested.
+  Their cells' other replicas are striped, and confirm each scan with a block voter. The failures ended while 40 GB of caches were copied.
+- **Leaderships never settled.** The planner ordered 7,000 transfers in the last four minutes, for balance and away from striped voters. Their share of the tail was not measured.
+
+Not tried: letting a coordinator prune cells by a copy of their parts' bounds, which would save most remote requests; treating steal as slowness; and a run on machines without steal, which must come first.
+
+## Why 3 billion points were not run
+
+That run was to follow only a successful one at a billion. It would need about 2,000 cores for 30 minutes, or 1,000 core-hours, and 546 remained. Its queries visit 117 cells, so by the costs above 400 nodes would serve
+at most 110,000 of the 250,000 queries/s.

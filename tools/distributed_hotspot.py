@@ -7,7 +7,6 @@ common options. It needs Linux and only the standard library. docs/benchmarks.md
 
 import argparse
 import json
-import math
 import os
 import random
 import signal
@@ -172,7 +171,7 @@ def run_generator(arguments: Arguments) -> None:
 def choose_killed_nodes(arguments: Arguments) -> list[tuple[int, int]]:
     """Returns pairs of a host index and a local index. All machines draw the same ones."""
     nodes = [(host, local) for host in range(len(arguments.hosts)) for local in range(arguments.nodes_per_host)]
-    return random.Random(arguments.seed).sample(nodes, math.ceil(KILLED_SHARE * len(nodes)))
+    return random.Random(arguments.seed).sample(nodes, max(1, round(KILLED_SHARE * len(nodes))))
 
 
 def kill_nodes(arguments: Arguments) -> None:
