@@ -10,7 +10,26 @@ HTTP writes without a token by a [redirect](http-write-redirect.md). It also has
 | Write tokens, and writes that no longer wait for readers | Not separated | The write p99 at a fixed rate was lower in 5 of 6 pairs | The longest write after a kill fell from 1.0-1.1 s to 0.1-0.5 s, and in a pause from 0.9-1.2 s to 0.6-1.1 s |
 | The redirect | Not measured: the Java client does not use HTTP | | |
 
-Every measured build has both the probes and the cheaper scan, so these runs do not give the cost of either alone. The files linked above do.
+Every measured build has both the probes and the cheaper scan, so these runs do not give the cost of either alone. The next section does.
+
+## Each part by itself
+
+These four builds precede all changes to the scan. They ran at the same time, each on three one-core nodes and one generator core of an AMD EPYC with AVX-512, and changed cores between the seeds 6201 to 6203.
+The load was `coppice bench --generate steady --family drives --count 200000 --rate-steps 5000,5000 --duration 20 --warm-up 35`. The first 10 s give the rate and the latency; one node was killed 3 s later.
+No request failed, no checked answer was wrong, and no write was lost.
+
+| Build | Adds | Queries per CPU-second | p50, ms | p99, ms | After the kill: longest query, ms | Longest write, ms |
+|---|---|---|---|---|---|---|
+| 8351f2d8 | 0.6.0 | 2,743; 2,851; 2,781 | 0.5; 0.5; 0.5 | 7.7; 7.4; 8.4 | 32; 20; 35 | 1,098; 1,065; 1,049 |
+| 33298a7e | Write tokens as counters, and the redirect | 2,693; 2,878; 2,935 | 0.5; 0.5; 0.5 | 7.2; 8.4; 7.2 | 39; 22; 25 | 1,065; 1,073; 1,020 |
+| 02cf6329 | Probes and departure counters instead of leases; the commands' refusals | 2,532; 2,700; 2,579 | 1.4; 1.1; 1.3 | 11.0; 10.9; 10.5 | 164; 148; 146 | 241; 305; 236 |
+| 253461d2 | History ids | 2,495; 2,579; 2,539 | 1.6; 1.6; 1.4 | 13.8; 10.8; 13.4 | 195; 145; 151 | 299; 217; 226 |
+
+- **Write tokens cost nothing measurable.** [The redirect](http-write-redirect.md#cost) costs only HTTP callers without a token.
+- **Reads without clocks cost 6 to 12% of the rate per CPU-second,** 0.8 ms at the median and 3 ms at the p99. After a kill, the longest query rose by 0.12 s, and the longest write fell by 0.8 s.
+- **History ids cost 1 to 4%,** in all three runs. The commands' refusals run in no node.
+
+The nodes were 57 to 67% busy, so these are not highest rates. A first series at 9,000 queries/s ran beside other work, and was abandoned after six runs: the nodes were saturated in three, and 0.6.0 failed 70,000 queries in one.
 
 ## Method
 

@@ -153,3 +153,8 @@ A model that made none of these changes read each one, and removed a fix where t
 The other changes add tests, constructor arguments, or options whose defaults are the old values.
 
 **Open.** On bca1739f, the mutation `restarted-seed-needs-no-proof` survives 10,000 seeds. The cause was not traced.
+
+## The import's test of full disks
+
+After the import's fence went to the cells too, `ImportTest.importerFailsWhileNoSegmentFits` failed: a truncation of the log freed enough space for the import to succeed. The test now keeps the free space
+under 60 KiB. A model that did not make that change read it: the seed and the assertions are the same, and the disks stay full as the test's name requires.

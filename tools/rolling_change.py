@@ -129,8 +129,11 @@ def upgrade_nodes(cluster: Cluster, faults: Sequence[str]) -> None:
     cluster.stop_node(0)
     cluster.releases[0] = previous_release
     cluster.start_node(0)
-    if cluster.processes[0].wait(WAIT_TIMEOUT_S) != 2:
-        raise RuntimeError(f"expected the exit code 2; see {cluster.get_log_file(0)}")
+    exit_code = cluster.processes[0].wait(WAIT_TIMEOUT_S)
+    # It decodes its whole log before it checks the feature level, so a record of a new kind stops it earlier.
+    has_unknown_record = "only a later release knows" in cluster.get_log_file(0).read_text()
+    if exit_code != (1 if has_unknown_record else 2):
+        raise RuntimeError(f"the previous release ended with exit_code={exit_code}; see {cluster.get_log_file(0)}")
     install_release(0, CURRENT_RELEASE)
 
 

@@ -1,7 +1,6 @@
 package dev.coppice.cli.estimate;
 
 import dev.coppice.geometry.routing.RoutingTree;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.Function;
 
@@ -89,16 +88,7 @@ public final class Estimator {
 
   private static Range countCells(RoutingTree tree, List<QueryBall> balls) {
     return computeMean(
-        balls,
-        ball ->
-            ball.radius()
-                .map(
-                    radius -> {
-                      var labels = new LongOpenHashSet();
-                      tree.findLeaves(
-                          ball.query(), radius * radius, (leaf, _) -> labels.add(leaf.owner()));
-                      return labels.size();
-                    }));
+        balls, ball -> ball.radius().map(radius -> tree.countCells(ball.query(), radius * radius)));
   }
 
   private static Range computeMean(List<QueryBall> balls, Function<QueryBall, Range> getValue) {

@@ -6,6 +6,7 @@ import dev.coppice.geometry.clustering.Clusters;
 import dev.coppice.geometry.clustering.NeighborGraph;
 import dev.coppice.geometry.clustering.Probe;
 import dev.coppice.geometry.clustering.Vectors;
+import dev.coppice.geometry.routing.RoutingTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -59,6 +60,16 @@ public final class BulkPlanner {
   static final int MAX_CLUSTER_CENTER_BYTES = 32 << 20;
 
   static final ToLongFunction<float[]> NO_CELLS = _ -> TreeNode.NO_OWNER;
+
+  /** Routing in a smaller tree takes a few microseconds. */
+  private static final int MIN_COARSENED_NODE_COUNT = 2000;
+
+  /** With more points per tree node, a query rarely meets many leaves. */
+  private static final int MAX_TINY_CLUSTER_SIZE = 400;
+
+  private static final int COARSE_SAMPLE_DIVISOR = 4;
+  private static final int COMPARED_QUERY_COUNT = 2000;
+  private static final double MAX_COARSE_VISIT_RATIO = 1.1;
 
   private BulkPlanner() {}
 
@@ -120,23 +131,83 @@ public final class BulkPlanner {
       throw new IllegalArgumentException(
           "sample.length=%d is not a multiple of dimension=%d".formatted(sample.length, dimension));
     }
-    long[] rootIds = {TreeNode.ROOT_ID};
-    BulkPlan singleCell =
-        new BulkPlan(
-            List.of(TreeNode.createLeaf(TreeNode.ROOT_ID, TreeNode.NO_OWNER)), List.of(rootIds));
     if (totalCount <= targetCellSize || sample.length == 0) {
-      return singleCell;
+      return createSingleCellPlan();
     }
-    List<float[]> points = Vectors.sampleRows(dimension, sample, MAX_SAMPLE_SIZE, random);
+    return planPoints(
+        Vectors.sampleRows(dimension, sample, MAX_SAMPLE_SIZE, random),
+        totalCount,
+        targetCellSize,
+        maxCellSize,
+        maxCenterBytes,
+        findLabel,
+        random);
+  }
+
+  private static BulkPlan createSingleCellPlan() {
+    return new BulkPlan(
+        List.of(TreeNode.createLeaf(TreeNode.ROOT_ID, TreeNode.NO_OWNER)),
+        List.of(new long[] {TreeNode.ROOT_ID}));
+  }
+
+  /**
+   * A dense sample can resolve tiny clusters that lie in groups, and routing among their balls then
+   * costs more than a scan. A sparser sample finds the groups instead. Its plan is taken if it is
+   * smaller and its queries visit about as many cells.
+   *
+   * @param points in random order
+   */
+  private static BulkPlan planPoints(
+      List<float[]> points,
+      long totalCount,
+      int targetCellSize,
+      int maxCellSize,
+      int maxCenterBytes,
+      ToLongFunction<float[]> findLabel,
+      RandomGenerator random) {
+    int dimension = points.getFirst().length;
     double queryShare = Math.min(1, (double) NEIGHBOR_COUNT * points.size() / totalCount);
     List<Probe> probes =
         Clusters.keepLargest(
             ClusterFinder.createProbes(points, new NeighborGraph(points, true), queryShare),
             maxCenterBytes / Float.BYTES / dimension);
-    DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
+    DraftTree draft = new DraftTree(dimension, List.of(), new long[] {TreeNode.ROOT_ID}, probes);
     List<List<Region>> groups =
         divideIntoCells(draft, probes, totalCount, targetCellSize, maxCellSize, findLabel, random);
-    return groups.size() == 1 ? singleCell : draft.build(groups, TreeNode.NO_OWNER, 1);
+    if (groups.size() == 1) {
+      return createSingleCellPlan();
+    }
+    BulkPlan plan = draft.build(groups, TreeNode.NO_OWNER, 1);
+    int nodeCount = plan.nodes().size();
+    int coarseSize = points.size() / COARSE_SAMPLE_DIVISOR;
+    if (nodeCount < MIN_COARSENED_NODE_COUNT
+        || totalCount / nodeCount > MAX_TINY_CLUSTER_SIZE
+        || coarseSize / groups.size() < SAMPLE_SIZE_PER_CELL) {
+      return plan;
+    }
+    BulkPlan coarsePlan =
+        planPoints(
+            points.subList(0, coarseSize),
+            totalCount,
+            targetCellSize,
+            maxCellSize,
+            maxCenterBytes,
+            findLabel,
+            random);
+    List<Probe> queries =
+        random.ints(COMPARED_QUERY_COUNT, 0, probes.size()).mapToObj(probes::get).toList();
+    return 2 * coarsePlan.nodes().size() <= nodeCount
+            && countVisits(coarsePlan, queries)
+                <= MAX_COARSE_VISIT_RATIO * countVisits(plan, queries)
+        ? coarsePlan
+        : plan;
+  }
+
+  private static long countVisits(BulkPlan plan, List<Probe> queries) {
+    RoutingTree tree = plan.createTree(queries.getFirst().center().length);
+    return queries.stream()
+        .mapToLong(query -> tree.countCells(query.center(), query.radius() * query.radius()))
+        .sum();
   }
 
   /** Returns the number of a cell's points to sample for {@link #planRepartition}. */

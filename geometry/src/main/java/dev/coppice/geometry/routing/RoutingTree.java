@@ -243,6 +243,13 @@ public final class RoutingTree {
     findLeaves(query, squaredRadius, TreeNode.ROOT_ID, visitor);
   }
 
+  /** Returns the number of owners of the leaves that the ball can intersect. */
+  public int countCells(float[] query, double squaredRadius) {
+    var labels = new LongOpenHashSet();
+    findLeaves(query, squaredRadius, (leaf, _) -> labels.add(leaf.owner()));
+    return labels.size();
+  }
+
   /**
    * The same, and faster if {@code likelyLeafId} is the leaf that contains {@code query}. Any other
    * id, even an unknown one, is harmless.
