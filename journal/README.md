@@ -19,6 +19,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Routing and coverage by cell](routing-by-cell.md)
 - [Ranking centers in 16 bits, and empty balls](center-codes.md)
 - [Distances to subspaces as routing predicates](subspace-predicate.md)
+- [Rebuilding the whole tree while it serves](tree-rebuild.md)
 
 ### Collections
 
@@ -71,6 +72,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [What clients' requests can make a node hold](request-memory.md)
 - [Connections, hedges and retries in a large cluster](connections.md)
 - [The memory of the payloads that searches return](search-payload-memory.md)
+- [The tail latency and the failures of a hotspot](hot-tail-latency.md)
 
 ### Writes
 

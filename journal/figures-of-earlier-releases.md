@@ -34,3 +34,33 @@ Queries stalled for seconds in [those runs](cost-of-reads-without-clocks.md). [T
 
 - On 9d26949c, `chaos --duration 3600 --seed 653746945` on five cores found no violation in 383 faults, 368,738 acknowledged writes and 516,445 exact searches.
 - The mutation check caught all of its 63 bugs on a development build.
+
+## Routing trees, on 0.4.0
+
+`TreeBenchmark` ran on a shared AMD EPYC. Routing is the median time to find the home leaf and the leaves in the final ball.
+
+| Data | Points | Cluster size | Cell size | Bulk import | Routing |
+|---|---|---|---|---|---|
+| `towns` | 1M | 1,500 | 130,000 | 1.08 | 1 us |
+| `towns` | 1.25M | 375 | 32,500 | 1.38 | 3 us |
+| `blobs` | 1.25M | 12,500 | 32,500 | 1.25 | 2 us |
+| `blobs` | 1.25M | 1,250 | 32,500 | 1.00 | 1 us |
+| `drives` | 1.25M | 12,500 | 32,500 | 1.33 | 2 us |
+| `drives` | 1.25M | 1,250 | 32,500 | 1.71 | 9 us |
+| `tiles`, one seed | 800,000 | | 32,500 | 18.1 | 5 us |
+| `photos`, one seed | 800,000 | | 32,500 | 34.2 | 7 us |
+| `towns` | 50M | 1,500 | 130,000 | 1.67 | 4 us |
+| `blobs` | 50M | 50,000 | 130,000 | 1.39 | 1 us |
+| `drives` | 50M | 50,000 | 130,000 | 2.31 | 3 us |
+
+Large bulk plans, one run each. Planning takes 4 to 8 minutes on 3 to 5 cores. Queries come from 450 clusters, as on one node.
+
+| Data | Points | Clusters | Cells | Cells visited: mean, p99 | Routing: median, mean |
+|---|---|---|---|---|---|
+| `towns`, cells of 4,300 | 90M | 60,000 | 34,993 | 21, 172 | 12 us, 19 us |
+| `blobs` | 3,000M | 60,000 | 32,928 | 1.3, 4 | 5 us, 70 us |
+| `drives` | 1,000M | 20,000 | 12,118 | 24, 284 | 46 us, 55 us |
+| `drives` | 3,000M | 60,000 | 37,531 | 117, 948 | 147 us, 187 us |
+
+Under `coppice bench --generate churn --family blobs --count 60000 --cluster-size 1000 --write-rate 2500`, one node with cells of 4,000
+kept 100 to 200 tree nodes for 330 s, and up to 516 while overlaps moved (one run).
