@@ -37,4 +37,5 @@ With the first design's radii, that gave 27.5 cells for a billion `drives` point
 ## Check
 
 [The manual](../docs/estimate.md#accuracy) compares the estimate with real clusters, at another size and seed. The constants for the CPU time came from earlier benchmarks, and were not changed afterwards.
-All six runs took 1.2 to 1.6 times the expected time, on a machine whose other cores were busy.
+The six runs on one machine, whose other cores were busy, took 1.2 to 1.6 times the expected time.
+At a billion points the CPU time was near, but partly by luck: the estimate had 11 times the vectors and twice the cells, and too little for the messages. Its sample has 50 points per cluster.
