@@ -78,3 +78,20 @@ It now treats a saturated cell as a hotspot in its first 5 s. Why the leader cha
 | A short time slice for those threads | No gain. A busy thread still lost the core for whole ticks. |
 | Two followers confirm a pull without the leader | Not built. They would have to commit an entry that both have stored, which changes Raft. It would remove about half of the stalls. |
 | Many cells: less coordination on the hot nodes | Not changed. Three of 24 nodes were saturated. They coordinated 1,200 to 3,000 queries/s against a mean of 940, and scanned up to twice as long as the others. Callers leave a node only once it queues. |
+
+## The table on a separate machine
+
+[The manual](../docs/performance.md#hotspots) has the runs of 8e3eb30b, on a 32-vCPU AMD EPYC virtual machine with AVX2, 8 generator cores and 8 clients. They include the faster scans and builds.
+
+| Test | Seeds, in the manual's order | Highest rate |
+|---|---|---|
+| `jump` | `towns` 9901 and 9905, `drives` 9903 | Searched on the same cluster, after a warm-up of 20 s |
+| `ramp` | `drives` 9903 | That of the jump, on a new cluster |
+| `peak` | `towns` 9906 and 9902, `drives` 9904 | Searched just before, with 0.6.0 (8351f2d8) and its own generator |
+
+- The tool's separate step that compiles the write path was skipped for the new build. The ramp and the peak had 25 s of uniform load with writes before their test, which earlier runs with a given rate lacked.
+- The virtual CPUs waited for the host for 637 s in all during seeds 9901 and 9902, for 83 s during 9903 and 9904, and for under 7 s in each other run. So the slowest jump and the slow peak on `towns` had a disturbed machine.
+- The earlier runs had other seeds and, for the peak, a fixed 48,000 queries/s. The two tables are no alternating comparison.
+- **The peak on `drives` ran out of CPU time.** Its uniform load took 126 us per query, which is all 16 cores, and the two hot phases took 200 and 308 us per answer. It was not profiled, so it is unknown
+  how much of that rise is the hot scans, the caches' writes and builds, or the copies. The peak on `towns` with a wait of 5.7 s failed no query, since its queries stayed in order.
+- There was no time for `many-cells`, the faults, or further ramps.
