@@ -1,6 +1,6 @@
 # The planner gave one cell 529 replicas
 
-**Found by** the [run of 1,001 nodes](scale.md#1001-nodes-1). Five nodes of the hot cells stalled and were marked as down, and failures outlasted the hotspot.
+**Found by** the [run of 1,001 nodes](scale.md). Five nodes of the hot cells stalled and were marked as down, and failures outlasted the hotspot.
 
 **Cause.** The planner sized a cell by its demand and the room on other nodes, and learned what members cost the leader only once half of them
 served. It adds them in one step, so that was too late. The measurement also left out replication: 5,000 writes/s to 529 members need 5 cores of one event loop.
