@@ -30,7 +30,7 @@
 
   <properties>
     <!-- The version of the release. python/pyproject.toml repeats it, which a test checks. -->
-    <revision>0.7.0</revision>
+    <revision>0.8.0</revision>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <netty.version>4.2.21.Final</netty.version>

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes the small data directory and export that all later releases must open.
+"""Writes the small data directory, export and backup that all later releases must open.
 
 Run it on the commit of a release, after `mvn verify` and with the package `coppice` installed, and
 commit the output. StoredDataIT and SchemaTest read every directory in cli/src/test/releases.
@@ -23,6 +23,7 @@ from local_cluster import REPOSITORY, LocalCluster, run_cluster, run_command
 
 DIMENSION = 8
 MAX_CELL_SIZE = 400
+TILE_COUNT = 20
 CHECKPOINT_DELAY_S = 6
 """An idle node has flushed its write buffers to segments, and checkpointed, within this time."""
 
@@ -64,6 +65,16 @@ class Writer:
         while max(cell["point_count"] for cell in self.client.get_cluster()["cells"]) > MAX_CELL_SIZE:
             time.sleep(0.1)
 
+    def create_catalog(self) -> None:
+        """Stores a deleted collection, and one with an alias, fields and payloads. StoredDataIT knows their contents."""
+        self.client.create_collection("deleted", 2).upsert(1, [1, 1])
+        self.client.delete_collection("deleted")
+        tiles = self.client.create_collection("tiles_v1", 2, metric="cosine", fields={"year": "integer"})
+        payloads = [{"year": 2000 + index, "street": f"Straße {index}"} for index in range(TILE_COUNT)]
+        tiles.upsert(np.arange(TILE_COUNT), [[1, index] for index in range(TILE_COUNT)], payloads=payloads)
+        tiles.declare_field("street", "keyword")
+        self.client.set_alias("tiles", "tiles_v1")
+
 
 def generate_vectors(count: int, center: float) -> NDArray[np.float32]:
     return generator.normal(center, 1, (count, DIMENSION)).astype(np.float32)
@@ -82,6 +93,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory), node_count, *options) as cluster:
         writer = Writer(cluster)
         writer.import_points(450, center=0)
+        writer.create_catalog()
         writer.upsert_points([2**64 - 1 - index for index in range(350)], center=5)
         time.sleep(CHECKPOINT_DELAY_S)
         writer.wait_for_splits()
@@ -92,6 +104,7 @@ def main() -> None:
         if node_count == 1:
             shutil.copy(REPOSITORY / "cli/target/schema.json", output_directory)
             writer.run_file_command("export", output_directory / "export.npy")
+            writer.run_file_command("backup", "create", (output_directory / "backup").resolve())
         nodes = cluster.get_nodes()
         for node in nodes:
             os.kill(node["pid"], signal.SIGKILL)

@@ -3,8 +3,11 @@ package dev.coppice.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult.Neighbor;
+import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.formats.Json;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,6 +48,11 @@ class StoredDataIT {
 
   static List<Path> listClusters() throws IOException {
     return listFixtures("src/test/clusters");
+  }
+
+  /** Releases before 0.7.0 had neither backups nor collections. */
+  static List<Path> listReleasesWithBackups() throws IOException {
+    return listReleases().stream().filter(path -> Files.exists(path.resolve("backup"))).toList();
   }
 
   private static List<Path> listFixtures(String parent) throws IOException {
@@ -108,6 +116,39 @@ class StoredDataIT {
     cluster.create(1, "--dimension", DIMENSION, "--id-shards", 1);
     cluster.run("import", release.resolve("export.npy")).checkSuccess();
     assertClusterHolds(readExpectedPoints(release));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleasesWithBackups")
+  void catalogOpens(Path release) throws Exception {
+    PathUtils.copyDirectory(release.resolve("node"), directory.resolve("node-0"));
+    cluster.create(1, "--dimension", DIMENSION);
+    assertClusterHoldsCatalog();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleasesWithBackups")
+  void backupRestores(Path release) throws Exception {
+    Path backup = directory.resolve("backup");
+    PathUtils.copyDirectory(release.resolve("backup"), backup);
+    cluster.create(1, "--dimension", DIMENSION, "--id-shards", 1);
+    cluster.run("backup", "restore", backup).checkSuccess();
+    assertClusterHolds(readExpectedPoints(release));
+    assertClusterHoldsCatalog();
+  }
+
+  /** Checks what {@code create_catalog} of tools/release_fixture.py has stored. */
+  private void assertClusterHoldsCatalog() throws Exception {
+    try (CoppiceClient client = cluster.connect()) {
+      assertThat(client.listCollections())
+          .extracting(CollectionInfo::name)
+          .containsExactlyInAnyOrder("default", "tiles_v1");
+      CoppiceClient tiles = client.getCollection("tiles");
+      assertThat(tiles.countPoints(Filter.atLeast("year", 2005))).isEqualTo(15);
+      Query query =
+          Query.create(new float[] {1, 0}, K).withFilter(Filter.equalTo("street", "Straße 7"));
+      assertThat(tiles.search(query).neighbors()).extracting(Neighbor::id).containsExactly(7L);
+    }
   }
 
   /** The timeout of the class ends the wait. */

@@ -22,7 +22,10 @@ public final class FeatureLevel {
    */
   public static final int CLOCK_FREE = 4;
 
-  public static final int CURRENT = CLOCK_FREE;
+  /** The level of 0.8.0. docs/formats.md lists what it enables. */
+  public static final int VERSIONED_CATALOG = 5;
+
+  public static final int CURRENT = VERSIONED_CATALOG;
 
   /** Tells an operator how a cluster below {@link #MIN_SUPPORTED} reaches this release. */
   public static final String UPGRADE_ADVICE =
