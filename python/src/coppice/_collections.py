@@ -5,14 +5,15 @@ import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlsplit
 
-from coppice._errors import InvalidArgumentError, NotFoundError
+from coppice._errors import STALE_TOKEN_CODE, InvalidArgumentError, NotFoundError
 from coppice._transport import JSON_MEDIA_TYPE, Failure, Response, Transport
 
 DEFAULT_NAME = "default"
 _NAME_PATTERN = re.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")
 _DATA_PATH_PREFIXES = ("/v1/points", "/v1/search")
+_REDIRECT_CODE = "WRITE_TOKEN_REQUIRED"
 # A node waits this long for a change, which continues afterwards.
 _NODE_CHANGE_TIMEOUT_S = 30.0
 
@@ -82,11 +83,19 @@ def convert_info(fields: Mapping[str, Any]) -> CollectionInfo:
 
 
 def send_change(transport: Transport, method: str, path: str, fields: Mapping[str, Any] | None = None) -> None:
-    """Repeats a change until it has finished. A repetition waits for the earlier attempt's change."""
+    """Repeats a change until it has finished. A repetition waits for the earlier attempt's change.
+
+    The token of a redirect shows that this call still waits. Later attempts keep it, so they recognize its effect.
+    """
     body = b"" if fields is None else json.dumps(fields).encode()
     may_have_effect = False
+    query = ""
     for _ in transport.generate_attempts():
-        reply = transport.send(method, path, body, JSON_MEDIA_TYPE, _NODE_CHANGE_TIMEOUT_S)
+        reply = transport.send(method, path + query, body, JSON_MEDIA_TYPE, _NODE_CHANGE_TIMEOUT_S)
+        # A node sends at most three redirects in a row, and then reports a stale token.
+        while isinstance(reply, Failure) and reply.error.code == _REDIRECT_CODE and "?" in reply.location:
+            query = "?" + urlsplit(reply.location).query
+            reply = transport.send(method, path + query, body, JSON_MEDIA_TYPE, _NODE_CHANGE_TIMEOUT_S)
         if isinstance(reply, Response):
             return
         failure = reply
@@ -94,5 +103,7 @@ def send_change(transport: Transport, method: str, path: str, fields: Mapping[st
             return
         if not failure.is_transient:
             break
+        if failure.error.code == STALE_TOKEN_CODE:
+            query = ""
         may_have_effect |= failure.is_unanswered or failure.error.code == "OUTCOME_UNKNOWN"
     raise failure.error

@@ -35,6 +35,7 @@ _CLUSTER_ID_HEADER = "Coppice-Cluster-Id"
 _WRITE_TOKEN_HEADER = "Coppice-Write-Token"
 # No node has issued this token, so a write with it is refused with a valid one.
 INITIAL_WRITE_TOKEN = "0" * 48
+_REDIRECT_STATUS = 307
 _WRONG_CLUSTER_STATUS = 421
 _BINARY_PROTOCOL_MAGIC = "CPPC"
 
@@ -68,6 +69,7 @@ class Failure:
         renewal: After a stale write token, the node to ask again and its new token.
         is_isolated: Whether the node is cut off from the others, and so has issued no write token.
         write_token: The token of the response, if it has one.
+        location: The `Location` of a redirect.
     """
 
     error: CoppiceError
@@ -79,6 +81,7 @@ class Failure:
     renewal: TokenRenewal | None = None
     is_isolated: bool = False
     write_token: str = ""
+    location: str = ""
 
 
 class Transport:
@@ -310,6 +313,8 @@ class Transport:
             self.cluster_id = self.cluster_id or _get_cluster_id(response)
             return Response(url, response.data)
         failure = _parse_failure(url, response)
+        if response.status == _REDIRECT_STATUS:
+            return replace(failure, location=response.headers.get("Location", ""))
         if new_token and failure.error.code == STALE_TOKEN_CODE:
             return replace(failure, renewal=TokenRenewal(url, new_token))
         if failure.is_transient:

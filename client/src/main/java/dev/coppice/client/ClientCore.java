@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.client.backup.BackupSender;
+import dev.coppice.client.collection.CatalogCaller;
 import dev.coppice.client.collection.CatalogSender;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.collection.CollectionRoute;
@@ -59,6 +60,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -209,10 +211,21 @@ public final class ClientCore {
   }
 
   public CompletableFuture<@Nullable Void> changeCatalog(CatalogOperation operation) {
+    return changeCatalog(operation, CatalogCaller.WAITING);
+  }
+
+  /** Thread-safe. */
+  CatalogCaller createCatalogCaller(BooleanSupplier isWaiting) {
+    return shared.catalog().createCaller(isWaiting);
+  }
+
+  public CompletableFuture<@Nullable Void> changeCatalog(
+      CatalogOperation operation, CatalogCaller caller) {
     return shared
         .catalog()
         .runOperation(
             operation,
+            caller,
             scheduler.nanoTime() + Math.max(timeout.toNanos(), MIN_CHANGE_TIMEOUT_NANOS));
   }
 

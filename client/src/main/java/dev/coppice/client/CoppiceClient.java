@@ -1,6 +1,8 @@
 package dev.coppice.client;
 
 import dev.coppice.client.backup.BackupSender;
+import dev.coppice.client.collection.CatalogCaller;
+import dev.coppice.client.collection.CatalogFuture;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
@@ -220,12 +222,24 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   private void changeCatalog(CatalogOperation operation) {
-    this.<@Nullable Void>callBlocking(() -> changeCatalogAsync(operation));
+    this.<@Nullable Void>callBlocking(() -> changeCatalogAsync(operation, CatalogCaller.WAITING));
   }
 
-  /** Any of the changes above. After {@code OUTCOME_UNKNOWN}, repeat it to wait for its end. */
+  /**
+   * Any of the changes above. After {@code OUTCOME_UNKNOWN}, repeat it to wait for its end. Unless
+   * a thread waits in {@code join} or {@code get} of the returned future, it fails with {@code
+   * UNAVAILABLE} and no effect if the name has had a change that this client did not know of.
+   */
   public CompletableFuture<@Nullable Void> changeCatalogAsync(CatalogOperation operation) {
-    return this.<@Nullable Void>submit(() -> core.changeCatalog(operation));
+    var result = new CatalogFuture();
+    CatalogCaller caller = core.createCatalogCaller(result::hasWaitingThread);
+    return this.<@Nullable Void>submit(result, null, () -> core.changeCatalog(operation, caller));
+  }
+
+  /** The same for a change that is forwarded on behalf of {@code caller}. */
+  public CompletableFuture<@Nullable Void> changeCatalogAsync(
+      CatalogOperation operation, CatalogCaller caller) {
+    return this.<@Nullable Void>submit(() -> core.changeCatalog(operation, caller));
   }
 
   /** Returns all collections, sorted by name. */

@@ -17,7 +17,6 @@ import dev.coppice.gateway.message.PointJson;
 import dev.coppice.gateway.message.Request;
 import dev.coppice.gateway.message.Response;
 import dev.coppice.gateway.message.WriteJson;
-import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.protocol.message.CatalogOperation.DeleteAlias;
@@ -34,7 +33,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** What each route does. Nothing here blocks, and nothing heavy runs on the I/O thread. */
 final class Endpoints {
@@ -56,6 +54,7 @@ final class Endpoints {
   private final ClusterConnector connector;
   private final WriteEndpoint writes;
   private final LookupEndpoint lookups;
+  private final CatalogEndpoint catalog;
   private final Metrics metrics;
   private final Executor workers;
 
@@ -69,6 +68,7 @@ final class Endpoints {
     this.connector = connector;
     this.writes = writes;
     lookups = new LookupEndpoint(connector, workers);
+    catalog = new CatalogEndpoint(connector);
     this.metrics = metrics;
     this.workers = workers;
   }
@@ -123,20 +123,24 @@ final class Endpoints {
               .thenCompose(cluster -> cluster.describeCollection(request.getCollectionName()))
               .thenApply(info -> Response.createJson(CatalogJson.encodeCollection(info)));
       case CREATE_COLLECTION ->
-          changeCatalog(
+          catalog.changeCatalog(
+              request,
               new CreateCollection(
                   request.getCollectionName(), decodeJson(request, CatalogJson::decodeOptions)));
-      case DELETE_COLLECTION -> changeCatalog(new DeleteCollection(request.getCollectionName()));
+      case DELETE_COLLECTION ->
+          catalog.changeCatalog(request, new DeleteCollection(request.getCollectionName()));
       case DECLARE_FIELD ->
-          changeCatalog(
+          catalog.changeCatalog(
+              request,
               new DeclareField(
                   request.getCollectionName(),
                   decodeJson(
                       request, reader -> CatalogJson.decodeField(reader, request.getParameter()))));
       case SET_ALIAS ->
-          changeCatalog(
+          catalog.changeCatalog(
+              request,
               new SetAlias(request.getParameter(), decodeJson(request, CatalogJson::decodeTarget)));
-      case DELETE_ALIAS -> changeCatalog(new DeleteAlias(request.getParameter()));
+      case DELETE_ALIAS -> catalog.changeCatalog(request, new DeleteAlias(request.getParameter()));
       case CLUSTER -> getStatus(request, false);
       case CLUSTER_SUMMARY -> getStatus(request, true);
       case METRICS ->
@@ -155,13 +159,6 @@ final class Endpoints {
       case DASHBOARD -> loadAsset("dashboard/index.html");
       case DASHBOARD_ASSET -> loadAsset("dashboard/" + request.getParameter());
     };
-  }
-
-  private CompletableFuture<Response> changeCatalog(CatalogOperation operation) {
-    return connector
-        .connectCluster()
-        .<@Nullable Void>thenCompose(cluster -> cluster.changeCatalog(operation))
-        .thenApply(_ -> Response.createOk());
   }
 
   private CompletableFuture<Response> getStatus(Request request, boolean isSummary) {

@@ -6,6 +6,7 @@ import dev.coppice.client.ClientOptions;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.PointPage;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.collection.CatalogCaller;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
@@ -189,7 +190,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CompletableFuture<Void> changeCatalog(CatalogOperation operation) {
+  public CompletableFuture<Void> changeCatalog(CatalogOperation operation, CatalogCaller caller) {
     operation.checkArguments();
     lastOperation = operation;
     return completedFuture(null);

@@ -179,7 +179,7 @@ final class CollectionTest {
   @Test
   void declarationAndAConcurrentWriteOfAnotherTypeNeverBothSucceed() {
     var outcomes = new HashSet<Boolean>();
-    for (int id = 0; id < 40; id++) {
+    for (int id = 0; id < 80; id++) {
       long pointId = id;
       var field = new Field("key" + id, FieldType.INTEGER);
       // The write goes first, and a delay lets the declaration overtake it at each of its steps.

@@ -47,19 +47,34 @@ public final class CatalogSender {
   private final MapSynchronizer synchronizer;
   private final GroupCaller caller;
 
+  /** The highest version of the directory's map that a reply or the first map has had. */
+  private volatile long knownVersion;
+
   public CatalogSender(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer, GroupCaller caller) {
     this.rpc = rpc;
     this.map = map;
     this.synchronizer = synchronizer;
     this.caller = caller;
     scheduler = rpc.getScheduler();
+    knownVersion = Math.max(map.getVersion(), CollectionRecord.IMPLICIT_VERSION);
+  }
+
+  /** Returns a caller that waits now, and later only while {@code isWaiting}. Thread-safe. */
+  public CatalogCaller createCaller(BooleanSupplier isWaiting) {
+    return new CatalogCaller(0, knownVersion, isWaiting);
   }
 
   /** Completes once {@code operation} has taken effect everywhere. */
   public CompletableFuture<@Nullable Void> runOperation(
       CatalogOperation operation, long deadlineNanos) {
+    return runOperation(operation, CatalogCaller.WAITING, deadlineNanos);
+  }
+
+  /** The same, but it fails with a {@link StaleChangeException} if it could be late. */
+  public CompletableFuture<@Nullable Void> runOperation(
+      CatalogOperation operation, CatalogCaller origin, long deadlineNanos) {
     operation.checkArguments();
-    var call = new Call(operation, deadlineNanos, () -> false);
+    var call = new Call(operation, origin, deadlineNanos, () -> false);
     call.sendRequest();
     return call.future;
   }
@@ -92,6 +107,7 @@ public final class CatalogSender {
     var call =
         new Call(
             new ReadCollections(name, false),
+            CatalogCaller.WAITING,
             deadlineNanos,
             () -> map.getCollections().resolveName(name) != null);
     call.sendRequest();
@@ -144,12 +160,21 @@ public final class CatalogSender {
     private final CatalogOperation operation;
     private final long deadlineNanos;
     private final BooleanSupplier isObsolete;
+    private final CatalogCaller origin;
     private long startVersion;
+    private long provenVersion;
 
-    Call(CatalogOperation operation, long deadlineNanos, BooleanSupplier isObsolete) {
+    Call(
+        CatalogOperation operation,
+        CatalogCaller origin,
+        long deadlineNanos,
+        BooleanSupplier isObsolete) {
       this.operation = operation;
       this.deadlineNanos = deadlineNanos;
       this.isObsolete = isObsolete;
+      this.origin = origin;
+      startVersion = origin.startVersion();
+      provenVersion = origin.provenVersion();
     }
 
     void sendRequest() {
@@ -159,7 +184,7 @@ public final class CatalogSender {
       } else if (!future.isDone()) {
         rpc.call(
             synchronizer.chooseAnyAddress(),
-            new CatalogRequest(operation, startVersion),
+            new CatalogRequest(operation, startVersion, provenVersion),
             Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS),
             /* failureCount= */ 2,
             this::handleReply);
@@ -188,8 +213,14 @@ public final class CatalogSender {
       if (reply instanceof CatalogReply progress) {
         map.learnFacts(progress.facts());
         startVersion = progress.startVersion();
+        knownVersion = Math.max(knownVersion, startVersion);
         if (progress.isDone()) {
           future.complete(null);
+        } else if (origin.isWaiting().getAsBoolean()) {
+          provenVersion = startVersion;
+          sendRequest();
+        } else if (progress.isStale()) {
+          future.completeExceptionally(new StaleChangeException(operation.name(), startVersion));
         } else {
           sendRequest();
         }

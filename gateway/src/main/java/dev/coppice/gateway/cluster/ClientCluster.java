@@ -4,6 +4,7 @@ import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.PointPage;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.collection.CatalogCaller;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
@@ -44,8 +45,9 @@ public record ClientCluster(CoppiceClient client, CollectionRecord record) imple
   }
 
   @Override
-  public CompletableFuture<@Nullable Void> changeCatalog(CatalogOperation operation) {
-    return client.changeCatalogAsync(operation);
+  public CompletableFuture<@Nullable Void> changeCatalog(
+      CatalogOperation operation, CatalogCaller caller) {
+    return client.changeCatalogAsync(operation, caller);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.coppice.gateway.cluster;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.PointPage;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.collection.CatalogCaller;
 import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
@@ -33,7 +34,7 @@ public interface Cluster extends AutoCloseable {
   <T> CompletableFuture<T> callCollection(
       String name, Function<Cluster, CompletableFuture<T>> call);
 
-  CompletableFuture<@Nullable Void> changeCatalog(CatalogOperation operation);
+  CompletableFuture<@Nullable Void> changeCatalog(CatalogOperation operation, CatalogCaller caller);
 
   CompletableFuture<List<CollectionInfo>> listCollections();
 

@@ -49,7 +49,7 @@ public final class Request {
     acceptHeader = head.headers().get(HttpHeaderNames.ACCEPT, "");
     maxBodyBytes = HttpUtil.getContentLength(head, Long.MAX_VALUE);
     headerToken = head.headers().get(WriteTokens.HEADER);
-    redirect = headerToken == null ? target.redirect() : null;
+    redirect = headerToken == null || route.isCatalogChange() ? target.redirect() : null;
     body = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
   }
 

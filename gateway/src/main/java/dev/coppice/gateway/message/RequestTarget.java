@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param route null if no endpoint has {@code path}
  * @param collectionName not yet validated
  * @param parameter the route's last path parameter as it was sent, or empty
- * @param redirect null unless the request is a write that follows a redirect
+ * @param redirect null unless the request is a write or a change of the catalog that follows a
+ *     redirect
  * @param hasUnknownQuery whether the URL has any other query
  */
 public record RequestTarget(
@@ -32,7 +33,7 @@ public record RequestTarget(
     if (redirect != null) {
       RequestTarget write =
           create(redirect.restorePath(path), method, redirect, /* hasUnknownQuery= */ false);
-      if (write.route != null && write.route.isWrite()) {
+      if (write.route != null && (write.route.isWrite() || write.route.isCatalogChange())) {
         return write;
       }
     }

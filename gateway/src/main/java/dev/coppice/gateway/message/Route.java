@@ -121,6 +121,10 @@ public enum Route {
     return requiredRole == Role.READ_WRITE && isDataRequest();
   }
 
+  boolean isCatalogChange() {
+    return requiredRole == Role.READ_WRITE && !isDataRequest();
+  }
+
   public boolean acceptsMethod(HttpMethod method) {
     return methodName.equals((method.equals(HEAD) ? GET : method).name());
   }

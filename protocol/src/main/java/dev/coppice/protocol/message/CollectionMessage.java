@@ -31,13 +31,33 @@ public sealed interface CollectionMessage extends ClientMessage {
    *
    * @param startVersion from the previous reply. The first request has 0, and changes nothing. A
    *     later one changes no name that has changed since, so a late request does no harm.
+   * @param provenVersion unless 0, the sender cannot tell that its caller has waited beyond this
+   *     earlier version. It counts from {@code FeatureLevel.VERSIONED_CATALOG} on.
    */
   @Added
-  record CatalogRequest(CatalogOperation operation, long startVersion)
-      implements CollectionMessage {}
+  record CatalogRequest(CatalogOperation operation, long startVersion, @Added long provenVersion)
+      implements CollectionMessage {
+    public CatalogRequest(CatalogOperation operation, long startVersion) {
+      this(operation, startVersion, 0);
+    }
 
-  /** The records that an operation concerns, and what a first request to them needs. */
+    /** Returns the last version at which the caller is known to have waited. */
+    public long getProvenVersion() {
+      return provenVersion == 0 ? startVersion : provenVersion;
+    }
+  }
+
+  /**
+   * The records that an operation concerns, and what a first request to them needs.
+   *
+   * @param isStale the change has had no effect, and can have one only if its caller shows that it
+   *     has waited until {@code startVersion}
+   */
   @Added
-  record CatalogReply(boolean isDone, long startVersion, List<Fact> facts)
-      implements CollectionMessage {}
+  record CatalogReply(boolean isDone, long startVersion, List<Fact> facts, @Added boolean isStale)
+      implements CollectionMessage {
+    public CatalogReply(boolean isDone, long startVersion, List<Fact> facts) {
+      this(isDone, startVersion, facts, /* isStale= */ false);
+    }
+  }
 }

@@ -48,8 +48,12 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogLeader {
   /** The directory's log. */
   public interface Log {
-    /** Proposes {@code facts}, and runs {@code onDone} once they are applied or the term ends. */
-    void proposeFacts(List<Fact> facts, Runnable onDone);
+    /**
+     * Proposes {@code facts}, and runs {@code onDone} once they are applied or the term ends.
+     *
+     * @param keyHashes unless null, the keys that get a new version in {@link ChangeVersions}
+     */
+    void proposeFacts(List<Fact> facts, long @Nullable [] keyHashes, Runnable onDone);
   }
 
   /** A request that waits is answered after this time, well within its caller's timeout. */
@@ -61,6 +65,7 @@ public final class CatalogLeader {
   private final ClusterMap map;
   private final CollectionTable collections;
   private final Log log;
+  private final LateChangeRule lateChangeRule;
   private final CollectionFounder founder;
   private final ImportCoordinator imports;
   private final List<HeldRequest> heldRequests = new ArrayList<>();
@@ -73,12 +78,14 @@ public final class CatalogLeader {
   private boolean isChanging;
   private boolean isClosed;
 
-  /** {@code map} is the directory's. */
-  public CatalogLeader(NodeContext context, ClusterMap map, Log log) {
+  /** {@code map} and {@code changeVersions} are the directory's. */
+  public CatalogLeader(
+      NodeContext context, ClusterMap map, ChangeVersions changeVersions, Log log) {
     this.context = context;
     this.map = map;
     this.log = log;
     collections = map.getCollections();
+    lateChangeRule = new LateChangeRule(collections, changeVersions);
     founder = new CollectionFounder(context, map);
     imports = new ImportCoordinator(context, map, this::tryCommitImport);
     collections.streamRecords().forEach(this::startBroadcasts);
@@ -129,7 +136,7 @@ public final class CatalogLeader {
     while (canChange() && !results.isEmpty()) {
       CollectionRecord record = results.remove().apply(getNextVersion());
       if (record != null) {
-        commitRecords(List.of(record));
+        commitRecords(List.of(record), /* keyHashes= */ null);
       }
     }
     imports.advanceAll();
@@ -155,24 +162,21 @@ public final class CatalogLeader {
   private boolean advanceRequest(HeldRequest held) {
     CatalogRequest message = held.message();
     Message reply = null;
-    // A new cluster serves a moment before it has enabled its level.
-    switch (lacksFeatureLevel(message)
-        ? new CatalogRules.Wait()
-        : CatalogRules.chooseStep(collections, message, getNextVersion())) {
+    switch (chooseStep(message)) {
       case CatalogRules.Finish _ ->
-          reply = new CatalogReply(true, message.startVersion(), findFacts(message.operation()));
+          reply = new CatalogReply(true, getNextVersion() - 1, findFacts(message.operation()));
       case CatalogRules.Refuse refuse -> reply = new ErrorReply(refuse.code(), refuse.message());
-      case CatalogRules.Restart _ ->
-          reply = new CatalogReply(false, getNextVersion() - 1, List.of());
-      case CatalogRules.Commit commit when canChange() -> commitRecords(commit.records());
-      case CatalogRules.Found _ when founder.getNextId() > Ids.MAX_COLLECTION_ID ->
-          reply =
-              new ErrorReply(
-                  ErrorCode.CONFLICT,
-                  "the cluster has created %d collections, which is the limit"
-                      .formatted(Ids.MAX_COLLECTION_ID));
+      case CatalogRules.Restart restart ->
+          reply = new CatalogReply(false, getNextVersion() - 1, List.of(), restart.isStale());
+      case CatalogRules.Supersede supersede when !isChanging && !isClosed ->
+          commitFacts(List.of(), supersede.keyHashes(), () -> {});
+      case CatalogRules.Commit commit when canChange() ->
+          commitRecords(commit.records(), findEffectKeyHashes(message.operation()));
       case CatalogRules.Found found when canChange() -> foundCollection(found);
-      case CatalogRules.Wait _, CatalogRules.Commit _, CatalogRules.Found _ -> {}
+      case CatalogRules.Wait _,
+          CatalogRules.Supersede _,
+          CatalogRules.Commit _,
+          CatalogRules.Found _ -> {}
     }
     if (reply == null && context.nanoTime() >= held.expiryNanos()) {
       reply = new CatalogReply(false, message.startVersion(), List.of());
@@ -181,6 +185,32 @@ public final class CatalogLeader {
       held.request().reply(reply);
     }
     return reply != null;
+  }
+
+  private CatalogRules.Step chooseStep(CatalogRequest message) {
+    // A new cluster serves a moment before it has enabled its level.
+    if (lacksFeatureLevel(message)) {
+      return new CatalogRules.Wait();
+    }
+    CatalogRules.Step step = CatalogRules.chooseStep(collections, message, getNextVersion());
+    if (step instanceof CatalogRules.Found && founder.getNextId() > Ids.MAX_COLLECTION_ID) {
+      step =
+          new CatalogRules.Refuse(
+              ErrorCode.CONFLICT,
+              "the cluster has created %d collections, which is the limit"
+                  .formatted(Ids.MAX_COLLECTION_ID));
+    }
+    return message.operation().isChange() && hasChangeVersions()
+        ? lateChangeRule.restrictStep(step, message, getNextVersion() - 1)
+        : step;
+  }
+
+  private boolean hasChangeVersions() {
+    return map.getFeatureLevel() >= FeatureLevel.VERSIONED_CATALOG;
+  }
+
+  private long @Nullable [] findEffectKeyHashes(CatalogOperation operation) {
+    return hasChangeVersions() ? lateChangeRule.getEffectKeyHashes(operation) : null;
   }
 
   private List<Fact> findFacts(CatalogOperation operation) {
@@ -215,7 +245,8 @@ public final class CatalogLeader {
           isChanging = false;
           // Without facts, the next tick tries again.
           if (!facts.isEmpty() && canChange()) {
-            commitFacts(facts, () -> announceCollection(facts));
+            commitFacts(
+                facts, findEffectKeyHashes(found.operation()), () -> announceCollection(facts));
           }
         });
   }
@@ -232,21 +263,24 @@ public final class CatalogLeader {
       long version = getNextVersion();
       commitRecords(
           List.of(
-              collections.getRecord(collectionId).withImport(version, createState.apply(version))));
+              collections.getRecord(collectionId).withImport(version, createState.apply(version))),
+          /* keyHashes= */ null);
     }
   }
 
-  private void commitRecords(List<CollectionRecord> records) {
+  private void commitRecords(List<CollectionRecord> records, long @Nullable [] keyHashes) {
     // If the proposal has failed, the broadcast that led to it starts again.
     commitFacts(
         List.copyOf(records),
+        keyHashes,
         () -> records.forEach(record -> startBroadcasts(collections.getRecord(record.getId()))));
   }
 
-  private void commitFacts(List<Fact> facts, Runnable onDone) {
+  private void commitFacts(List<Fact> facts, long @Nullable [] keyHashes, Runnable onDone) {
     isChanging = true;
     log.proposeFacts(
         facts,
+        keyHashes,
         () ->
             context
                 .scheduler()

@@ -39,8 +39,11 @@ final class CatalogRules {
   /** The groups have yet to commit a change. */
   record Wait() implements Step {}
 
-  /** The sender must show that it still waits, by echoing the current version. */
-  record Restart() implements Step {}
+  /** The sender must echo the current version; if {@code isStale}, only for a waiting caller. */
+  record Restart(boolean isStale) implements Step {}
+
+  /** The directory must commit a new version of these keys, and nothing else. */
+  record Supersede(long[] keyHashes) implements Step {}
 
   /** The directory must commit these records. */
   record Commit(List<CollectionRecord> records) implements Step {}
@@ -64,7 +67,7 @@ final class CatalogRules {
   /** {@code nextVersion} exceeds every version in {@code collections}. */
   static Step chooseStep(CollectionTable collections, CatalogRequest request, long nextVersion) {
     if (request.operation().isChange() && request.startVersion() == 0) {
-      return new Restart();
+      return new Restart(/* isStale= */ false);
     }
     var rules = new CatalogRules(collections, request.startVersion(), nextVersion);
     NameBinding binding = collections.getBinding(request.operation().name());
@@ -144,7 +147,7 @@ final class CatalogRules {
       return refuseAsAbsent("collection or alias", binding.name());
     }
     if (hasChanged(binding)) {
-      return new Restart();
+      return new Restart(/* isStale= */ false);
     }
     CollectionRecord record = collections.getRecord(binding.collectionId());
     FieldDeclarations fields = record.fields();

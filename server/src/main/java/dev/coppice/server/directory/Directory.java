@@ -14,6 +14,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.schema.Added;
 import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.server.collection.ChangeVersions;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine of the directory. */
 public final class Directory implements StateMachine {
@@ -33,13 +35,15 @@ public final class Directory implements StateMachine {
       long[] drainingNodeIds,
       List<ClusterStatus.Event> events,
       ClusterStatus.Totals totals,
-      @Added List<TicketTable.Ticket> tickets) {}
+      @Added List<TicketTable.Ticket> tickets,
+      @Added ChangeVersions.@Nullable Snapshot changeVersions) {}
 
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final int MAX_EVENT_COUNT = 200;
 
   private final TicketTable tickets = new TicketTable();
   final ClusterMap map;
+  final ChangeVersions changeVersions = new ChangeVersions();
   final Deque<ClusterStatus.Event> events = new ArrayDeque<>();
   long labelLimit = Ids.FIRST_LABEL + 1;
   long[] drainingNodeIds = new long[0];
@@ -55,6 +59,9 @@ public final class Directory implements StateMachine {
       events.addAll(metadata.events());
       totals = metadata.totals();
       tickets.restoreTickets(metadata.tickets());
+      if (metadata.changeVersions() != null) {
+        changeVersions.restoreSnapshot(metadata.changeVersions());
+      }
     }
   }
 
@@ -66,7 +73,8 @@ public final class Directory implements StateMachine {
             .mapToLong(fact -> ((NodeRecord) fact).nodeId())
             .toArray();
     return DirectoryUpdate.CODEC.encode(
-        new DirectoryUpdate(facts, List.of(), labelLimit, drainingNodeIds, minMapVersion, 0, null));
+        new DirectoryUpdate(
+            facts, List.of(), labelLimit, drainingNodeIds, minMapVersion, 0, null, null));
   }
 
   @Override
@@ -99,12 +107,15 @@ public final class Directory implements StateMachine {
         tickets.removeTicket(node.nodeId());
       }
     }
-    if (!update.facts().isEmpty()) {
+    if (!update.facts().isEmpty() || update.changedKeyHashes() != null) {
       var facts = new ArrayList<>(update.facts());
       if (hasRetiredCell) {
         facts.addAll(map.summarizeRetiredCells());
       }
       map.publishFacts(facts);
+    }
+    if (update.changedKeyHashes() != null) {
+      changeVersions.recordChange(update.changedKeyHashes(), map.getVersion());
     }
     map.enableFeatureLevel(update.enabledFeatureLevel());
     labelLimit = Math.max(labelLimit, update.labelLimit());
@@ -124,7 +135,8 @@ public final class Directory implements StateMachine {
             drainingNodeIds,
             List.copyOf(events),
             totals,
-            tickets.getTickets()));
+            tickets.getTickets(),
+            changeVersions.createSnapshot()));
   }
 
   @Override

@@ -64,6 +64,7 @@ import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,7 +116,8 @@ public final class DirectoryLeader implements LeaderRole {
     drainingNodeIds = new LongLinkedOpenHashSet(directory.drainingNodeIds);
     // The broadcasts route by the node's map.
     context.map().merge(directory.map.createDelta(context.map().getVersion()));
-    catalog = new CatalogLeader(context, directory.map, this::proposeFacts);
+    catalog =
+        new CatalogLeader(context, directory.map, directory.changeVersions, this::proposeFacts);
     context.scheduler().defer(this::runPlanner);
   }
 
@@ -449,9 +451,9 @@ public final class DirectoryLeader implements LeaderRole {
     }
   }
 
-  private void proposeFacts(List<Fact> facts, Runnable onDone) {
+  private void proposeFacts(List<Fact> facts, long @Nullable [] keyHashes, Runnable onDone) {
     replica.propose(
-        DirectoryUpdate.CODEC.encode(new DirectoryUpdate(facts, List.of(), 0, null)),
+        DirectoryUpdate.CODEC.encode(new DirectoryUpdate(facts, keyHashes)),
         _ -> {
           context.map().merge(directory.map.createDelta(context.map().getVersion()));
           onDone.run();
@@ -497,6 +499,7 @@ public final class DirectoryLeader implements LeaderRole {
                 null,
                 0,
                 enabledLevel,
+                null,
                 null));
     pendingFacts.clear();
     pendingEvents.clear();
