@@ -1,5 +1,7 @@
 package dev.coppice.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.coppice.cli.backup.BackupCommand;
 import dev.coppice.cli.bench.BenchCommand;
 import dev.coppice.cli.bench.BenchMergeCommand;
@@ -8,6 +10,7 @@ import dev.coppice.cli.catalog.AliasCommand;
 import dev.coppice.cli.catalog.CollectionCommand;
 import dev.coppice.cli.chaos.ChaosCommand;
 import dev.coppice.cli.cluster.ClusterCommand;
+import dev.coppice.cli.common.Arguments;
 import dev.coppice.cli.common.StandardOutput;
 import dev.coppice.cli.demo.DemoCommand;
 import dev.coppice.cli.points.CountCommand;
@@ -21,6 +24,7 @@ import dev.coppice.cli.points.ScrollCommand;
 import dev.coppice.cli.points.UpdatePayloadCommand;
 import java.io.PrintWriter;
 import java.security.Security;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -88,15 +92,22 @@ public final class CoppiceCommand {
     // By default the JVM would keep connecting to a name's former IP address for 30 s.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    // Numbers in the output must not get a locale's digits or separators.
+    Locale.setDefault(Locale.ROOT);
     System.exit(createCommandLine().execute(arguments));
   }
 
   static CommandLine createCommandLine() {
     var errorHandler = new ErrorHandler();
     return new CommandLine(new CoppiceCommand())
-        // Unlike picocli's default writer, this one reports the errors of System.out.
-        .setOut(new PrintWriter(System.out, true, System.out.charset()))
-        .setExecutionStrategy(StandardOutput::executeCommand)
+        // Unlike picocli's default writer, this one reports the errors of System.out. JSON is UTF-8
+        // in any locale.
+        .setOut(new PrintWriter(System.out, true, UTF_8))
+        .setExecutionStrategy(
+            parseResult -> {
+              Arguments.checkDecoded(parseResult);
+              return StandardOutput.executeCommand(parseResult);
+            })
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(errorHandler)
         .setExecutionExceptionHandler(errorHandler);
