@@ -3,6 +3,7 @@
 import datetime
 import decimal
 import json
+import os
 import subprocess
 import threading
 from collections.abc import Iterator
@@ -182,6 +183,58 @@ def test_a_delete_needs_a_condition(cluster: LocalCluster, points: Client) -> No
     for body in [{}, {"ids": [1], "filter": match("job", 1)}, *({"filter": each} for each in filters)]:
         assert post(cluster, "delete", body).status == 400, body
     assert points.count_points() == 10
+
+
+@pytest.mark.parametrize("bound", [None, np.datetime64("NaT", "us")], ids=repr)
+def test_a_missing_bound_deletes_nothing(points: Client, bound: object) -> None:
+    points.upsert(1, [1, 0], {"job": 1, "time": "2026-03-01T00:30:00Z"})
+    conditions = {"must": [match("job", 1), {"key": "time", "range": {"lt": bound}}]}
+    with pytest.raises(InvalidArgumentError, match=r"null as a bound|missing value"):
+        points.delete(filter=conditions)
+    assert points.count_points() == 1
+    if bound is not None:
+        with pytest.raises(InvalidArgumentError, match="missing value"):
+            points.count_points(conditions)
+        with pytest.raises(InvalidArgumentError, match="missing value"):
+            points.search([0, 0], filter=conditions)
+
+
+def test_numbers_that_a_float_would_round_keep_their_digits(cluster: LocalCluster, points: Client) -> None:
+    text = f'{{"job": {LARGE}.0000000000, "list": [0.1, 1.50, 0.12345678901234567890123, 1e400, 1e-400]}}'
+    expected = {
+        "job": LARGE,
+        "list": [0.1, 1.5, *map(decimal.Decimal, ["0.12345678901234567890123", "1e400", "1e-400"])],
+    }
+    url = f"{cluster.get_url()}/v1/collections/{NAME}/points/upsert"
+    body = f'{{"points": [{{"id": 1, "vector": [1, 0], "payload": {text}}}]}}'
+    assert urllib3.request("POST", url, body=body).status == 200
+
+    payloads = points.scroll_points().payloads
+    assert payloads == [expected]
+    points.upsert([2, 3], [[2, 0], [3, 0]], [payloads[0], {}])
+    points.update_payloads([3, 3], [payloads[0], {}])
+    assert points.search([0, 0], 3, with_payload=True).payloads == [expected] * 3
+    below = {"key": "job", "range": {"lt": decimal.Decimal(f"{LARGE}.5")}}
+    assert points.search_by_id(1, 3, filter=below, with_payload=True).payloads == [expected] * 3
+
+
+def test_commands_keep_text_in_any_locale(cluster: LocalCluster, points: Client) -> None:
+    def run_in_locale(variables: dict[str, str], *arguments: str | bytes) -> subprocess.CompletedProcess[bytes]:
+        environment = {name: value for name, value in os.environ.items() if not name.startswith(("LANG", "LC_"))}
+        options = ["--seeds", cluster.get_nodes()[0]["address"], "--collection", NAME]
+        return subprocess.run([LAUNCHER, *arguments, *options], env={**environment, **variables}, capture_output=True)
+
+    points.upsert([1, 2], [[1, 0], [2, 0]], [{"tag": "München"}, {"tag": "Berlin"}])
+    others = json.dumps({"must_not": [match("tag", "München")]}, ensure_ascii=False)
+    refusal = run_in_locale({"LANG": "C.UTF-8"}, "delete", "--filter", others.encode("latin-1"))
+    assert (refusal.returncode, points.count_points()) == (2, 2)
+
+    arabic = {"COPPICE_JAVA_OPTIONS": "-Duser.language=ar -Duser.country=EG"}
+    assert run_in_locale(arabic, "delete", "--filter", others.encode(), "--json").stdout == b'{"deleted_count":1}\n'
+
+    partly_missing = {"LANG": "C.UTF-8", "LC_TIME": "xx_XX.UTF-8", "COPPICE_JAVA_OPTIONS": "-Dstdout.encoding=latin1"}
+    scroll = run_in_locale(partly_missing, "scroll", "--filter", f'{{"must_not": [{others}]}}'.encode())
+    assert json.loads(scroll.stdout)["payload"] == {"tag": "München"}
 
 
 def test_commands_import_export_and_delete(cluster: LocalCluster, points: Client, tmp_path: Path) -> None:

@@ -1,6 +1,5 @@
 """The binary bodies of the HTTP API. docs/http-api.md gives their layout."""
 
-import json
 import math
 import struct
 from collections.abc import Sequence
@@ -10,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coppice._errors import CoppiceError, create_error
+from coppice._json import decode_json
 from coppice._results import QueryResult, parse_partial_info
 
 MEDIA_TYPE = "application/vnd.coppice.binary"
@@ -47,7 +47,7 @@ def decode_points(body: bytes) -> tuple[NDArray[np.uint64], NDArray[np.float32],
     ids = np.frombuffer(body, "<u8", point_count, _RESULTS_HEADER.size)
     offset = _RESULTS_HEADER.size + ids.nbytes
     vectors = np.frombuffer(body, "<f4", point_count * dimension, offset).reshape(point_count, dimension)
-    return ids.copy(), vectors.copy(), json.loads(body[offset + vectors.nbytes :])
+    return ids.copy(), vectors.copy(), decode_json(body[offset + vectors.nbytes :])
 
 
 def encode_queries(
@@ -83,7 +83,7 @@ def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
     if version > 1:
         has_more_flags = list(map(bool, body[offset : offset + query_count]))
         offset += query_count
-    fields_by_index = {fields["index"]: fields for fields in json.loads(body[offset:])}
+    fields_by_index = {fields["index"]: fields for fields in decode_json(body[offset:])}
 
     outcomes: list[QueryResult | CoppiceError] = []
     start = 0

@@ -7,7 +7,7 @@ from numpy.typing import ArrayLike
 
 from coppice._arguments import convert_ids
 from coppice._errors import InvalidArgumentError
-from coppice._payloads import is_missing
+from coppice._json import is_missing
 
 
 class Filter(Mapping[str, Any]):

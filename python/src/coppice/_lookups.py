@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from coppice import _binary
 from coppice._arguments import parse_ids
 from coppice._errors import CoppiceError
-from coppice._payloads import encode_json
+from coppice._json import encode_json
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import INITIAL_WRITE_TOKEN, JSON_MEDIA_TYPE, Response, TokenRenewal, Transport
 

@@ -1,11 +1,6 @@
 """Converts the caller's payloads to JSON. pandas and Arrow are recognized without importing them."""
 
-import datetime
-import decimal
 import itertools
-import json
-import math
-import uuid
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -14,6 +9,7 @@ from numpy.typing import NDArray
 
 from coppice._call_scope import get_scope
 from coppice._errors import InvalidArgumentError
+from coppice._json import decode_json, encode_json, is_missing, is_nan
 
 MAX_PAYLOAD_BYTES = 64 * 1024
 _ROWS_PER_CHECK = 64
@@ -34,19 +30,11 @@ def encode_payloads(payloads: Payloads, row_count: int) -> list[bytes]:
             get_scope().check_deadline()
         if not (isinstance(row, dict | Mapping) or is_missing(row)):
             raise InvalidArgumentError(f"payloads[{index}] has type {type(row).__name__}; expected a mapping or None")
-        text = encode_json(f"payloads[{index}]", row) if isinstance(row, dict | Mapping) else b"{}"
+        text = encode_json(f"payloads[{index}]", row, allows_missing=True) if isinstance(row, dict | Mapping) else b"{}"
         if len(text) > MAX_PAYLOAD_BYTES:
             raise InvalidArgumentError(f"payloads[{index}] has {len(text)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
         encoded.append(text)
     return encoded
-
-
-def encode_json(name: str, value: object) -> bytes:
-    """Returns the UTF-8 text of a value, which may contain times and NumPy scalars."""
-    try:
-        return _ENCODER.encode(value).encode()
-    except (TypeError, ValueError, RecursionError) as error:
-        raise InvalidArgumentError(f"{name} is not JSON: {error}") from None
 
 
 def merge_repeated_ids(ids: NDArray[np.uint64], payloads: list[bytes]) -> list[bytes]:
@@ -55,7 +43,7 @@ def merge_repeated_ids(ids: NDArray[np.uint64], payloads: list[bytes]) -> list[b
     latest_by_id: dict[int, bytes] = {}
     for point_id, payload in zip(ids.tolist(), payloads, strict=True):
         earlier = latest_by_id.get(point_id)
-        text = payload if earlier is None else _ENCODER.encode(json.loads(earlier) | json.loads(payload)).encode()
+        text = payload if earlier is None else encode_json("payloads", decode_json(earlier) | decode_json(payload))
         latest_by_id[point_id] = text
         merged.append(text)
     return merged
@@ -96,43 +84,5 @@ def _join_columns(names: list[Any], columns: list[list[Any]], row_count: int) ->
         raise InvalidArgumentError(f"payloads repeats a name among its columns {keys}")
     if not keys:
         return [{}] * row_count
-    columns = [[None if _is_nan(value) else value for value in column] for column in columns]
+    columns = [[None if is_nan(value) else value for value in column] for column in columns]
     return [dict(zip(keys, values, strict=True)) for values in zip(*columns, strict=True)]
-
-
-def _is_nan(value: object) -> bool:
-    return isinstance(value, float) and math.isnan(value)
-
-
-def is_missing(value: object) -> bool:
-    if isinstance(value, np.datetime64):
-        return bool(np.isnat(value))
-    return value is None or _is_nan(value) or type(value).__name__ in ("NAType", "NaTType")
-
-
-def _convert_value(value: Any) -> Any:
-    """Returns the JSON form of a value that the `json` module does not know."""
-    if is_missing(value):
-        return None
-    if isinstance(value, datetime.date | datetime.time):
-        return value.isoformat()
-    if isinstance(value, np.datetime64):
-        return str(value)
-    if isinstance(value, np.ndarray):
-        return list(value)
-    if isinstance(value, np.bool_ | np.integer | np.float16 | np.float32):
-        return value.item()
-    if isinstance(value, Mapping):
-        return dict(value)
-    if isinstance(value, uuid.UUID):
-        return str(value)
-    if isinstance(value, decimal.Decimal) and value.is_finite():
-        if value == value.to_integral_value():
-            return int(value)
-        if decimal.Decimal(repr(float(value))) == value:
-            return float(value)
-        raise ValueError(f"a float would round {value}; convert it to float or str")
-    raise TypeError(f"it has a value of type {type(value).__name__}")
-
-
-_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_value)

@@ -1,6 +1,5 @@
 """Searches in batches. Only the queries that failed are sent again."""
 
-import json
 import math
 import numbers
 import time
@@ -17,7 +16,7 @@ from coppice import _binary
 from coppice._arguments import convert_integer
 from coppice._call_scope import get_scope
 from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError
-from coppice._payloads import encode_json
+from coppice._json import decode_json, encode_json
 from coppice._results import QueryResult, parse_partial_info
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import JSON_MEDIA_TYPE, NODE_TIMEOUT_S, Response, Transport
@@ -142,11 +141,11 @@ def _search_in_batches(transport: Transport, queries: NDArray[Any], options: Sea
 
 def _send_point_search(transport: Transport, point_id: int, options: SearchOptions) -> QueryResult:
     search = {"id": point_id, "k": options.k, "allow_partial": options.allow_partial}
-    search |= json.loads(options.encoded_fields[0]) if options.encoded_fields else {}
+    search |= decode_json(options.encoded_fields[0]) if options.encoded_fields else {}
 
     def create_body(timeout_s: float) -> bytes:
         limits = {"max_distance": options.max_distance, "timeout_ms": math.ceil(timeout_s * 1000)}
-        return json.dumps(search | {name: value for name, value in limits.items() if value is not None}).encode()
+        return encode_json("filter", search | {name: value for name, value in limits.items() if value is not None})
 
     def repeat_search(url: str, _: list[int], timeout_s: float) -> list[QueryResult]:
         reply = transport.send_to_node(url, "POST", "/v1/search", create_body(timeout_s), JSON_MEDIA_TYPE, timeout_s)
@@ -180,7 +179,7 @@ def _infer_end(result: QueryResult, k: int) -> QueryResult:
 
 
 def _parse_result(response: Response) -> QueryResult:
-    fields = json.loads(response.body)
+    fields = decode_json(response.body)
     neighbors = fields.pop("neighbors")
     stats = fields.get("stats", {})
     return QueryResult(

@@ -148,6 +148,11 @@ public final class Filter {
     return FilterBinder.hasCondition(json);
   }
 
+  /** Returns whether a range has null as a bound, which counts as no bound. */
+  public boolean hasNullBound() {
+    return FilterBinder.hasNullBound(json);
+  }
+
   public String toJson() {
     return new String(Json.write(generator -> FilterJson.write(json, generator)), UTF_8);
   }

@@ -6,6 +6,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,16 @@ final class FilterBinder {
 
   FilterBinder(Fields fields) {
     this.fields = fields;
+  }
+
+  static boolean hasNullBound(@Nullable Object json) {
+    return switch (json) {
+      case Map<?, ?> map when map.get("range") instanceof Map<?, ?> range ->
+          range.values().stream().anyMatch(Objects::isNull);
+      case Map<?, ?> map -> map.values().stream().anyMatch(FilterBinder::hasNullBound);
+      case List<?> list -> list.stream().anyMatch(FilterBinder::hasNullBound);
+      case null, default -> false;
+    };
   }
 
   static boolean hasCondition(@Nullable Object json) {

@@ -200,6 +200,11 @@ public final class Limits {
     if (!filter.hasCondition()) {
       throw createInvalidArgument("the filter of a delete needs at least one condition");
     }
+    // Many JSON encoders write null for NaN or an invalid date.
+    if (filter.hasNullBound()) {
+      throw createInvalidArgument(
+          "a range in the filter of a delete has null as a bound; give a value, or omit the bound");
+    }
     return filter;
   }
 
