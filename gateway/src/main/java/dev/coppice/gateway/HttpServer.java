@@ -10,6 +10,7 @@ import dev.coppice.gateway.message.HttpLimits;
 import dev.coppice.protocol.net.DescriptorBudget.Purpose;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.protocol.net.MemoryBudget;
+import dev.coppice.protocol.net.NodeMemory.Priority;
 import dev.coppice.protocol.net.TransportSecurity;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -83,7 +84,7 @@ public final class HttpServer implements AutoCloseable {
     this.node = node;
     connectionTable = new ConnectionTable(limits.maxConnectionCount(), limits.descriptors());
     filter = new RequestFilter(address.getHostString(), security, node, limits.maxBodyBytes());
-    budget = new MemoryBudget(limits.memoryBudgetBytes());
+    budget = node.getMemory().openAccount(Priority.HTTP_REQUEST, limits.memoryBudgetBytes());
     metrics = new Metrics(budget, node);
     connector = new ClusterConnector(node, connectBlocking);
     tokens = new WriteTokens(node);

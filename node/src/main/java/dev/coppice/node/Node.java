@@ -23,6 +23,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.net.NodeMemory;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
@@ -73,6 +74,7 @@ public final class Node {
   private final Workers workers;
   private final Rpc rpc;
   private final Disk disk;
+  private final NodeMemory memory;
   private final NodeStore store;
   private final NodeRecord self;
   private final Runnable onEvicted;
@@ -85,6 +87,26 @@ public final class Node {
 
   private volatile long clusterId;
   private boolean isIdentityDurable;
+
+  /** Starts a node whose memory budget has no other holders. */
+  public Node(
+      NodeConfig config,
+      Scheduler scheduler,
+      Transport transport,
+      Workers workers,
+      Disk disk,
+      Runnable onEvicted,
+      @Nullable QueryLoops queryLoops) {
+    this(
+        config,
+        scheduler,
+        transport,
+        workers,
+        disk,
+        onEvicted,
+        queryLoops,
+        NodeMemory.createDefault());
+  }
 
   /**
    * Starts a node. Call it on the scheduler's thread.
@@ -101,7 +123,9 @@ public final class Node {
       Workers workers,
       Disk disk,
       Runnable onEvicted,
-      @Nullable QueryLoops queryLoops) {
+      @Nullable QueryLoops queryLoops,
+      NodeMemory memory) {
+    this.memory = memory;
     this.queryLoops = queryLoops;
     this.config = config;
     this.workers = workers;
@@ -291,7 +315,8 @@ public final class Node {
             new SegmentCatalog(
                 store.getSegments(), () -> map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE),
             config.tuning(),
-            new Counters());
+            new Counters(),
+            memory);
 
     context = newContext;
 

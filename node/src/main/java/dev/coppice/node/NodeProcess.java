@@ -17,6 +17,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.protocol.net.NettyTransport;
+import dev.coppice.protocol.net.NodeMemory;
 import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.runtime.Workers;
@@ -74,6 +75,7 @@ public final class NodeProcess implements AutoCloseable {
   private final TransportSecurity security;
   private final FileDisk disk;
   private final DivergedStores divergedStores;
+  private final NodeMemory memory = NodeMemory.createDefault();
   private final HttpServer httpServer;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private volatile Run run;
@@ -141,7 +143,10 @@ public final class NodeProcess implements AutoCloseable {
     var workers = new ThreadWorkers(loop);
     var transport =
         new NettyTransport(
-            loop, MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class)), security);
+            loop,
+            MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class)),
+            security,
+            memory);
     var queryThreads =
         new QueryThreads(loop, transport, Math.min(options.cpuCapacity(), workers.getCoreCount()));
     try {
@@ -194,11 +199,11 @@ public final class NodeProcess implements AutoCloseable {
           Thread.ofPlatform().start(() -> restartWithEmptyDisk(loop));
         };
     try {
-      return new Node(config, loop, transport, workers, disk, onEvicted, queryLoops);
+      return new Node(config, loop, transport, workers, disk, onEvicted, queryLoops, memory);
     } catch (CorruptLogException e) {
       LOGGER.error("The log is damaged, so the node rejoins as a new node: {}", e.getMessage());
       Node.resetDisk(disk);
-      return new Node(config, loop, transport, workers, disk, onEvicted, queryLoops);
+      return new Node(config, loop, transport, workers, disk, onEvicted, queryLoops, memory);
     }
   }
 
@@ -215,6 +220,7 @@ public final class NodeProcess implements AutoCloseable {
               divergedStores.keepStore());
         }
         run.node().setDataAside();
+        memory.closeNodeAccounts();
         run = startRun();
         httpServer.dropClusterClient();
       } catch (RuntimeException e) {
@@ -306,6 +312,11 @@ public final class NodeProcess implements AutoCloseable {
         return CompletableFuture.failedFuture(
             new CoppiceException(ErrorCode.UNAVAILABLE, "the node is stopping or rejoining"));
       }
+    }
+
+    @Override
+    public NodeMemory getMemory() {
+      return memory;
     }
 
     @Override

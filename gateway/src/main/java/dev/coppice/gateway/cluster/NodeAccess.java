@@ -1,6 +1,7 @@
 package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.ClientOptions;
+import dev.coppice.protocol.net.NodeMemory;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,11 @@ public interface NodeAccess {
 
   /** Fails with the cause unless every group keeps a majority if the node stops now. */
   CompletableFuture<@Nullable Void> requestStopPermit();
+
+  /** Returns the budget to which HTTP requests are charged. */
+  default NodeMemory getMemory() {
+    return NodeMemory.createDefault();
+  }
 
   /** Returns the help text of a counter in {@link #getStats}. */
   String describeCounter(String name);

@@ -65,6 +65,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this(loop, codec, security, TransportLimits.DEFAULT);
   }
 
+  /** Creates the transport of a node, which charges what it receives to {@code memory}. */
+  public NettyTransport(
+      EventLoop loop, MessageCodec codec, TransportSecurity security, NodeMemory memory) {
+    this(
+        loop,
+        codec,
+        security,
+        TransportLimits.DEFAULT,
+        TransportBudgets.create(TransportLimits.DEFAULT, memory, DescriptorBudget.PROCESS));
+  }
+
   NettyTransport(
       EventLoop loop, MessageCodec codec, TransportSecurity security, TransportLimits limits) {
     this(

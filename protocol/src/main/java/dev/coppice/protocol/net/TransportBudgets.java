@@ -1,5 +1,6 @@
 package dev.coppice.protocol.net;
 
+import dev.coppice.protocol.net.NodeMemory.Priority;
 import dev.coppice.protocol.runtime.Role;
 
 /**
@@ -16,12 +17,18 @@ record TransportBudgets(
   /** The JVM's default limit of direct memory equals {@code heapBytes}. */
   static TransportBudgets create(
       TransportLimits limits, long heapBytes, DescriptorBudget descriptors) {
+    return create(limits, new NodeMemory(heapBytes), descriptors);
+  }
+
+  static TransportBudgets create(
+      TransportLimits limits, NodeMemory memory, DescriptorBudget descriptors) {
+    long heapBytes = memory.getHeapBytes();
     return new TransportBudgets(
-        new MemoryBudget(limits.partialFrameBytes()),
-        new MemoryBudget(limits.partialFrameBytes()),
+        memory.openAccount(Priority.REPLICATION, limits.partialFrameBytes()),
+        memory.openAccount(Priority.STATE, limits.partialFrameBytes()),
         new OutputBudget(heapBytes / 8),
         new OutputBudget(heapBytes / 8),
-        new WriteBudget(heapBytes / 16),
+        new WriteBudget(memory),
         descriptors);
   }
 

@@ -20,9 +20,9 @@ final class WriteBudget {
   private final long maxRequestBytes;
   private final MemoryBudget budget;
 
-  WriteBudget(long maxRequestBytes) {
-    this.maxRequestBytes = maxRequestBytes;
-    budget = new MemoryBudget(MAX_REQUEST_COUNT * maxRequestBytes);
+  WriteBudget(NodeMemory memory) {
+    maxRequestBytes = memory.getHeapBytes() / 16;
+    budget = memory.openAccount(NodeMemory.Priority.REQUEST, MAX_REQUEST_COUNT * maxRequestBytes);
   }
 
   /**
@@ -43,7 +43,8 @@ final class WriteBudget {
         ? null
         : new ErrorReply(
             ErrorCode.OVERLOADED,
-            "the node holds %d bytes of unanswered writes".formatted(budget.getUsedBytes()));
+            "the node has no memory for the write, and holds %d bytes of unanswered writes"
+                .formatted(budget.getUsedBytes()));
   }
 
   void releaseRequest(int frameBytes) {

@@ -5,6 +5,9 @@ import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.net.MemoryBudget;
+import dev.coppice.protocol.net.NodeMemory;
+import dev.coppice.protocol.net.NodeMemory.Priority;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
@@ -29,6 +32,8 @@ public record NodeContext(
   /**
    * The budgets and tables that all replicas of the node share. Queries and scans have separate
    * budgets for payloads, so that the queries cannot take the memory that their scans need.
+   *
+   * @param reads the account of queries, gets, scrolls and their filters
    */
   public record Caches(
       DepartureCounter departureCounter,
@@ -36,7 +41,9 @@ public record NodeContext(
       CacheBudget querySamples,
       RecentWrites recentWrites,
       PayloadBudget queryPayloads,
-      PayloadBudget scanPayloads) {}
+      PayloadBudget scanPayloads,
+      NodeMemory memory,
+      MemoryBudget reads) {}
 
   /** Creates the context of the owner thread, with new caches. */
   public NodeContext(
@@ -49,7 +56,8 @@ public record NodeContext(
       GroupCaller caller,
       SegmentCatalog catalog,
       NodeTuning tuning,
-      Counters counters) {
+      Counters counters,
+      NodeMemory memory) {
     this(
         nodeId,
         scheduler,
@@ -66,8 +74,10 @@ public record NodeContext(
             new CacheBudget(tuning.writeMemoryBytes() / 2),
             new CacheBudget(tuning.writeMemoryBytes() / 2),
             new RecentWrites(scheduler, tuning.writeMemoryBytes(), map.getSettings().shardCount()),
-            new PayloadBudget(Runtime.getRuntime().maxMemory()),
-            new PayloadBudget(Runtime.getRuntime().maxMemory())));
+            new PayloadBudget(memory),
+            new PayloadBudget(memory),
+            memory,
+            memory.openAccount(Priority.REQUEST, memory.getHeapBytes() / 8)));
   }
 
   public ClusterSettings getSettings() {
@@ -88,6 +98,10 @@ public record NodeContext(
         tuning,
         counters,
         caches);
+  }
+
+  public NodeMemory getMemory() {
+    return caches.memory();
   }
 
   public long nanoTime() {

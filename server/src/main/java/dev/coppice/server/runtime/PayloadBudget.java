@@ -2,6 +2,7 @@ package dev.coppice.server.runtime;
 
 import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.net.MemoryBudget;
+import dev.coppice.protocol.net.NodeMemory;
 
 /**
  * Bounds the heap of the payloads that searches hold. A search reserves twice its limit: for its
@@ -16,9 +17,9 @@ public final class PayloadBudget {
   private final long maxBytes;
   private final MemoryBudget budget;
 
-  public PayloadBudget(long heapBytes) {
-    maxBytes = Math.min(MAX_BYTES, heapBytes / 8);
-    budget = new MemoryBudget(maxBytes);
+  public PayloadBudget(NodeMemory memory) {
+    maxBytes = Math.min(MAX_BYTES, memory.getHeapBytes() / 8);
+    budget = memory.openAccount(NodeMemory.Priority.REQUEST, maxBytes);
   }
 
   /** Returns the highest limit that a search can have. */

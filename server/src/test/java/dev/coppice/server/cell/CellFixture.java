@@ -14,6 +14,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.net.NodeMemory;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
@@ -91,7 +92,8 @@ public final class CellFixture implements Transport {
                 tuning.chunkBytes(),
                 tuning.scrubIntervalNanos(),
                 tuning.writeMemoryBytes()),
-            new Counters());
+            new Counters(),
+            NodeMemory.createDefault());
     donor = createCell(DONOR);
   }
 

@@ -15,6 +15,7 @@ import dev.coppice.protocol.message.SearchMessage.BusyReply;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
+import dev.coppice.protocol.net.NodeMemory;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
@@ -562,6 +563,7 @@ class QueryExecutionTest {
         new GroupCaller(rpc, cluster.map, synchronizer),
         new SegmentCatalog(new InMemorySegmentStorage()),
         NodeTuning.createDefault(),
-        new Counters());
+        new Counters(),
+        NodeMemory.createDefault());
   }
 }

@@ -3,6 +3,7 @@ package dev.coppice.server.query.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.index.search.NeighborCollector;
+import dev.coppice.protocol.net.NodeMemory;
 import dev.coppice.server.runtime.PayloadBudget;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,7 +13,7 @@ class NeighborMergerTest {
   /** Few ids and distances, so that ties and repeated ids are common. */
   @Test
   void payloadsOfTheFarthestNeighborsGiveWay() {
-    var payloads = new NeighborPayloads(new PayloadBudget(1 << 20), 100);
+    var payloads = new NeighborPayloads(new PayloadBudget(new NodeMemory(1 << 20)), 100);
     assertThat(payloads.tryReserve()).isTrue();
     var merger = new NeighborMerger(3, Double.POSITIVE_INFINITY, payloads);
     byte[] large = new byte[60];
@@ -30,7 +31,7 @@ class NeighborMergerTest {
 
   @Test
   void largeLimitsLeaveMemoryForSmallOnes() {
-    var budget = new PayloadBudget(256 << 20);
+    var budget = new PayloadBudget(new NodeMemory(256 << 20));
     var largest = new NeighborPayloads(budget, Long.MAX_VALUE);
     assertThat(largest.getLimitBytes()).isEqualTo(8 << 20);
     assertThat(largest.tryReserve()).isTrue();
