@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.message.FirstAttempt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -370,7 +371,7 @@ public final class BulkImporter implements AutoCloseable {
   }
 
   private static UploadWindow.Uploader createUploader(CoppiceClient client, WriteCaller caller) {
-    String clientId = UUID.randomUUID().toString();
+    String clientId = FirstAttempt.DATING_CLIENT_PREFIX + UUID.randomUUID();
     return (batch, sequence) ->
         client.upsertAsync(batch, new WriteIdentity(clientId, sequence), caller);
   }

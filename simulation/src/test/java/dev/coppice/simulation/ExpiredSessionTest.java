@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -55,6 +56,20 @@ final class ExpiredSessionTest {
 
     assertThat(getVector()).containsExactly(2);
     assertThat(((WriteException) unanswered.exceptionNow()).getUnknownIds()).containsExactly(IDS);
+  }
+
+  @Test
+  void undatedRetryOfAForgottenWriteDoesNotUndoADelete() {
+    var identity = new WriteIdentity("caller", 1);
+    cluster.await(() -> first.upsert(IDS, new float[] {1}, identity));
+    cluster.await(() -> second.delete(IDS, null));
+    expireSessions(2100);
+
+    assertThatThrownBy(() -> cluster.await(() -> first.upsert(IDS, new float[] {1}, identity)))
+        .hasMessageContaining("1 have an unknown outcome");
+    assertThat(cluster.await(() -> second.get(IDS[0]))).isEmpty();
+    cluster.await(() -> first.upsert(IDS, new float[] {2}, new WriteIdentity("caller", 2)));
+    assertThat(getVector()).containsExactly(2);
   }
 
   @Test

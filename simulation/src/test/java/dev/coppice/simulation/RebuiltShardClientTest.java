@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import java.util.function.LongConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -35,7 +36,7 @@ final class RebuiltShardClientTest {
     cluster.await(() -> gateway.writeWithRedirects(ids, new float[] {1}));
     rebuildShard();
     cluster.runSeconds(130);
-    var identity = new WriteIdentity("caller", 1);
+    var identity = new WriteIdentity("dated-caller", 1);
 
     assertThatThrownBy(
             () ->
@@ -52,7 +53,7 @@ final class RebuiltShardClientTest {
     servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     var gateway = new SimulatedGateway(cluster, servers.getFirst());
     long[] ids = {7};
-    var identity = new WriteIdentity("caller", 1);
+    var identity = new WriteIdentity("dated-caller", 1);
     HttpToken firstToken = cluster.await(() -> gateway.issueFreshToken(ids));
     FirstAttempt first = gateway.getDate();
     cluster.await(() -> gateway.write(ids, new float[] {1}, firstToken, identity, 0, first));
@@ -83,7 +84,7 @@ final class RebuiltShardClientTest {
     long[] ids = {7, 8};
     cluster.await(() -> gateway.writeWithRedirects(new long[] {7}, new float[] {0}));
     PointBatch updates = PointBatch.create(ids, new float[0], Collections.nCopies(2, "{\"a\":1}"));
-    var identity = new WriteIdentity("caller", 1);
+    var identity = new WriteIdentity("dated-caller", 1);
     HttpToken firstToken = cluster.await(() -> gateway.issueFreshToken(ids));
     FirstAttempt first = gateway.getDate();
     cluster.await(() -> gateway.updatePayloads(updates, firstToken, identity, first));
@@ -105,6 +106,29 @@ final class RebuiltShardClientTest {
 
     assertThat(cluster.await(() -> gateway.client.getPoint(7)).getPayloadJson(0)).isEqualTo("{}");
     assertThat(failure).hasMessageContaining("have an unknown outcome");
+  }
+
+  @Test
+  void undatedRetryDoesNotApplyAgainWithinTheRetentionOfItsLostSession() {
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    var gateway = new SimulatedGateway(cluster, servers.getFirst());
+    long[] ids = {7};
+    LongConsumer sendWrite =
+        sequence -> {
+          HttpToken token = cluster.await(() -> gateway.issueFreshToken(ids));
+          var identity = new WriteIdentity("caller", sequence);
+          cluster.await(() -> gateway.write(ids, new float[] {sequence}, token, identity, 0));
+        };
+    sendWrite.accept(1);
+    sendWrite.accept(2);
+    rebuildShard();
+    cluster.runSeconds(130);
+
+    assertThatThrownBy(() -> sendWrite.accept(1)).hasMessageContaining("1 have an unknown outcome");
+    assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
+    cluster.runSeconds(30 * 60);
+    sendWrite.accept(3);
+    assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(3);
   }
 
   private void rebuildShard() {

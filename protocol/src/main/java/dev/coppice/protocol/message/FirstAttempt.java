@@ -12,6 +12,14 @@ package dev.coppice.protocol.message;
 public record FirstAttempt(long startMillis, long recoveryVersion, boolean mayHaveEffect) {
   public static final FirstAttempt UNDATED = new FirstAttempt(0, 0, /* mayHaveEffect= */ false);
 
+  /** Starts the id of a client whose retries all have the date of their first attempt. */
+  public static final String DATING_CLIENT_PREFIX = "dated-";
+
+  /** Returns whether a request of the client without {@link #mayHaveEffect} is a new one. */
+  public static boolean isDatingClient(String clientId) {
+    return clientId.startsWith(DATING_CLIENT_PREFIX);
+  }
+
   public FirstAttempt withPossibleEffect() {
     return new FirstAttempt(startMillis, recoveryVersion, /* mayHaveEffect= */ true);
   }

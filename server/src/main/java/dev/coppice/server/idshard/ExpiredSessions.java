@@ -1,5 +1,7 @@
 package dev.coppice.server.idshard;
 
+import org.jspecify.annotations.Nullable;
+import dev.coppice.protocol.message.FirstAttempt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -8,8 +10,8 @@ import java.util.stream.LongStream;
 
 /**
  * What remains of expired sessions: the next sequence of {@link #CAPACITY} clients, and of all
- * others only the latest start of a request. So a wrong clock cannot make the retry of an applied
- * request look like a new request.
+ * others the latest start of a request and a filter of their last requests. So a wrong clock cannot
+ * make the retry of an applied request look like a new request.
  */
 final class ExpiredSessions {
   static final int CAPACITY = 2048;
@@ -24,11 +26,30 @@ final class ExpiredSessions {
   /** The latest start among the removed entries, or 0. */
   private long forgottenStartMillis;
 
-  void load(long[] saved) {
+  /** Has no {@linkplain FirstAttempt#isDatingClient dating clients}, which need only the start. */
+  private final ExpiredRequestFilter lastRequests;
+
+  ExpiredSessions(long maxFilterStageBytes) {
+    lastRequests = new ExpiredRequestFilter(maxFilterStageBytes);
+  }
+
+  /** {@code filter} is null in a snapshot from below feature level 5. */
+  void load(long[] saved, ExpiredRequestFilter.@Nullable Image filter) {
     if (saved.length > 0) {
       forgottenStartMillis = saved[0];
       entries.addElements(0, saved, 1, saved.length - 1);
     }
+    if (filter != null) {
+      lastRequests.load(filter);
+      return;
+    }
+    for (int index = 0; index < entries.size(); index += ENTRY_LENGTH) {
+      lastRequests.addRequest(entries.getLong(index), entries.getLong(index + SEQUENCE_OFFSET) - 1);
+    }
+  }
+
+  ExpiredRequestFilter.Image saveFilter() {
+    return lastRequests.save();
   }
 
   long[] save() {
@@ -38,7 +59,11 @@ final class ExpiredSessions {
   }
 
   void addClient(String clientId, long nextSequence, long startMillis) {
-    entries.add(computeHash(clientId));
+    long hash = computeHash(clientId);
+    if (!FirstAttempt.isDatingClient(clientId)) {
+      lastRequests.addRequest(hash, nextSequence - 1);
+    }
+    entries.add(hash);
     entries.add(nextSequence);
     entries.add(startMillis);
     if (entries.size() > ENTRY_LENGTH * CAPACITY) {
@@ -60,6 +85,10 @@ final class ExpiredSessions {
 
   boolean mayHaveForgotten(long startMillis) {
     return forgottenStartMillis > 0 && startMillis <= forgottenStartMillis;
+  }
+
+  boolean mayHaveEndedWith(String clientId, long sequence) {
+    return lastRequests.mayContain(computeHash(clientId), sequence);
   }
 
   /** Returns the lowest sequence that the client's expired session cannot have had, or 0. */

@@ -202,6 +202,17 @@ public final class IdShard implements StateMachine {
     return sessions;
   }
 
+  /** Returns whether a repair has rebuilt the shard, and lost sessions that have not expired. */
+  public boolean hasLostSessions() {
+    return lastVersion >= ShardRepair.createFirstVersion(1) && sessions.isWithinFirstRetention();
+  }
+
+  /** Returns whether a request without a date may be the retry of one whose session is gone. */
+  public boolean mayHaveForgottenRequest(String clientId, long sequence) {
+    return !sessions.hasSession(clientId)
+        && (hasLostSessions() || sessions.mayHaveExpired(clientId, sequence));
+  }
+
   public WriteOrder getOrder() {
     return order;
   }
@@ -316,9 +327,7 @@ public final class IdShard implements StateMachine {
         new Metadata(
             lastVersion,
             List.copyOf(openByVersion.values()),
-            map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
-                ? sessions.save()
-                : sessions.save().withoutExpiredSessions(),
+            sessions.save().restrictToLevel(map.getFeatureLevel()),
             order.getWriteEndIndex(),
             record,
             runningImport == null ? null : runningImport.save()));

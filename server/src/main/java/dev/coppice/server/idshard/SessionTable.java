@@ -1,5 +1,6 @@
 package dev.coppice.server.idshard;
 
+import dev.coppice.protocol.cluster.FeatureLevel;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -42,10 +43,20 @@ public final class SessionTable {
    * The stored form of the table.
    *
    * @param expiredSessions see {@link ExpiredSessions}; release 0.6.0 can read only none
+   * @param expiredRequests null below feature level 5
    */
-  record Image(long clockMillis, List<SessionImage> sessions, @Added long[] expiredSessions) {
-    Image withoutExpiredSessions() {
-      return new Image(clockMillis, sessions, new long[0]);
+  record Image(
+      long clockMillis,
+      List<SessionImage> sessions,
+      @Added long[] expiredSessions,
+      @Added ExpiredRequestFilter.@Nullable Image expiredRequests) {
+    /** Returns what every node of a cluster at {@code featureLevel} can read. */
+    Image restrictToLevel(int featureLevel) {
+      return new Image(
+          clockMillis,
+          sessions,
+          featureLevel < FeatureLevel.CLOCK_FREE ? new long[0] : expiredSessions,
+          featureLevel < FeatureLevel.VERSIONED_CATALOG ? null : expiredRequests);
     }
   }
 
@@ -70,7 +81,7 @@ public final class SessionTable {
   private final Object2ObjectLinkedOpenHashMap<String, ClientSession> sessions =
       new Object2ObjectLinkedOpenHashMap<>();
 
-  private final ExpiredSessions expiredSessions = new ExpiredSessions();
+  private final ExpiredSessions expiredSessions;
   private final long maxSessionCount;
   private long clockMillis;
   private long heapBytes;
@@ -83,11 +94,12 @@ public final class SessionTable {
    */
   SessionTable(long surplusBytes) {
     maxSessionCount = BASE_SESSION_COUNT + surplusBytes / SESSION_BYTES;
+    expiredSessions = new ExpiredSessions(surplusBytes);
   }
 
   void load(Image image) {
     clockMillis = image.clockMillis();
-    expiredSessions.load(image.expiredSessions());
+    expiredSessions.load(image.expiredSessions(), image.expiredRequests());
     for (SessionImage saved : image.sessions()) {
       if (saved.sequences().length == 0) {
         continue;
@@ -108,7 +120,7 @@ public final class SessionTable {
   Image save() {
     var images = new ArrayList<SessionImage>();
     sessions.forEach((clientId, session) -> images.add(saveSession(clientId, session)));
-    return new Image(clockMillis, images, expiredSessions.save());
+    return new Image(clockMillis, images, expiredSessions.save(), expiredSessions.saveFilter());
   }
 
   /**
@@ -146,6 +158,21 @@ public final class SessionTable {
   /** Returns whether a request that began at {@code startMillis} may have left no trace here. */
   public boolean mayHaveForgotten(long startMillis) {
     return expiredSessions.mayHaveForgotten(startMillis);
+  }
+
+  /** Returns whether the client has a session. */
+  boolean hasSession(String clientId) {
+    return sessions.containsKey(clientId);
+  }
+
+  /** Returns whether the request may have been the last of a session that has expired. */
+  boolean mayHaveExpired(String clientId, long sequence) {
+    return expiredSessions.mayHaveEndedWith(clientId, sequence);
+  }
+
+  /** Returns whether a session from before the table's first batch could still be retained. */
+  boolean isWithinFirstRetention() {
+    return clockMillis < RETENTION_MILLIS;
   }
 
   /** Returns whether the shard has applied a batch that is not a refill. */

@@ -83,6 +83,12 @@ public final class PendingWrite implements IdReservations.Attempt {
       "writes arrive faster than the ID shard or a cell applies them, or contend for the same ids;"
           + " retry later";
 
+  private static final String FORGOTTEN_REASON =
+      "is older than a later write of its client, or than the loss of its session";
+  private static final String UNDATED_REASON =
+      "may be the retry of a write whose session has expired or was lost in a repair; send a new"
+          + " write without a client_id, or with one that starts with "
+          + FirstAttempt.DATING_CLIENT_PREFIX;
   private static final String STALE_REASON =
       "the ids may have been written again since the caller was last known to wait";
 
@@ -386,11 +392,14 @@ public final class PendingWrite implements IdReservations.Attempt {
     long[] remainingIds = shard.getSessions().getRefusedIds(message.clientId(), message.sequence());
     boolean isAbandoned = shard.getSessions().isAbandoned(message.clientId(), message.sequence());
     if (remainingIds == null) {
-      isAbandoned |= mayBeForgotten();
-      if (isAbandoned) {
-        replyAsUnknown();
+      if (isAbandoned || mayBeForgotten()) {
+        replyAsUnknown(FORGOTTEN_REASON);
+      } else if (mayBeUndatedRetry()) {
+        replyAsUnknown(UNDATED_REASON);
+      } else {
+        return false;
       }
-      return isAbandoned;
+      return true;
     }
     if (!shard.getSessions().hasContent(message.clientId(), message.sequence(), contentHash)) {
       sendReply(
@@ -404,7 +413,7 @@ public final class PendingWrite implements IdReservations.Attempt {
     LongSet remaining = RefusedRows.decodeIds(remainingIds, message.ids(), storedHash);
     // A copy of the first attempt may have created this record after the original one was lost.
     if (!remaining.isEmpty() && mayBeForgotten()) {
-      replyAsUnknown();
+      replyAsUnknown(FORGOTTEN_REASON);
       return true;
     }
     BitSet unmatchedRows = RefusedRows.decodeUnmatchedRows(remainingIds, message.ids(), storedHash);
@@ -425,12 +434,18 @@ public final class PendingWrite implements IdReservations.Attempt {
     return true;
   }
 
-  private void replyAsUnknown() {
+  private void replyAsUnknown(String reason) {
     context.counters().increment(Counter.WRITES_ABANDONED);
-    String reason =
-        "sequence=%d is older than a later write of its client, or than the loss of its session"
-            .formatted(message.sequence());
-    sendReply(new WriteReply(new long[0], message.ids(), reason));
+    sendReply(
+        new WriteReply(
+            new long[0], message.ids(), "sequence=%d %s".formatted(message.sequence(), reason)));
+  }
+
+  /** A caller that repeats its identity in a new call gives the retry the date of that call. */
+  private boolean mayBeUndatedRetry() {
+    return precondition.hasCallerIdentity()
+        && !FirstAttempt.isDatingClient(message.clientId())
+        && view.getShard().mayHaveForgottenRequest(message.clientId(), message.sequence());
   }
 
   /** Returns whether the shard may have accepted an earlier attempt, and lost its record since. */

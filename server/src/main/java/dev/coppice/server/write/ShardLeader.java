@@ -141,7 +141,8 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     if (context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS
         // A batch proves to a later repair that the refill has ended.
         && !context.map().getRecovery().isRebuilding(replica.getGroupId())
-        && shard.getSessions().getHeapBytes() >= getSessionLimitBytes()) {
+        && (shard.hasLostSessions()
+|| shard.getSessions().getHeapBytes() >= getSessionLimitBytes())) {
       isCompletionDue = true;
       scheduleBatch();
     }

@@ -101,6 +101,25 @@ class SessionTableTest {
   }
 
   @Test
+  void lastRequestOfEveryExpiredSessionIsRecognizedAfterARestore() {
+    int clientCount = 10 * ExpiredSessions.CAPACITY;
+    var original = new SessionTable(1 << 20);
+    accept(original, "dated-client", 6);
+    for (int index = 0; index < clientCount + 32; index++) {
+      accept(original, "client-" + index, 6);
+    }
+    original.advanceClock(MINUTES.toMillis(31));
+    SessionTable table = restoreTable(original);
+
+    for (int index = 0; index < clientCount; index++) {
+      assertThat(table.mayHaveExpired("client-" + index, 6)).isTrue();
+      assertThat(table.mayHaveExpired("client-" + index, 7)).isFalse();
+      assertThat(table.mayHaveExpired("new-" + index, 6)).isFalse();
+    }
+    assertThat(table.mayHaveExpired("dated-client", 6)).isFalse();
+  }
+
+  @Test
   void expiredSessionsReleaseAllTheirHeap() {
     var table = new SessionTable(0);
     for (int index = 0; index < 100; index++) {
@@ -137,7 +156,7 @@ class SessionTableTest {
                     "plain", 0, 5, new long[0], List.of(), new long[0], true, 0),
                 new SessionTable.SessionImage(
                     "token", -1, 5, new long[0], List.of(), new long[0], false, 0)),
-            new long[0]));
+            new long[0], /* expiredRequests= */ null));
 
     assertThat(table.save().sessions()).isEmpty();
   }

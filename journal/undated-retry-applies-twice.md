@@ -1,0 +1,24 @@
+# A retry without a date applied twice
+
+**Found by** a tester (a model), in two forms. An HTTP caller repeated `client_id` and `sequence` with only a new token, 125 s and 25,500 other clients after its first
+attempt, and a deleted point came back. After a lossless `recover`, a repeated sequence 1 replaced sequence 2; 0.6.0 had refused it.
+
+**Cause.** The shard asked whether it had forgotten a request only if the caller said that it was a retry, by [naming its first token](expired-sessions.md). That was optional.
+A Java caller that repeats a `WriteIdentity` in a new call had the same gap.
+
+| Option | Result |
+|---|---|
+| Refuse every undated `client_id` once any session is forgotten | Complete, but every 0.7.0 Python client and every `curl -L` with a `client_id` would stop for good on a cluster that has had 2,080 clients. Not built. |
+| Carry the first date in the token of a 409 | Covers no caller that follows redirects, and makes the first write of an idle client unknown. Not built. |
+| Copy the sessions from a surviving replica in `recover` | The survivor may lag, so it proves nothing. Not built. |
+| **A Bloom filter of the last request of each expired session** | No false negatives at any age. The key includes the sequence, so an idle client's next write passes. |
+
+**Fix.** A request with a caller's identity and no session gets an unknown outcome if the filter has it, or if the shard was rebuilt within the retention of 30 minutes.
+A `client_id` that starts with `dated-` promises dated retries, and is neither checked nor added. The Python client and the importer use that prefix. It needs no new message, so it also works on nodes of 0.7.0.
+
+**Cost.** 4 bytes per expired session, at most 1.3 MiB per shard, in snapshots from feature level 5 on. By the formula, a full stage has 0.9 false positives in a million; a last stage of 1 MiB
+has 0.03% after 500,000 sessions and 4% after a million. Callers with another `client_id`, among them Python 0.7.0, cannot write to a rebuilt shard for 30 minutes instead of 2.
+
+**What remains.** An undated retry that comes over 30 minutes after a rebuild counts as a new write. Nothing distinguishes it from a new client, so the only other rule refuses those clients for good.
+
+**Tests.** `ExpiredSessionTest.undatedRetryOfAForgottenWriteDoesNotUndoADelete`, `RebuiltShardClientTest.undatedRetryDoesNotApplyAgainWithinTheRetentionOfItsLostSession`, `SessionTableTest`.
