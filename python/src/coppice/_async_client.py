@@ -13,13 +13,14 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from coppice import _collections, _searcher
-from coppice._arguments import convert_vectors
+from coppice._arguments import convert_ids, convert_vectors
 from coppice._call_scope import CallScope
 from coppice._client import Client
-from coppice._errors import CoppiceError
+from coppice._errors import CoppiceError, WriteError
 from coppice._process_local import ProcessLocal
 from coppice._results import QueryResult, SearchResult
 from coppice._search_batcher import SearchBatcher
+from coppice._writer import refuse_at_deadline
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -37,6 +38,26 @@ def _wrap_method(
         return await self._run_call(scope, lambda client: method(client, *args, **kwargs))
 
     return run_method
+
+
+def _wrap_write(
+    method: Callable[Concatenate[Client, P], T],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
+    """Wraps a method whose first parameter is `ids`. A timeout before it has started refuses them all."""
+    run_method = _wrap_method(method)
+
+    @functools.wraps(method)
+    async def run_write(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        try:
+            return await run_method(self, *args, **kwargs)
+        except CoppiceError as error:
+            ids: Any = args[0] if args else kwargs.get("ids")
+            if ids is None or isinstance(error, WriteError) or error.code != "DEADLINE_EXCEEDED":
+                raise
+            with refuse_at_deadline(convert_ids(list(ids) if isinstance(ids, Set) else ids)):
+                raise
+
+    return run_write
 
 
 class AsyncClient:
@@ -93,8 +114,9 @@ class AsyncClient:
         client._collection_name = _collections.check_name(name)
         return client
 
-    upsert = _wrap_method(Client.upsert)
-    update_payloads = _wrap_method(Client.update_payloads)
+    upsert = _wrap_write(Client.upsert)
+    update_payloads = _wrap_write(Client.update_payloads)
+    _delete = _wrap_write(Client.delete)
     get = _wrap_method(Client.get)
     get_points = _wrap_method(Client.get_points)
     count_points = _wrap_method(Client.count_points)
@@ -116,7 +138,8 @@ class AsyncClient:
 
     async def delete(self, *args: Any, timeout_s: float | None = None, **kwargs: Any) -> int | None:
         """See `Client.delete`."""
-        return await self._run_call(CallScope(timeout_s), lambda client: client.delete(*args, **kwargs))
+        deleted_count: int | None = await self._delete(*args, timeout_s=timeout_s, **kwargs)
+        return deleted_count
 
     async def create_collection(
         self, name: str, dimension: int, *, timeout_s: float | None = None, **settings: Any
@@ -161,7 +184,7 @@ class AsyncClient:
             result = await self._run_call(
                 scope, lambda client: _searcher.search_vectors(client._transport, vector[np.newaxis], options)[0]
             )
-        return result.to_search_result(options.has_payloads)
+        return result.to_search_result(options.has_payloads, options.has_profile)
 
     async def _send_batch(
         self, queries: NDArray[np.float32], options: _searcher.SearchOptions, first_scope: CallScope

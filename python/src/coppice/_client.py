@@ -317,8 +317,8 @@ class Client:
         )
         results = _searcher.search_vectors(self._transport, matrix, options)
         if array.ndim == 1:
-            return results[0].to_search_result(options.has_payloads)
-        return stack_results(results, options.has_payloads)
+            return results[0].to_search_result(options.has_payloads, options.has_profile)
+        return stack_results(results, options.has_payloads, options.has_profile)
 
     @apply_timeout
     def search_by_id(
@@ -344,7 +344,7 @@ class Client:
             1, k, allow_partial, max_distance, filter, with_payload, cursor, profile, max_cells
         )
         result = _searcher.search_point(self._transport, convert_integer("point_id", point_id, 0, MAX_ID), options)
-        return result.to_search_result(options.has_payloads)
+        return result.to_search_result(options.has_payloads, options.has_profile)
 
     def get_collection(self, name: str) -> "Client":
         """Returns a client of the collection or alias `name`. It sends nothing, and shares the connections.
@@ -474,7 +474,7 @@ class Client:
     def _open_transport(self) -> tuple[Transport, Writer]:
         if self._owner is not None:
             view = _collections.CollectionTransport(self._owner._transport, self._collection_name)
-            return view, Writer(view)
+            return view, Writer(view, may_be_alias=True)
         transport = Transport(
             self._seed_urls, self._token, self._ca_certificate, self._timeout_s, self._concurrency, self._cluster_id
         )

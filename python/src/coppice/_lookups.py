@@ -11,10 +11,11 @@ from numpy.typing import NDArray
 
 from coppice import _binary
 from coppice._arguments import parse_ids
-from coppice._errors import CoppiceError
+from coppice._errors import CoppiceError, NotFoundError
 from coppice._json import encode_json
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import INITIAL_WRITE_TOKEN, JSON_MEDIA_TYPE, Response, TokenRenewal, Transport
+from coppice._write_target import WriteTarget
 
 MAX_SCROLL_LIMIT = 10_000
 _MAX_IDS_PER_GET = 4096
@@ -90,11 +91,13 @@ def _send_read(transport: Transport, path: str, fields: Mapping[str, Any]) -> by
 def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
     """Repeats a delete by filter until no point is left, and returns the number that the nodes have reported."""
     body = encode_json("filter", fields)
-    request = ("POST", "/v1/points/delete", body, JSON_MEDIA_TYPE, transport.get_retry_timeout_s())
+    timeout_s = transport.get_retry_timeout_s()
+    target = WriteTarget(may_be_alias=True)
     deleted_count = 0
     renewal: TokenRenewal | None = None
     attempts = transport.generate_attempts(lambda: renewal is None, lambda: deleted_count)
     for _ in attempts:
+        request = ("POST", target.format_path("/v1/points/delete"), body, JSON_MEDIA_TYPE, timeout_s)
         # A token of this client's last write would spare all that others have written since.
         if renewal is None:
             reply = transport.send(*request, INITIAL_WRITE_TOKEN)
@@ -104,6 +107,11 @@ def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
             return deleted_count + int(json.loads(reply.body)["deleted_count"])
         failure = reply
         deleted_count += failure.fields.get("deleted_count", 0)
+        if deleted_count:
+            target.record_acknowledgment(failure.fields)
+        if target.alias_target and isinstance(failure.error, NotFoundError):
+            # The alias has left the collection, which was then deleted.
+            return delete_points(transport, fields)
         renewal = failure.renewal
         if not failure.is_transient:
             break

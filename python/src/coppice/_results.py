@@ -7,6 +7,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+# In a list of cursors, None requests the first page. So a row without a next page has one of these.
+END_CURSOR = ""
+PARTIAL_CURSOR = "partial"
+
 
 @dataclass(frozen=True)
 class PartialInfo:
@@ -46,7 +50,8 @@ class SearchResult:
             the result off, or that it is partial. For a matrix of queries it has one element per row.
         payloads: With `with_payload`, a list with each neighbor's payload. For a matrix, one such list per row.
         next_cursor: The `cursor` of the next page; None at the end, and for a partial result.
-            For a matrix, a list with one per row.
+            For a matrix, a list with one per row. While another row has a next page, a row that has ended
+            has "", which yields no neighbors, and a partial one has "partial", which is refused.
         profile: With `profile`, a list with the time and rows of each cell's scan. For a matrix, one list per row.
     """
 
@@ -77,7 +82,7 @@ class QueryResult:
     nodes_visited: int
     details: Mapping[str, Any]
 
-    def to_search_result(self, has_payloads: bool) -> SearchResult:
+    def to_search_result(self, has_payloads: bool, has_profile: bool) -> SearchResult:
         return SearchResult(
             self.ids.copy(),
             self.distances.copy(),
@@ -86,7 +91,7 @@ class QueryResult:
             self.details.get("payloads", []) if has_payloads else None,
             self.details.get("next_cursor"),
             _sum_stats([self]),
-            self.details.get("profile"),
+            self.details.get("profile", []) if has_profile else None,
         )
 
 
@@ -104,7 +109,17 @@ def _sum_stats(results: Sequence[QueryResult]) -> SearchStats:
     )
 
 
-def stack_results(results: Sequence[QueryResult], has_payloads: bool) -> SearchResult:
+def _list_cursors(results: Sequence[QueryResult]) -> list[str | None]:
+    cursors = [result.details.get("next_cursor") for result in results]
+    if not any(cursors):
+        return cursors
+    return [
+        cursor or (PARTIAL_CURSOR if result.partial else END_CURSOR)
+        for cursor, result in zip(cursors, results, strict=True)
+    ]
+
+
+def stack_results(results: Sequence[QueryResult], has_payloads: bool, has_profile: bool) -> SearchResult:
     shape = (len(results), max((len(result.ids) for result in results), default=0))
     ids = np.full(shape, np.iinfo(np.uint64).max, dtype=np.uint64)
     distances = np.full(shape, np.inf)
@@ -118,7 +133,7 @@ def stack_results(results: Sequence[QueryResult], has_payloads: bool) -> SearchR
         partial,
         np.array([result.has_more is not False for result in results], dtype=np.bool_),
         [result.details.get("payloads", []) for result in results] if has_payloads else None,
-        [result.details.get("next_cursor") for result in results],
+        _list_cursors(results),
         _sum_stats(results),
-        [result.details["profile"] for result in results if "profile" in result.details] or None,
+        [result.details.get("profile", []) for result in results] if has_profile else None,
     )

@@ -17,7 +17,7 @@ from coppice._arguments import convert_integer
 from coppice._call_scope import get_scope
 from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError
 from coppice._json import decode_json, encode_json
-from coppice._results import QueryResult, parse_partial_info
+from coppice._results import END_CURSOR, PARTIAL_CURSOR, QueryResult, parse_partial_info
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import JSON_MEDIA_TYPE, NODE_TIMEOUT_S, Response, Transport
 
@@ -29,6 +29,7 @@ _MAX_FIELD_BYTES_PER_BATCH = 1 << 20
 _CONGESTION_CODES = ("DEADLINE_EXCEEDED", "OVERLOADED")
 _WINDOW_DIVISOR = 8
 _MIN_REPEAT_TIMEOUT_S = 1.0
+_EMPTY_PAGE = QueryResult(np.empty(0, np.uint64), np.empty(0), None, False, 0, 0, {})
 
 T = TypeVar("T", bound=QueryResult | CoppiceError)
 
@@ -39,6 +40,7 @@ class SearchOptions:
 
     Attributes:
         encoded_fields: The fields that need release 0.7.0, as no JSON object, one for all queries, or one for each.
+        ended_rows: The queries whose cursor says that they have no further page.
     """
 
     k: int
@@ -47,6 +49,8 @@ class SearchOptions:
     encoded_fields: Sequence[bytes] = ()
     has_payloads: bool = False
     has_cell_limit: bool = False
+    has_profile: bool = False
+    ended_rows: frozenset[int] = frozenset()
 
     def select_rows(self, rows: Sequence[int]) -> "SearchOptions":
         if len(self.encoded_fields) <= 1:
@@ -88,10 +92,30 @@ def convert_options(
     rows = [shared | dict(zip(columns, values, strict=True)) for values in zip(*columns.values(), strict=True)]
     encoded_fields = [encode_json("filter", row) for row in rows or ([shared] if shared else [])]
     k = convert_integer("k", k, 1, MAX_K)
-    return SearchOptions(k, bool(allow_partial), limit, encoded_fields, "with_payload" in shared, "max_cells" in shared)
+    cursors = columns.get("cursor", ())
+    if PARTIAL_CURSOR in cursors:
+        raise InvalidArgumentError(
+            f"cursor[{cursors.index(PARTIAL_CURSOR)}] belongs to a partial result, which has no next page; "
+            "repeat that search with its previous cursor"
+        )
+    return SearchOptions(
+        k,
+        bool(allow_partial),
+        limit,
+        encoded_fields,
+        has_payloads="with_payload" in shared,
+        has_cell_limit="max_cells" in shared,
+        has_profile="profile" in shared,
+        ended_rows=frozenset(row for row, value in enumerate(cursors) if value == END_CURSOR),
+    )
 
 
 def search_vectors(transport: Transport, queries: NDArray[Any], options: SearchOptions) -> list[QueryResult]:
+    if options.ended_rows:
+        rows = [row for row in range(len(queries)) if row not in options.ended_rows]
+        open_options = replace(options.select_rows(rows), ended_rows=frozenset())
+        pages = dict(zip(rows, search_vectors(transport, queries[rows], open_options), strict=True))
+        return [pages.get(row, _EMPTY_PAGE) for row in range(len(queries))]
     results = _search_in_batches(transport, queries, options)
     rows = [row for row, result in enumerate(results) if _needs_extra_neighbor(result, options)]
     longer_results = _search_in_batches(transport, queries[rows], replace(options, k=options.k + 1)) if rows else []
@@ -205,7 +229,16 @@ def _search_batch(
         for timeout_s in transport.generate_attempts():
             rows = [row for row in range(len(queries)) if row not in results][:window_size]
             start_time = time.monotonic()
-            outcomes = _send_queries(transport, queries[rows], options.select_rows(rows), timeout_s, round_start_time)
+            try:
+                outcomes = _send_queries(
+                    transport, queries[rows], options.select_rows(rows), timeout_s, round_start_time
+                )
+            except CoppiceError as failure:
+                if failure.code != "TOO_LARGE" or len(rows) == 1:
+                    raise
+                # The payloads of the whole window exceed the node's request memory.
+                window_size = len(rows) // 2
+                break
             for row, outcome in zip(rows, outcomes, strict=True):
                 if isinstance(outcome, CoppiceError):
                     error = outcome
@@ -216,9 +249,11 @@ def _search_batch(
             ):
                 # Expensive queries can miss their deadline together, or outlast the request in sequence.
                 window_size = max(1, window_size // _WINDOW_DIVISOR)
-            if len(results) > answered_count or stop.is_set():
+            if len(results) > answered_count:
                 break
-        if len(results) == answered_count:
+            if stop.is_set():
+                raise error
+        else:
             raise error
         if stop.is_set() and len(results) < len(queries):
             raise CancelledError

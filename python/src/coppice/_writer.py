@@ -9,16 +9,18 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coppice._arguments import parse_ids
 from coppice._call_scope import get_scope
-from coppice._errors import TRANSIENT_CODES, CoppiceError, WriteError
+from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError, NotFoundError, WriteError
 from coppice._memory_waiters import MemoryWaiters
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import NODE_TIMEOUT_S, Failure, Response, TokenRenewal, Transport
+from coppice._write_target import WriteTarget
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 # A node that needs this long to acknowledge no id has reached no ID shard.
@@ -69,7 +71,8 @@ class _Stream:
     """One client id. It has one request at a time, with increasing sequences."""
 
     def __init__(self) -> None:
-        self.client_id = str(uuid.uuid4())
+        # The prefix tells the ID shards that each retry names the token of its first attempt.
+        self.client_id = f"dated-{uuid.uuid4()}"
         self.sequence = 0
 
     def encode_next_batch(self, write: Write, rows: NDArray[np.intp]) -> bytes:
@@ -102,28 +105,38 @@ class Writer:
     from replacing a later one, whichever stream or client sends that.
     """
 
-    def __init__(self, transport: Transport) -> None:
+    def __init__(self, transport: Transport, *, may_be_alias: bool = False) -> None:
         self._transport = transport
+        self._may_be_alias = may_be_alias
         self._pools = [_StreamPool() for _ in range(transport.concurrency)]
 
     def write(self, write: Write) -> None:
         tasks = []
         outcomes: list[_Incomplete] = []
         waiters = MemoryWaiters()
+        target = WriteTarget(may_be_alias=self._may_be_alias)
         with refuse_at_deadline(write.ids):
             distinct_rows = _select_last_rows(write.ids)
             pools = self._pools[: _count_useful_streams(write)]
             rows_by_pool = _divide_rows(write.ids, distinct_rows, len(pools))
         for pool, rows in zip(pools, rows_by_pool, strict=True):
             if len(rows):
-                tasks.append(partial(self._write_rows, write, pool, rows, outcomes, waiters))
+                tasks.append(partial(self._write_rows, write, target, pool, rows, outcomes, waiters))
         run_tasks(tasks, len(self._pools))
-        if outcomes:
+        if target.is_known:
+            self._may_be_alias = target.alias_target is not None
+        if target.alias_target and any(isinstance(outcome.error, NotFoundError) for outcome in outcomes):
+            # The alias has left the collection, which was then deleted with the rows that this call has stored.
+            if write.missing_ids:
+                write.missing_ids.clear()
+            self.write(write)
+        elif outcomes:
             raise _combine_outcomes(len(distinct_rows), outcomes)
 
     def _write_rows(
         self,
         write: Write,
+        target: WriteTarget,
         pool: _StreamPool,
         rows: NDArray[np.intp],
         outcomes: list[_Incomplete],
@@ -138,7 +151,9 @@ class Writer:
                 return
             batch_rows = rows[start:end]
             with pool.acquire_stream() as stream:
-                outcome = self._send_batch(write, batch_rows, stream, waiters, stop, has_earlier_failure=bool(outcomes))
+                outcome = self._send_batch(
+                    write, target, batch_rows, stream, waiters, stop, has_earlier_failure=bool(outcomes)
+                )
                 waiters.remove_client(stream.client_id)
             if outcome:
                 outcomes.append(outcome)
@@ -148,6 +163,7 @@ class Writer:
     def _send_batch(
         self,
         write: Write,
+        target: WriteTarget,
         rows: NDArray[np.intp],
         stream: _Stream,
         waiters: MemoryWaiters,
@@ -181,15 +197,18 @@ class Writer:
             return len(ids) - len(pending_ids)
 
         for _ in self._transport.generate_attempts(needs_backoff, count_acknowledged):
-            # An interrupt can end the call before this thread. A token that is read before the check precedes that.
-            write_token = write_token or self._transport.get_write_token()
-            if stop.is_set():
-                break
-            start_time = time.monotonic()
-            sent_token = write_token if renewal is None else renewal.write_token
-            reply = self._send_attempt(write, body, renewal, _format_token_header(sent_token, first_token))
-            if write.missing_ids is not None:
+            with target.serialize_attempts(stop):
+                # An interrupt can end the call before this thread. A token that is read before the check precedes that.
+                write_token = write_token or self._transport.get_write_token()
+                if stop.is_set():
+                    break
+                start_time = time.monotonic()
+                sent_token = write_token if renewal is None else renewal.write_token
+                reply = self._send_attempt(write, target, body, renewal, _format_token_header(sent_token, first_token))
                 fields = json.loads(reply.body) if isinstance(reply, Response) else reply.fields
+                if isinstance(reply, Response) or _acknowledges_rows(fields, body_row_count):
+                    target.record_acknowledgment(fields)
+            if write.missing_ids is not None:
                 write.missing_ids.extend(fields.get("missing_ids", ()))
             if isinstance(reply, Response):
                 return None
@@ -216,7 +235,10 @@ class Writer:
                 and "refused_ids" in failure.fields
                 and (len(pending_ids) < len(ids) or time.monotonic() - start_time < _TIMED_OUT_S)
             )
-            allows_further_batches = failure.is_transient and (allows_further_batches or concerns_only_ids)
+            if failure.is_transient:
+                allows_further_batches |= concerns_only_ids
+            else:
+                allows_further_batches = isinstance(error, InvalidArgumentError) and "refused_ids" in failure.fields
             id_failure_count += concerns_only_ids and renewal is None and failure.error.code != "OVERLOADED"
             if not failure.is_transient or stop.is_set() or (has_earlier_failure and id_failure_count == 2):
                 break
@@ -237,13 +259,20 @@ class Writer:
         return _Incomplete(error, pending_ids[~is_uncertain], pending_ids[is_uncertain], allows_further_batches)
 
     def _send_attempt(
-        self, write: Write, body: bytes, renewal: TokenRenewal | None, write_token: str
+        self, write: Write, target: WriteTarget, body: bytes, renewal: TokenRenewal | None, write_token: str
     ) -> Response | Failure:
         # A shorter timeout would turn a late refusal into an unknown outcome.
-        request = ("POST", write.path, body, write.media_type, NODE_TIMEOUT_S)
+        request = ("POST", target.format_path(write.path), body, write.media_type, NODE_TIMEOUT_S)
         if renewal is None:
             return self._transport.send(*request, write_token)
         return self._transport.send_to_node(renewal.url, *request, write_token)
+
+
+def _acknowledges_rows(error_fields: dict[str, Any], row_count: int) -> bool:
+    return (
+        "refused_ids" in error_fields
+        and len(error_fields["refused_ids"]) + len(error_fields["unknown_ids"]) < row_count
+    )
 
 
 def _is_dated(token: str) -> bool:

@@ -1,6 +1,5 @@
 package dev.coppice.client;
 
-import dev.coppice.protocol.message.FirstAttempt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -16,6 +15,7 @@ import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;

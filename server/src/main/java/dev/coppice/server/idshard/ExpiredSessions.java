@@ -1,12 +1,12 @@
 package dev.coppice.server.idshard;
 
-import org.jspecify.annotations.Nullable;
-import dev.coppice.protocol.message.FirstAttempt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.coppice.protocol.message.FirstAttempt;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What remains of expired sessions: the next sequence of {@link #CAPACITY} clients, and of all

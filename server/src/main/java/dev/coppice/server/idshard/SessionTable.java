@@ -1,9 +1,9 @@
 package dev.coppice.server.idshard;
 
-import dev.coppice.protocol.cluster.FeatureLevel;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.schema.Added;

@@ -142,7 +142,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
         // A batch proves to a later repair that the refill has ended.
         && !context.map().getRecovery().isRebuilding(replica.getGroupId())
         && (shard.hasLostSessions()
-|| shard.getSessions().getHeapBytes() >= getSessionLimitBytes())) {
+            || shard.getSessions().getHeapBytes() >= getSessionLimitBytes())) {
       isCompletionDue = true;
       scheduleBatch();
     }

@@ -156,7 +156,8 @@ class SessionTableTest {
                     "plain", 0, 5, new long[0], List.of(), new long[0], true, 0),
                 new SessionTable.SessionImage(
                     "token", -1, 5, new long[0], List.of(), new long[0], false, 0)),
-            new long[0], /* expiredRequests= */ null));
+            new long[0],
+            /* expiredRequests= */ null));
 
     assertThat(table.save().sessions()).isEmpty();
   }

@@ -1,0 +1,50 @@
+"""Keeps the requests of one call in one collection while an alias switches."""
+
+import threading
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
+
+from coppice._collections import format_collection_path
+from coppice._tasks import StopFlag
+
+_STOP_CHECK_INTERVAL_S = 0.05
+
+
+class WriteTarget:
+    """The collection in which a call has stored rows. Its further requests use that collection's own name.
+
+    Attributes:
+        alias_target: That name, if the call's name is an alias.
+        is_known: Whether a response has acknowledged a row.
+    """
+
+    def __init__(self, *, may_be_alias: bool) -> None:
+        self.alias_target: str | None = None
+        self.is_known = False
+        self._may_be_alias = may_be_alias
+        # It belongs to one call, so an interrupt that leaves it held blocks no other.
+        self._lock = threading.Lock()
+
+    def format_path(self, path: str) -> str:
+        return format_collection_path(self.alias_target) + path.removeprefix("/v1") if self.alias_target else path
+
+    def record_acknowledgment(self, fields: Mapping[str, Any]) -> None:
+        """Records the fields of a response, or of its error, that acknowledges a row."""
+        self.alias_target = self.alias_target or fields.get("collection")
+        self.is_known = True
+
+    @contextmanager
+    def serialize_attempts(self, stop: StopFlag) -> Iterator[None]:
+        """Admits one attempt at a time until the collection is known, and every attempt after `stop`."""
+        is_locked = False
+        while self._may_be_alias and not (is_locked or self.is_known or stop.is_set()):
+            is_locked = self._lock.acquire(timeout=_STOP_CHECK_INTERVAL_S)
+        if is_locked and self.is_known:
+            self._lock.release()
+            is_locked = False
+        try:
+            yield
+        finally:
+            if is_locked:
+                self._lock.release()
