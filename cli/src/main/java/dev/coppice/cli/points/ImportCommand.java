@@ -6,6 +6,7 @@ import dev.coppice.cli.common.CollectionConnectionOptions;
 import dev.coppice.cli.common.ProgressBars;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Json;
+import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.PayloadOptions;
 import dev.coppice.formats.reader.PointSource;
 import dev.coppice.formats.reader.SourceSummary;
@@ -51,6 +52,7 @@ public final class ImportCommand implements Callable<Integer> {
       double seconds,
       String idSource,
       List<String> ignoredColumns,
+      List<String> skippedFiles,
       boolean headerMissing) {
     String formatText() {
       var text = new StringJoiner(System.lineSeparator());
@@ -70,6 +72,12 @@ public final class ImportCommand implements Callable<Integer> {
       }
       if (!ignoredColumns.isEmpty()) {
         text.add("Ignored: '%s'.".formatted(String.join("', '", ignoredColumns)));
+      }
+      if (!skippedFiles.isEmpty()) {
+        text.add(
+            "Skipped %s under a name that starts with '.' or '_': %s."
+                .formatted(
+                    formatCount(skippedFiles.size(), "file"), Columns.quoteNames(skippedFiles)));
       }
       if (headerMissing) {
         text.add(
@@ -178,6 +186,7 @@ public final class ImportCommand implements Callable<Integer> {
               (System.nanoTime() - startNanos) / 1e9,
               summary.idSource(),
               summary.ignoredColumns(),
+              summary.skippedFiles(),
               summary.isHeaderMissing());
       spec.commandLine()
           .getOut()

@@ -6,8 +6,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the components of one CSV file. Spreadsheets delimit with semicolons or tabs where '.' or
- * ',' may be either a decimal separator or digit grouping, which only the whole file can show.
+ * Reads the numbers of one CSV file. Spreadsheets delimit with semicolons or tabs where '.' or ','
+ * may be either a decimal separator or digit grouping, which only the whole file can show.
  */
 final class CsvNumbers {
   private static final Predicate<String> COULD_BE_GROUPED =
@@ -23,10 +23,13 @@ final class CsvNumbers {
     this.delimiter = delimiter;
   }
 
-  /** A spreadsheet groups no digits in a field that holds a list. */
-  float parseComponent(String text, boolean isListElement) {
+  /**
+   * Returns {@code text} with a decimal point. A spreadsheet groups no digits in a field that holds
+   * a list.
+   */
+  String normalizeNumber(String text, boolean isListElement) {
     if (delimiter != ';' && delimiter != '\t') {
-      return TextValues.parseComponent(text);
+      return text;
     }
     if (!hasFraction && (text.contains(".") || text.contains(","))) {
       if (!COULD_BE_GROUPED.test(text)) {
@@ -42,7 +45,7 @@ final class CsvNumbers {
           "%s is ambiguous, because numbers contain both '.' and ','; save the file without digit grouping"
               .formatted(TextValues.quote(text)));
     }
-    return TextValues.parseComponent(hasComma ? text.replace(',', '.') : text);
+    return hasComma ? text.replace(',', '.') : text;
   }
 
   /** Throws if the file, which has been parsed to its end, could consist of grouped integers. */

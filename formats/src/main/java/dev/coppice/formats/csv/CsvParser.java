@@ -24,6 +24,10 @@ public final class CsvParser {
   private final RowSpool spool;
   private final CsvRows rows;
   private final CsvNumbers numbers;
+
+  /** A spreadsheet keeps a list as text, so its elements say nothing about the other numbers. */
+  private final CsvNumbers listNumbers;
+
   private final EmptyColumnCheck emptyColumnCheck;
   private final EvenSpacingCheck evenSpacingCheck = new EvenSpacingCheck();
   private @Nullable PayloadLayout payloadLayout;
@@ -38,6 +42,7 @@ public final class CsvParser {
     this.spool = spool;
     this.rows = rows;
     numbers = new CsvNumbers(rows.getDelimiter());
+    listNumbers = new CsvNumbers(rows.getDelimiter());
     emptyColumnCheck = new EmptyColumnCheck(options);
   }
 
@@ -175,9 +180,26 @@ public final class CsvParser {
     }
   }
 
-  /** After a missing field, the value of an ignored column would shift into a component. */
-  private static void checkNoMissingField(CsvLayout layout, int recordSize) {
-    if (!layout.isListColumn() && layout.hasIgnoredColumn() && recordSize < layout.columnCount()) {
+  private PayloadLayout getPayloadLayout(CsvLayout layout) {
+    if (payloadLayout == null) {
+      payloadLayout = layout.createPayloadLayout(columns);
+    }
+    return payloadLayout;
+  }
+
+  /**
+   * A missing field shifts the later ones, and a short last row may be cut. Only a list shows by
+   * its form that it, and the ids before or directly after it, are in their columns.
+   */
+  private void checkNoMissingField(CsvLayout layout, int recordSize) {
+    if (recordSize >= layout.columnCount()) {
+      return;
+    }
+    boolean couldShift =
+        layout.isListColumn()
+            ? layout.idColumn() > layout.vectorColumns().getFirst() + 1
+            : layout.hasIgnoredColumn();
+    if (couldShift || getPayloadLayout(layout).streamColumns().findAny().isPresent()) {
       throw new IllegalArgumentException(
           "the row has %d of %d fields".formatted(recordSize, layout.columnCount()));
     }
@@ -207,17 +229,30 @@ public final class CsvParser {
         }
       }
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("column %d: %s".formatted(column + 1, e.getMessage()), e);
-    }
-    if (payloadLayout == null) {
-      payloadLayout = layout.createPayloadLayout(columns);
+      boolean couldBeText =
+          column != layout.idColumn()
+              && !layout.isListColumn()
+              && column < fields.size()
+              && !CsvLayout.hasNumber(List.of(fields.get(column)));
+      throw new IllegalArgumentException(
+          "column %d: %s%s"
+              .formatted(
+                  column + 1,
+                  e.getMessage(),
+                  couldBeText
+                      ? "; if the column holds no component, pass --vector-column NAME,"
+                          + " --payload-columns NAME,... or --ignore-columns NAME,..."
+                      : ""),
+          e);
     }
     spool.addRow(
         id,
         vector,
-        payloadLayout.createPayload(
-            (index, type) ->
-                index < record.size() ? CsvValues.convertField(record.get(index), type) : null));
+        getPayloadLayout(layout)
+            .createPayload(
+                (index, type) ->
+                    CsvValues.convertField(
+                        record.get(index), type, text -> numbers.normalizeNumber(text, false))));
     evenSpacingCheck.addRow(vector);
     rowCount++;
     float lastValue = vector.getFloat(vector.size() - 1);
@@ -228,8 +263,8 @@ public final class CsvParser {
     boolean isList = components.length > 1;
     hasListField |= isList;
     for (String text : components) {
-      vector.add(
-          IntegerRounding.checkComponent(numbers.parseComponent(text, isList), text, options));
+      String number = (isList ? listNumbers : numbers).normalizeNumber(text, isList);
+      vector.add(IntegerRounding.checkComponent(TextValues.parseComponent(number), text, options));
     }
   }
 }

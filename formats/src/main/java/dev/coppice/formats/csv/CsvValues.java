@@ -6,6 +6,7 @@ import dev.coppice.formats.input.TextValues;
 import dev.coppice.payload.FieldType;
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -22,10 +23,17 @@ public final class CsvValues {
   /** pandas, R and databases put a space between the date and the time. */
   private static final Pattern SPACED_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) (\\d.*)");
 
+  /** Arrow and Polars write an offset as +0100, and DuckDB and PostgreSQL as +01. */
+  private static final Pattern SHORT_OFFSET = Pattern.compile("(:[\\d.]+[-+]\\d\\d)(\\d\\d)?$");
+
   private CsvValues() {}
 
-  /** Returns JSON text, or null for an empty field. */
-  public static @Nullable String convertField(String field, @Nullable FieldType type) {
+  /**
+   * Returns JSON text, or null for an empty field. {@code normalizeNumber} gives a number a decimal
+   * point.
+   */
+  public static @Nullable String convertField(
+      String field, @Nullable FieldType type, UnaryOperator<String> normalizeNumber) {
     if (type == null || type == FieldType.KEYWORD) {
       return field.isEmpty() ? null : PayloadLayout.quoteText(field);
     }
@@ -37,10 +45,16 @@ public final class CsvValues {
       return checkJson(text);
     }
     return switch (type) {
-      case DATETIME -> PayloadLayout.quoteText(SPACED_TIME.matcher(text).replaceFirst("$1T$2"));
+      case DATETIME -> PayloadLayout.quoteText(convertTime(text));
       case BOOLEAN -> convertBoolean(text);
-      default -> convertNumber(text);
+      default -> convertNumber(normalizeNumber.apply(text));
     };
+  }
+
+  private static String convertTime(String text) {
+    return SHORT_OFFSET
+        .matcher(SPACED_TIME.matcher(text).replaceFirst("$1T$2"))
+        .replaceFirst(match -> match.group(2) == null ? "$1:00" : "$1:$2");
   }
 
   private static String convertBoolean(String text) {

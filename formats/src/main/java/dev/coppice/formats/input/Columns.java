@@ -1,6 +1,9 @@
 package dev.coppice.formats.input;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,11 +42,20 @@ public final class Columns {
 
   private final ReadOptions options;
   private final Set<String> ignoredNames = new LinkedHashSet<>();
+  private final List<String> optionalNames;
+  private final Set<String> foundPayloadNames = new HashSet<>();
+  private List<String> componentNames = List.of();
   private @Nullable IdColumn idColumn;
   private boolean isHeaderMissing;
 
   public Columns(ReadOptions options) {
+    this(options, List.of());
+  }
+
+  /** The columns {@code optionalNames} go into the payloads if the file has them. */
+  public Columns(ReadOptions options, List<String> optionalNames) {
     this.options = options;
+    this.optionalNames = optionalNames;
   }
 
   public ReadOptions getOptions() {
@@ -62,6 +74,20 @@ public final class Columns {
   /** Returns the first {@link #MAX_LISTED_NAME_COUNT} names whose values are not read. */
   public List<String> getIgnoredNames() {
     return List.copyOf(ignoredNames);
+  }
+
+  /** Returns the names of the components in their order, or none unless each has a named column. */
+  public List<String> getComponentNames() {
+    return componentNames;
+  }
+
+  /** Returns whether some row has the column that a payload option calls {@code name}. */
+  public boolean hasPayloadName(String name) {
+    return foundPayloadNames.contains(name);
+  }
+
+  void addPayloadName(String name) {
+    foundPayloadNames.add(name);
   }
 
   public boolean isHeaderMissing() {
@@ -126,6 +152,7 @@ public final class Columns {
 
   private boolean isNamedForPayload(String name) {
     return options.payloads().streamNames().anyMatch(name::equalsIgnoreCase)
+        || optionalNames.stream().anyMatch(name::equalsIgnoreCase)
         || (name.equalsIgnoreCase(PayloadLayout.PAYLOAD_NAME) && !options.isIgnored(name));
   }
 
@@ -181,7 +208,11 @@ public final class Columns {
     int[] order =
         ComponentOrder.sortColumns(
             vectorColumns.stream().map(names::get).toList(), options.componentOrder());
-    return new Components(column, IntStream.of(order).mapToObj(vectorColumns::get).toList());
+    List<Integer> sortedColumns = IntStream.of(order).mapToObj(vectorColumns::get).toList();
+    if (sortedColumns.size() > 1) {
+      componentNames = sortedColumns.stream().map(names::get).toList();
+    }
+    return new Components(column, sortedColumns);
   }
 
   /** Returns the array with the vectors: the named one, or else the only one that is not ids. */
@@ -228,22 +259,30 @@ public final class Columns {
       names.forEach(this::addIgnoredName);
       return;
     }
-    String list =
-        quoteArgument(
-            String.join(
-                ",", lostNames.subList(0, Math.min(lostNames.size(), MAX_LISTED_NAME_COUNT))));
+    List<String> listedNames =
+        lostNames.subList(0, Math.min(lostNames.size(), MAX_LISTED_NAME_COUNT));
+    String list = quoteArgument(String.join(",", listedNames));
     throw new IllegalArgumentException(
         hasIds()
             ? "%1$s would not be stored; pass --ignore-columns %1$s, or --ignore-other-columns%2$s"
-                .formatted(
-                    list,
-                    areTableColumns
-                        ? "; to store it, pass --payload-columns %s, or --store-other-columns"
-                            .formatted(list)
-                        : "")
+                .formatted(list, areTableColumns ? describePayloadOptions(listedNames) : "")
             : ("%1$s could hold the ids, and would not be stored; pass --id-column NAME or --ids"
                     + " FILE, or --ignore-columns %1$s to use the row index as the id")
                 .formatted(list));
+  }
+
+  /** A key beside a nested id, such as meta.url beside meta.id, is stored only with its object. */
+  private String describePayloadOptions(List<String> names) {
+    String idRoot = StringUtils.substringBefore(requireNonNullElse(options.idColumn(), ""), '.');
+    List<String> storableNames =
+        names.stream()
+            .map(name -> name.startsWith(idRoot + ".") ? idRoot : name)
+            .distinct()
+            .toList();
+    return "; to store it, pass --payload-columns %s%s"
+        .formatted(
+            quoteArgument(String.join(",", storableNames)),
+            storableNames.equals(names) ? ", or --store-other-columns" : "");
   }
 
   public static String quoteNames(List<String> names) {

@@ -4,6 +4,7 @@ import dev.coppice.formats.npy.NpyArray;
 import dev.coppice.formats.npy.NpyFileException;
 import dev.coppice.formats.npy.NpyType;
 import java.io.BufferedReader;
+import java.io.CharConversionException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +21,11 @@ public final class IdFiles {
       return FileFormat.findByExtension(path).orElse(FileFormat.CSV) == FileFormat.NPY
           ? openArray(InputFiles.parseNpy(InputFiles.mapContent(path)), expectedCount)
           : readText(path, expectedCount);
-    } catch (IllegalArgumentException | NpyFileException | ZipException | EOFException e) {
+    } catch (IllegalArgumentException
+        | NpyFileException
+        | CharConversionException
+        | ZipException
+        | EOFException e) {
       throw new IllegalArgumentException("ids file %s: %s".formatted(path, e.getMessage()), e);
     }
   }

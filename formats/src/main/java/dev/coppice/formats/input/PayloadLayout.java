@@ -51,6 +51,7 @@ public final class PayloadLayout {
     for (String key : options.columns()) {
       int column = findColumn("--payload-columns", key, allowsAbsentNames);
       if (column != Columns.NONE) {
+        columns.addPayloadName(key);
         addEntry(key, options.findType(key), column, Columns.NONE);
       }
     }
@@ -59,6 +60,8 @@ public final class PayloadLayout {
           allowsAbsentNames && !hasName(geo.latitudeColumn()) && !hasName(geo.longitudeColumn());
       int column = findColumn("--geo-column", geo.latitudeColumn(), mayBeAbsent);
       if (column != Columns.NONE) {
+        columns.addPayloadName(geo.latitudeColumn());
+        columns.addPayloadName(geo.longitudeColumn());
         addEntry(
             geo.key(),
             FieldType.FLOAT,

@@ -4,6 +4,7 @@ import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Fields;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,16 @@ public record PayloadOptions(
     return Stream.concat(
         columns.stream(),
         geoColumns.stream().flatMap(geo -> Stream.of(geo.latitudeColumn(), geo.longitudeColumn())));
+  }
+
+  /** Throws for a column of the options that no row has. A single row of JSON may lack it. */
+  public void checkNamesOccur(Predicate<String> occurs) {
+    List<String> absentNames = streamNames().filter(occurs.negate()).toList();
+    if (!absentNames.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no row has the top-level key %s of --payload-columns or --geo-column; correct the name, or omit it"
+              .formatted(Columns.quoteNames(absentNames)));
+    }
   }
 
   @Nullable FieldType findType(String key) {

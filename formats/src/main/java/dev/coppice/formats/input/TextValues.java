@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
+import java.io.PushbackInputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -63,25 +63,33 @@ public final class TextValues {
     return elements.strip().split(elements.contains(",") ? "\\s*,\\s*" : "\\s+", -1);
   }
 
-  /** Opens a file in the encoding that its byte order mark gives, or else in UTF-8. */
+  /**
+   * Opens a file in the encoding that its byte order mark gives, or else in UTF-8. A read throws a
+   * {@link java.io.CharConversionException} at an invalid byte.
+   */
   public static BufferedReader openReader(Path path) throws IOException {
     BOMInputStream input =
         BOMInputStream.builder()
             .setInputStream(InputFiles.openStream(path))
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
-    var reader =
-        new BufferedReader(
-            new InputStreamReader(
-                input, Charset.forName(input.hasBOM() ? input.getBOMCharsetName() : UTF_8.name())));
-    reader.mark(1);
-    if (reader.read() == GZIP_FIRST_BYTE) {
-      reader.close();
-      throw new IllegalArgumentException(
-          "the data is gzip-compressed; decompress it, or end the file name in .gz");
+    try {
+      var bytes = new PushbackInputStream(input);
+      int firstByte = bytes.read();
+      if (firstByte == GZIP_FIRST_BYTE) {
+        throw new IllegalArgumentException(
+            "the data is gzip-compressed; decompress it, or end the file name in .gz");
+      }
+      if (firstByte >= 0) {
+        bytes.unread(firstByte);
+      }
+      return new BufferedReader(
+          new StrictReader(
+              bytes, input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : UTF_8));
+    } catch (IOException | RuntimeException e) {
+      input.close();
+      throw e;
     }
-    reader.reset();
-    return reader;
   }
 
   public static IllegalArgumentException addLineNumber(

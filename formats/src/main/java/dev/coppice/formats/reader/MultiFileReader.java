@@ -1,36 +1,20 @@
 package dev.coppice.formats.reader;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.coppice.client.PointBatch;
-import dev.coppice.formats.csv.CsvValues;
 import dev.coppice.formats.input.Columns;
-import dev.coppice.formats.input.IdColumn;
-import dev.coppice.formats.input.PayloadLayout;
+import dev.coppice.formats.input.ComponentOrder;
 import dev.coppice.formats.input.ReadOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URLDecoder;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/**
- * The points of several files under a directory, one file after another. A subdirectory {@code
- * KEY=VALUE} is a column of its files, as in the datasets of Hive, Spark and Arrow.
- */
+/** The points of several files under a directory, one file after another. */
 final class MultiFileReader implements PointSource {
-  private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
-
-  /** {@code pathPayload} has the stored columns of the file's path. */
-  private record TableFile(PointReader reader, byte[] pathPayload, List<String> ignoredColumns) {}
-
-  private final List<TableFile> files;
+  private final List<PointReader> files;
 
   /** The index of each file's first row, and then the row count. */
   private final long[] firstRows;
@@ -40,48 +24,45 @@ final class MultiFileReader implements PointSource {
   /** The ids are the row indexes, counted across all files. */
   private final boolean hasRowIds;
 
-  MultiFileReader(Path directory, List<Path> paths, ReadOptions options) throws IOException {
+  MultiFileReader(Path directory, InputPaths.Selection selection, ReadOptions options)
+      throws IOException {
     if (options.idsFile() != null) {
       throw new IllegalArgumentException(directory + ": --ids applies only to a single file");
     }
     hasRowIds = options.ignoresIds();
     files =
-        paths.stream()
+        selection.files().stream()
             .gather(
                 Gatherers.mapConcurrent(
                     Runtime.getRuntime().availableProcessors(),
-                    path ->
-                        openFile(
-                            directory
-                                .toAbsolutePath()
-                                .normalize()
-                                .relativize(path.toAbsolutePath().normalize()),
-                            path,
-                            options)))
-            .filter(file -> file.reader().getRowCount() > 0)
+                    path -> openReader(path, directory, options)))
+            .filter(file -> file.getRowCount() > 0)
             .toList();
     if (files.isEmpty()) {
       throw new IllegalArgumentException(directory + ": the files have no data rows");
     }
+    options
+        .payloads()
+        .checkNamesOccur(name -> files.stream().anyMatch(file -> file.hasPayloadName(name)));
+    if (options.componentOrder() != ComponentOrder.FILE) {
+      checkComponentNames(files);
+    }
     firstRows = new long[files.size() + 1];
     for (int index = 0; index < files.size(); index++) {
-      firstRows[index + 1] = firstRows[index] + files.get(index).reader().getRowCount();
+      firstRows[index + 1] = firstRows[index] + files.get(index).getRowCount();
     }
     summary =
         new SourceSummary(
             hasRowIds
                 ? getRowCount()
                 : IdCounts.countIds(this::getId, getRowCount()).distinctCount(),
-            files.getFirst().reader().getSummary().idSource(),
+            files.getFirst().getSummary().idSource(),
             files.stream()
-                .flatMap(
-                    file ->
-                        Stream.concat(
-                            file.ignoredColumns().stream(),
-                            file.reader().getSummary().ignoredColumns().stream()))
+                .flatMap(file -> file.getSummary().ignoredColumns().stream())
                 .distinct()
                 .toList(),
-            files.stream().anyMatch(file -> file.reader().getSummary().isHeaderMissing()),
+            selection.skippedFiles().stream().map(Path::toString).toList(),
+            files.stream().anyMatch(file -> file.getSummary().isHeaderMissing()),
             null);
   }
 
@@ -98,24 +79,24 @@ final class MultiFileReader implements PointSource {
   @Override
   public void forEachBatch(long firstRow, Consumer<PointBatch> consumer) {
     for (int index = 0; index < files.size(); index++) {
-      TableFile file = files.get(index);
       long idOffset = hasRowIds ? firstRows[index] : 0;
-      file.reader()
+      files
+          .get(index)
           .forEachBatch(
               Math.max(0, firstRow - firstRows[index]),
-              batch -> consumer.accept(addKeys(shiftIds(batch, idOffset), file.pathPayload())));
+              batch -> consumer.accept(shiftIds(batch, idOffset)));
     }
   }
 
   @Override
   public void close() {
-    files.forEach(file -> file.reader().close());
+    files.forEach(PointReader::close);
   }
 
   private long getId(long row) {
     int position = Arrays.binarySearch(firstRows, row);
     int index = position >= 0 ? position : -position - 2;
-    return files.get(index).reader().getId(row - firstRows[index]);
+    return files.get(index).getId(row - firstRows[index]);
   }
 
   private static PointBatch shiftIds(PointBatch batch, long offset) {
@@ -125,50 +106,32 @@ final class MultiFileReader implements PointSource {
         batch.payloads());
   }
 
-  private static PointBatch addKeys(PointBatch batch, byte[] keys) {
-    return keys.length == 0
-        ? batch
-        : new PointBatch(
-            batch.ids(),
-            batch.vectors(),
-            IntStream.range(0, batch.ids().length)
-                .mapToObj(row -> PayloadLayout.combinePayloads(keys, batch.getPayload(row)))
-                .toList());
-  }
-
-  private static TableFile openFile(Path relativePath, Path path, ReadOptions options) {
-    var names = new ArrayList<String>();
-    var values = new ArrayList<String>();
-    InputPaths.streamNames(relativePath.resolveSibling(""))
-        .filter(name -> name.indexOf('=') > 0)
-        .forEach(
-            name -> {
-              names.add(decodeName(name.substring(0, name.indexOf('='))));
-              values.add(decodeName(name.substring(name.indexOf('=') + 1)));
-            });
-    PointReader reader =
-        openReader(path, options.withPayloads(options.payloads().withoutColumns(names)));
-    try {
-      var columns = new Columns(options);
-      columns.selectId("", IdColumn.Origin.DECLARED);
-      columns.ignoreColumns(names.stream().filter(name -> !columns.isStored(name)).toList());
-      byte[] pathPayload =
-          new PayloadLayout(names, columns, _ -> true, /* allowsAbsentNames= */ true)
-              .createPayload(
-                  (column, type) ->
-                      values.get(column).equals(NULL_PARTITION)
-                          ? "null"
-                          : CsvValues.convertField(values.get(column), type));
-      return new TableFile(reader, pathPayload, columns.getIgnoredNames());
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          path + ": in the names of its directories, " + e.getMessage(), e);
+  /**
+   * Names such as lat and lon have no order of their own, so only another file can contradict them.
+   */
+  private static void checkComponentNames(List<PointReader> files) {
+    List<PointReader> namedFiles =
+        files.stream().filter(file -> !file.getComponentNames().isEmpty()).toList();
+    for (PointReader file : namedFiles) {
+      List<String> names = file.getComponentNames();
+      List<String> firstNames = namedFiles.getFirst().getComponentNames();
+      if (!String.join("\n", names).equalsIgnoreCase(String.join("\n", firstNames))) {
+        throw new IllegalArgumentException(
+            ("%s has the components %s, but %s has %s; give them the same columns in the same"
+                    + " order, or pass --component-order file to keep their positions")
+                .formatted(
+                    file.getPath(),
+                    Columns.quoteNames(names),
+                    namedFiles.getFirst().getPath(),
+                    Columns.quoteNames(firstNames)));
+      }
     }
   }
 
-  private static PointReader openReader(Path path, ReadOptions options) {
+  private static PointReader openReader(Path path, Path directory, ReadOptions options) {
     try {
-      var reader = new PointReader(path, options, /* allowsEmpty= */ true);
+      var reader =
+          new PointReader(path, new PathColumns(path, directory, options), /* allowsEmpty= */ true);
       if (reader.getRowCount() > 0 && !reader.hasDeclaredIds() && !options.ignoresIds()) {
         throw new IllegalArgumentException(
             path
@@ -179,10 +142,5 @@ final class MultiFileReader implements PointSource {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** These names have percent escapes, but a plus sign stands for itself. */
-  private static String decodeName(String text) {
-    return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
   }
 }

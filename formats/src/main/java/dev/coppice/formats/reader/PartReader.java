@@ -44,7 +44,7 @@ public final class PartReader implements PointSource {
 
   @Override
   public SourceSummary getSummary() {
-    return new SourceSummary(getRowCount(), "the export", List.of(), false, null);
+    return new SourceSummary(getRowCount(), "the export", List.of(), List.of(), false, null);
   }
 
   @Override

@@ -28,6 +28,7 @@ import dev.coppice.formats.npy.NpyFileException;
 import dev.coppice.formats.parquet.ParquetParser;
 import io.jhdf.HdfFile;
 import java.io.BufferedReader;
+import java.io.CharConversionException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +40,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,7 @@ public final class PointReader implements PointSource {
   private final Path path;
   private final ReadOptions options;
   private final boolean allowsEmpty;
+  private final PathColumns pathColumns;
   private final Columns columns;
   private final Matrix matrix;
   private final @Nullable PayloadLines payloads;
@@ -66,15 +70,19 @@ public final class PointReader implements PointSource {
 
   /** Opens a file and checks its structure, its dimension and its ids. */
   public PointReader(Path path, ReadOptions options) throws IOException {
-    this(path, options, /* allowsEmpty= */ false);
+    this(path, new PathColumns(options), /* allowsEmpty= */ false);
   }
 
-  /** With {@code allowsEmpty}, a table may have no rows. */
-  PointReader(Path path, ReadOptions options, boolean allowsEmpty) throws IOException {
+  /**
+   * With {@code allowsEmpty}, a table is one of several: it may have no rows, and JSON may lack a
+   * payload key.
+   */
+  PointReader(Path path, PathColumns pathColumns, boolean allowsEmpty) throws IOException {
     this.allowsEmpty = allowsEmpty;
     this.path = path;
-    this.options = options;
-    columns = new Columns(options);
+    this.pathColumns = pathColumns;
+    columns = pathColumns.createFileColumns();
+    options = columns.getOptions();
     if (!Files.exists(path)) {
       throw new NoSuchFileException(path.toString());
     }
@@ -86,12 +94,15 @@ public final class PointReader implements PointSource {
       payloads = content.payloads();
       options.checkDimension(matrix.columnCount());
       selectIds(content.ids(), format);
+      if (!allowsEmpty && matrix.rowCount() > 0) {
+        options.payloads().checkNamesOccur(this::hasPayloadName);
+      }
       summary = createSummary();
       changeDetector.checkUnchanged();
       if (!format.isReadInPlace() || InputFiles.isGzip(path)) {
         changeDetector.removeFile(path);
       }
-    } catch (IllegalArgumentException | NpyFileException e) {
+    } catch (IllegalArgumentException | NpyFileException | CharConversionException e) {
       close();
       throw addPath(String.valueOf(e.getMessage()), e);
     } catch (ZipException | EOFException e) {
@@ -143,6 +154,21 @@ public final class PointReader implements PointSource {
     return column != null && column.origin() == IdColumn.Origin.DECLARED;
   }
 
+  boolean hasPayloadName(String name) {
+    return columns.hasPayloadName(name) || pathColumns.hasPayloadName(name);
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  /** Returns the names of the components, or none unless a header gives them. */
+  List<String> getComponentNames() {
+    return columns.isHeaderMissing() || Boolean.FALSE.equals(options.hasHeader())
+        ? List.of()
+        : columns.getComponentNames();
+  }
+
   /** Returns the verified trailer, if the file is an export. */
   @Nullable ExportTrailer getTrailer() {
     return trailer;
@@ -162,7 +188,16 @@ public final class PointReader implements PointSource {
         changeDetector.checkUnchanged();
       }
       checkFinite(firstRow, vectors);
-      return new PointBatch(batchIds, vectors, batchPayloads);
+      var batch = new PointBatch(batchIds, vectors, batchPayloads);
+      return pathColumns.hasPayload()
+          ? new PointBatch(
+              batchIds,
+              vectors,
+              IntStream.range(0, count)
+                  .mapToObj(batch::getPayload)
+                  .map(pathColumns::addKeys)
+                  .toList())
+          : batch;
     } catch (IllegalArgumentException e) {
       throw addPath(String.valueOf(e.getMessage()), e);
     } catch (InternalError e) {
@@ -334,7 +369,9 @@ public final class PointReader implements PointSource {
     return new SourceSummary(
         distinctIdCount,
         requireNonNullElse(idSource, "the row index"),
-        columns.getIgnoredNames(),
+        Stream.concat(pathColumns.streamIgnoredNames(), columns.getIgnoredNames().stream())
+            .toList(),
+        List.of(),
         columns.isHeaderMissing(),
         overwriteOption);
   }

@@ -19,24 +19,28 @@ public interface PointSource extends Closeable {
   static PointSource open(Path path, ReadOptions options) throws IOException {
     boolean isGlob = InputPaths.isGlob(path);
     if (!isGlob && !Files.isDirectory(path)) {
-      return new PointReader(path, options);
+      return new PointReader(path, new PathColumns(path, path, options), /* allowsEmpty= */ false);
     }
-    List<Path> files = isGlob ? InputPaths.expandGlob(path) : InputPaths.listTables(path, options);
-    if (files.isEmpty()) {
+    InputPaths.Selection selection =
+        isGlob ? InputPaths.expandGlob(path, options) : InputPaths.listTables(path, options);
+    if (selection.files().isEmpty()) {
       return new PartReader(path, options);
     }
     if (options.ignoresIds()) {
       throw new IllegalArgumentException(
           path + ": --row-ids needs the files as separate arguments, which give their order");
     }
-    return new MultiFileReader(isGlob ? InputPaths.findGlobRoot(path) : path, files, options);
+    return new MultiFileReader(isGlob ? InputPaths.findGlobRoot(path) : path, selection, options);
   }
 
   /** Opens one path of any kind, or several files in the given order. */
   static PointSource open(List<Path> paths, ReadOptions options) throws IOException {
     return paths.size() == 1
         ? open(paths.getFirst(), options)
-        : new MultiFileReader(InputPaths.findCommonDirectory(paths), paths, options);
+        : new MultiFileReader(
+            InputPaths.findCommonDirectory(paths),
+            new InputPaths.Selection(paths, List.of()),
+            options);
   }
 
   long getRowCount();
