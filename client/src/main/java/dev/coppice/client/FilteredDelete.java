@@ -48,7 +48,10 @@ final class FilteredDelete {
 
   /** Yields the number of deleted points, after every request has ended. */
   CompletableFuture<Long> start() {
-    return TaskWindow.runTasks(lookups.listShardIndexes(), shardIndex -> deleteFrom(shardIndex, 0))
+    return TaskWindow.runTasks(
+            lookups.listShardIndexes(),
+            ShardLookups.getWindowSize(condition),
+            shardIndex -> deleteFrom(shardIndex, 0))
         .handle(
             (_, failure) -> {
               if (failure == null && writeFailure == null) {

@@ -209,6 +209,7 @@ final class Endpoints {
             request.getCollectionName(),
             cluster -> {
               search.checkArguments(cluster.getDimension());
+              cluster.prepareFilter(search.options().filter());
               // Before the result waits for a thread, where no budget would count it.
               return cluster.search(search).thenApply(memory::reservePayloads);
             })
@@ -223,6 +224,7 @@ final class Endpoints {
             request.getCollectionName(),
             cluster -> {
               checkSearches(searches, cluster.getDimension());
+              searches.forEach(search -> cluster.prepareFilter(search.options().filter()));
               return SearchBatch.runSearches(
                   search -> cluster.search(search).thenApply(memory::reservePayloads),
                   searches,

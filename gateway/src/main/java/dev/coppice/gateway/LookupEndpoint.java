@@ -31,6 +31,7 @@ final class LookupEndpoint {
   private static final class HttpLookupCaller implements LookupCaller {
     private final Request request;
     private final long baseBytes;
+    private long windowBytes;
 
     /** The retries of a refused lookup would keep the nodes too busy for the admitted ones. */
     private boolean isRefused;
@@ -47,14 +48,26 @@ final class LookupEndpoint {
     }
 
     @Override
+    public int reserveReplies(long replyBytes, int maxCount) {
+      request.reserveMemory(baseBytes + replyBytes);
+      int count = maxCount;
+      while (count > 1 && !request.tryReserveSpareMemory(baseBytes + count * replyBytes)) {
+        count /= 2;
+      }
+      windowBytes = count * replyBytes;
+      return count;
+    }
+
+    @Override
     public void reserveMemory(long byteCount) {
       int factor = acceptsBinary(request) ? BINARY_BYTES_PER_POINT_BYTE : JSON_BYTES_PER_POINT_BYTE;
       try {
-        request.reserveMemory(factor * byteCount);
+        // The response is written after the last reply has arrived.
+        request.reserveMemory(Math.max(factor * byteCount, byteCount + windowBytes));
       } catch (RuntimeException refusal) {
         // The lookup drops its points now, but ends only after its shards have answered. If it kept
         // their memory until then, the concurrent lookups could all be refused too.
-        request.releaseExcessMemory(baseBytes);
+        request.releaseExcessMemory(baseBytes + windowBytes);
         isRefused = true;
         throw refusal;
       }
@@ -103,13 +116,20 @@ final class LookupEndpoint {
   CompletableFuture<Response> countPoints(Request request, PointJson.Count count) {
     return callCollection(
             request,
-            cluster -> cluster.countPoints(count.filter(), new HttpLookupCaller(request, 0)))
+            cluster -> {
+              cluster.prepareFilter(count.filter());
+              return cluster.countPoints(count.filter(), new HttpLookupCaller(request, 0));
+            })
         .thenApply(pointCount -> Response.createJson(PointJson.encodeCount(pointCount)));
   }
 
   CompletableFuture<Response> scrollPoints(Request request, Scroll scroll) {
     return callCollection(
-            request, cluster -> cluster.scrollPoints(scroll, new HttpLookupCaller(request, 0)))
+            request,
+            cluster -> {
+              cluster.prepareFilter(scroll.filter());
+              return cluster.scrollPoints(scroll, new HttpLookupCaller(request, 0));
+            })
         .thenApplyAsync(
             page ->
                 createResponse(

@@ -185,6 +185,36 @@ class HttpConnectionTest {
   }
 
   @Test
+  void lookupsGetFewerRepliesInFlightAsMemoryRunsOutAndThenNone() throws Exception {
+    var callers = new LinkedBlockingQueue<LookupCaller>();
+    var page = new CompletableFuture<PointPage>();
+    cluster.scrollHandler =
+        caller -> {
+          callers.add(caller);
+          return page;
+        };
+    try (var server = startServer(LONG_TIMEOUT);
+        var first = new TestConnection(server);
+        var second = new TestConnection(server);
+        var third = new TestConnection(server)) {
+      try {
+        first.send(formatRequest("POST /v1/points/scroll", "{}"));
+        assertThat(callers.take().reserveReplies(100_000, 32)).isEqualTo(4);
+        second.send(formatRequest("POST /v1/points/scroll", "{}"));
+        assertThat(callers.take().reserveReplies(300_000, 32)).isOne();
+        third.send(formatRequest("POST /v1/points/scroll", "{}"));
+        LookupCaller thirdCaller = callers.take();
+        assertThatThrownBy(() -> thirdCaller.reserveReplies(300_000, 32))
+            .hasMessageContaining("free request memory");
+      } finally {
+        page.complete(new PointPage(new PointBatch(new long[0], new float[0]), null));
+      }
+      assertThat(second.readReply().status()).isEqualTo(200);
+      waitUntilMemoryInUse(second, false);
+    }
+  }
+
+  @Test
   void countsTheDecodedFormOfACompactBody() throws IOException {
     delayWrites();
     try (var server = startServer(LONG_TIMEOUT);

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.segment.RowView;
 import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +17,11 @@ public final class IdOrderCursor {
   private static final class Position {
     final RowView view;
     final IdOrder order;
+    final IntPredicate matchesRow;
     int index;
 
-    Position(RowView view, long firstId) {
+    Position(RowView view, IntPredicate matchesRow, long firstId) {
+      this.matchesRow = matchesRow;
       this.view = view;
       order = IdOrder.getOrder(view);
       index = order.findPosition(firstId) - 1;
@@ -36,7 +38,8 @@ public final class IdOrderCursor {
     boolean advance() {
       do {
         index++;
-      } while (index < order.rows().length && view.deletions().contains(getRow()));
+      } while (index < order.rows().length
+          && (view.deletions().contains(getRow()) || !matchesRow.test(getRow())));
       return index < order.rows().length;
     }
   }
@@ -44,10 +47,18 @@ public final class IdOrderCursor {
   private final PriorityQueue<Position> positions =
       new PriorityQueue<>(Comparator.comparingLong(Position::getKey));
   private final RowVerifier verifier = new RowVerifier();
+  private final long firstId;
   private @Nullable Position current;
 
-  IdOrderCursor(List<RowView> views, long firstId) {
-    views.forEach(view -> advancePosition(new Position(view, firstId)));
+  IdOrderCursor(long firstId) {
+    this.firstId = firstId;
+  }
+
+  /**
+   * Includes those live rows of {@code view} that {@code matchesRow}. Call it before {@link #next}.
+   */
+  void addView(RowView view, IntPredicate matchesRow) {
+    advancePosition(new Position(view, matchesRow, firstId));
   }
 
   /** Advances to the next row; returns false at the end. */

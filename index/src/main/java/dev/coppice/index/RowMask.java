@@ -3,6 +3,7 @@ package dev.coppice.index;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 
 import dev.coppice.index.column.DamagedDataException;
+import dev.coppice.index.column.WorkMeter;
 import dev.coppice.index.filter.Accuracy;
 import dev.coppice.index.filter.FilterBuffers;
 import dev.coppice.index.filter.FilterPlan;
@@ -33,6 +34,8 @@ public final class RowMask {
 
   private static final long BLOCK_BITS = -1L >>> -BLOCK_SIZE;
 
+  private static final WorkMeter IDLE_METER = WorkMeter.createUnlimited();
+
   /** Holds {@link #needsParts}, so that a search need not allocate it. */
   public final IntPredicate partsPredicate = this::needsParts;
 
@@ -50,10 +53,10 @@ public final class RowMask {
   private int rowsPerSelectedRow;
   private int matchCount;
 
-  public void start(List<RowView> newViews, @Nullable Condition filter) {
+  public void start(List<RowView> newViews, @Nullable Condition filter, WorkMeter meter) {
     views = newViews;
     matchers.clear();
-    buffers.reset();
+    buffers.reset(meter);
     if (filter == null) {
       return;
     }
@@ -65,6 +68,11 @@ public final class RowMask {
         throw createCorruption(view, e);
       }
     }
+  }
+
+  /** Drops the references to the views and the meter. */
+  public void clear() {
+    start(List.of(), null, IDLE_METER);
   }
 
   /** Returns false if the parts of a view are of no use, because few of its rows or none match. */
@@ -87,6 +95,11 @@ public final class RowMask {
     return isFiltered(viewIndex)
         && getListedRows(viewIndex) == null
         && views.get(viewIndex).source().getPartCount() > 0;
+  }
+
+  /** Does as {@link Matcher#testsEachRow}. */
+  boolean testsEachRow(int viewIndex) {
+    return getMatcher(viewIndex).testsEachRow();
   }
 
   /** Does as {@link Matcher#testRows}. */

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.HeapAccount;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -29,21 +30,23 @@ public final class SegmentCatalog {
     }
   }
 
-  /**
-   * Loaded codes take at most this share of the heap. Further segments use the codes in their
-   * files.
-   */
-  private static final double MAX_CODE_HEAP_SHARE = 0.125;
+  /** Loaded codes may take this fraction of the heap, and so may the columns of new fields. */
+  public static final int HEAP_SHARE_DIVISOR = 8;
 
   private final SegmentStorage storage;
   private final BooleanSupplier allowsSectionTable;
   private final Map<Long, Entry> entries = new HashMap<>();
-  private long freeCodeBytes =
-      (long) (MAX_CODE_HEAP_SHARE * (double) Runtime.getRuntime().maxMemory());
+  private final HeapAccount codeAccount;
+  private final HeapAccount columnAccount;
 
   /** Creates a catalog that writes the current format. */
   public SegmentCatalog(SegmentStorage storage) {
     this(storage, () -> true);
+  }
+
+  /** Creates a catalog whose heap is charged to no budget. */
+  public SegmentCatalog(SegmentStorage storage, BooleanSupplier allowsSectionTable) {
+    this(storage, allowsSectionTable, createDefaultAccount(), createDefaultAccount());
   }
 
   /**
@@ -51,10 +54,22 @@ public final class SegmentCatalog {
    *
    * @param allowsSectionTable whether every process that may open a new file reads format version
    *     5. A store's owner thread calls it when it creates a task.
+   * @param codeAccount for loaded codes. A segment for which it has no room uses those in its file.
+   * @param columnAccount for the columns of fields that are newer than their segment
    */
-  public SegmentCatalog(SegmentStorage storage, BooleanSupplier allowsSectionTable) {
+  public SegmentCatalog(
+      SegmentStorage storage,
+      BooleanSupplier allowsSectionTable,
+      HeapAccount codeAccount,
+      HeapAccount columnAccount) {
+    this.codeAccount = codeAccount;
+    this.columnAccount = columnAccount;
     this.storage = storage;
     this.allowsSectionTable = allowsSectionTable;
+  }
+
+  private static HeapAccount createDefaultAccount() {
+    return HeapAccount.createLimited(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
   }
 
   boolean allowsSectionTable() {
@@ -160,8 +175,8 @@ public final class SegmentCatalog {
     views.forEach(view -> release(view.source()));
   }
 
-  private synchronized long getFreeCodeBytes() {
-    return freeCodeBytes;
+  private long getFreeCodeBytes() {
+    return codeAccount.getFreeBytes();
   }
 
   private Segment parseFile(long fileId, MemorySegment file) {
@@ -183,7 +198,10 @@ public final class SegmentCatalog {
 
   private synchronized Segment registerSegment(Segment segment) {
     Entry entry = entries.computeIfAbsent(segment.getFileId(), _ -> new Entry(segment));
-    freeCodeBytes -= entry.referenceCount == 0 ? segment.getLoadedCodeBytes() : 0;
+    if (entry.referenceCount == 0) {
+      codeAccount.addBytes(segment.getLoadedCodeBytes());
+      segment.getColumns().setHeapAccount(columnAccount);
+    }
     entry.referenceCount++;
     return entry.segment;
   }
@@ -193,7 +211,8 @@ public final class SegmentCatalog {
     boolean isLast = --getEntry(segment).referenceCount == 0;
     if (isLast) {
       entries.remove(segment.getFileId());
-      freeCodeBytes += segment.getLoadedCodeBytes();
+      codeAccount.addBytes(-segment.getLoadedCodeBytes());
+      segment.getColumns().releaseBuiltColumns();
     }
     return isLast;
   }

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.column.WorkMeter;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
@@ -128,35 +129,63 @@ public final class Snapshot {
 
   /**
    * Returns a cursor over the rows that match {@code filter}, or over all if it is null, from the
-   * unsigned {@code firstId} on.
+   * unsigned {@code firstId} on. The cursor charges {@code meter} too.
    */
-  public IdOrderCursor openIdOrderCursor(long firstId, @Nullable Condition filter) {
-    return new IdOrderCursor(filterViews(filter), firstId);
+  public IdOrderCursor openIdOrderCursor(
+      long firstId, @Nullable Condition filter, WorkMeter meter) {
+    var mask = new RowMask();
+    mask.start(views, filter, meter);
+    var cursor = new IdOrderCursor(firstId);
+    for (int index = 0; index < views.size(); index++) {
+      int viewIndex = index;
+      if (mask.testsEachRow(viewIndex)) {
+        // A page then parses only the payloads up to its end.
+        int[] rows = new int[1];
+        cursor.addView(
+            views.get(viewIndex),
+            row -> {
+              rows[0] = row;
+              return mask.testRows(viewIndex, rows, 0, 1) != 0;
+            });
+      } else {
+        RowView view = filterView(mask, viewIndex);
+        if (view != null) {
+          cursor.addView(view, _ -> true);
+        }
+      }
+    }
+    return cursor;
+  }
+
+  /** Returns a cursor over all rows in the order of their unsigned ids. */
+  public IdOrderCursor openIdOrderCursor() {
+    return openIdOrderCursor(0, null, WorkMeter.createUnlimited());
   }
 
   /** Returns the number of rows that match {@code filter}, or of all if it is null. */
-  public long countMatches(@Nullable Condition filter) {
-    return countRows(filterViews(filter));
+  public long countMatches(@Nullable Condition filter, WorkMeter meter) {
+    var mask = new RowMask();
+    mask.start(views, filter, meter);
+    long count = 0;
+    for (int index = 0; index < views.size(); index++) {
+      RowView view = filterView(mask, index);
+      count += view == null ? 0 : view.getLiveRowCount();
+    }
+    return count;
   }
 
-  /** Returns views in which the rows that fail {@code filter} count as deleted. */
-  private List<RowView> filterViews(@Nullable Condition filter) {
-    if (filter == null) {
-      return views;
+  /** Returns a view in which the rows outside {@code mask} count as deleted, or null if all are. */
+  private @Nullable RowView filterView(RowMask mask, int index) {
+    RowView view = views.get(index);
+    if (!mask.isFiltered(index)) {
+      return view;
     }
-    var mask = new RowMask();
-    mask.start(views, filter);
-    var filteredViews = new ArrayList<RowView>();
-    for (int index = 0; index < views.size(); index++) {
-      RowView view = views.get(index);
-      if (mask.mayMatch(index) && mask.selectRows(index, 0, view.rowCount()) > 0) {
-        long[] excludedRows = new long[view.getWordCount()];
-        Arrays.setAll(excludedRows, word -> ~mask.getWord(word) & view.getRowBits(word));
-        filteredViews.add(
-            new RowView(view.source(), view.rowCount(), DeletionBitmap.fromWords(excludedRows)));
-      }
+    if (!mask.mayMatch(index) || mask.selectRows(index, 0, view.rowCount()) == 0) {
+      return null;
     }
-    return filteredViews;
+    long[] excludedRows = new long[view.getWordCount()];
+    Arrays.setAll(excludedRows, word -> ~mask.getWord(word) & view.getRowBits(word));
+    return new RowView(view.source(), view.rowCount(), DeletionBitmap.fromWords(excludedRows));
   }
 
   /** Describes this view. The files it names exist at least until {@link #release}. */

@@ -3,7 +3,6 @@ package dev.coppice.node;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -53,6 +52,7 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.restart.RecoveryMonitor;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.SegmentAccounts;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.util.List;
@@ -312,8 +312,10 @@ public final class Node {
             synchronizer,
             new GroupCaller(rpc, map, synchronizer),
             // Snapshots carry segment files to other nodes, and 0.6.0 cannot read a section table.
-            new SegmentCatalog(
-                store.getSegments(), () -> map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE),
+            SegmentAccounts.createCatalog(
+                store.getSegments(),
+                () -> map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE,
+                memory),
             config.tuning(),
             new Counters(),
             memory);

@@ -50,6 +50,15 @@ public final class FieldValues {
     return SortKey.toDouble(keys[index]);
   }
 
+  /** Returns about the heap that {@link #addAll} of these values takes. */
+  public long estimateBytes() {
+    long byteCount = 2L * Long.BYTES * keyCount;
+    for (String keyword : keywords) {
+      byteCount += 56 + keyword.length();
+    }
+    return byteCount;
+  }
+
   public void addAll(FieldValues other) {
     keywords.addAll(other.keywords);
     for (int index = 0; index < other.keyCount; index++) {

@@ -41,7 +41,12 @@ public final class Filter {
   /** The limit on the characters of all strings together. */
   public static final int MAX_TEXT_LENGTH = 4_000_000;
 
+  private record Binding(Fields fields, Condition condition) {}
+
   private final Map<?, ?> json;
+
+  /** All requests with this filter share its condition, which can take megabytes. */
+  private volatile @Nullable Binding lastBinding;
 
   private Filter(Map<?, ?> json) {
     this.json = json;
@@ -137,7 +142,12 @@ public final class Filter {
    * @throws UndeclaredFieldException if it names another key
    */
   public Condition bind(Fields fields) {
-    return new FilterBinder(fields).bind(json);
+    Binding binding = lastBinding;
+    if (binding == null || !binding.fields().equals(fields)) {
+      binding = new Binding(fields, new FilterBinder(fields).bind(json));
+      lastBinding = binding;
+    }
+    return binding.condition();
   }
 
   /**

@@ -42,6 +42,16 @@ class FilterTest {
   }
 
   @Test
+  void requestsWithOneFilterShareItsConditionUntilTheFieldsChange() {
+    Filter filter = Filter.equalTo("size", 7);
+    var size = new Field("size", FieldType.INTEGER);
+    Condition condition = filter.bind(Fields.of(size));
+
+    assertThat(filter.bind(Fields.of(size))).isSameAs(condition);
+    assertThat(filter.bind(Fields.of(new Field("size", FieldType.FLOAT)))).isNotEqualTo(condition);
+  }
+
+  @Test
   void buildersMeanWhatTheirNamesSay() {
     byte[] payload =
         Payloads.normalize(

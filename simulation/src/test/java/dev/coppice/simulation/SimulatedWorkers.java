@@ -40,7 +40,7 @@ final class SimulatedWorkers implements Workers {
         switch (lane) {
           case SCAN, LONG_SCAN -> SCAN_DURATION;
           case LOG, PREFETCH -> LOG_DURATION;
-          case COPY, PLANNING, CLASSIFICATION -> COPY_DURATION;
+          case COPY, LONG_LOOKUP, PLANNING, CLASSIFICATION -> COPY_DURATION;
           case BACKGROUND, BACKUP -> BACKGROUND_DURATION;
         };
     long nowNanos = events.getNowNanos();

@@ -70,7 +70,7 @@ public final class ShardUpload {
     private final ShardIndex previous;
     private final List<Layer> baseLayers;
     private final ShardCursor base;
-    private final IdOrderCursor rows = snapshot.openIdOrderCursor(0, null);
+    private final IdOrderCursor rows = snapshot.openIdOrderCursor();
     private final LayerWriter writer = new LayerWriter(repository, backupId, random, chunkBytes);
     private final PointHasher hasher = new PointHasher(snapshot.getDimension());
     private final float[] vector = new float[snapshot.getDimension()];

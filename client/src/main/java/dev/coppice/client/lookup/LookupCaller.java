@@ -9,6 +9,15 @@ public interface LookupCaller {
     return false;
   }
 
+  /**
+   * Reserves the memory of the replies that will be in flight, before any request is sent. Returns
+   * how many of {@code replyBytes} each may be, from 1 to {@code maxCount}. An exception fails the
+   * lookup.
+   */
+  default int reserveReplies(long replyBytes, int maxCount) {
+    return maxCount;
+  }
+
   /** Receives the size of the points that the lookup holds. An exception fails the lookup. */
   default void reserveMemory(long byteCount) {}
 }

@@ -26,6 +26,7 @@ final class PageMerge {
   private final int limit;
   private final int shardCount;
   private final int shardLimit;
+  private final int windowSize;
   private final Projection projection;
 
   /** The shards that have more rows, and the first id that each has not examined. */
@@ -55,6 +56,7 @@ final class PageMerge {
     // Ids are hashed to shards, so with three standard deviations few shards are asked again.
     double meanCount = (limit + 1.0) / shardCount;
     shardLimit = (int) Math.min(limit + 1, meanCount + 3 * Math.sqrt(meanCount) + 1);
+    windowSize = lookups.reserveWindow(condition, projection, shardLimit, shardCount);
   }
 
   CompletableFuture<ScrollReply> readPage() {
@@ -66,7 +68,8 @@ final class PageMerge {
               endId != null,
               endId == null ? 0 : endId));
     }
-    return TaskWindow.runTasks(shardIndexes, this::readShard).thenCompose(_ -> readPage());
+    return TaskWindow.runTasks(shardIndexes, windowSize, this::readShard)
+        .thenCompose(_ -> readPage());
   }
 
   private boolean isBehind(int shardIndex) {

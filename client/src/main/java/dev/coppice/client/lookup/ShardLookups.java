@@ -16,7 +16,7 @@ import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
 import dev.coppice.protocol.message.LookupMessage.PointRows;
 import dev.coppice.protocol.message.LookupMessage.ScrollReply;
 import dev.coppice.protocol.message.LookupMessage.ScrollRequest;
-import dev.coppice.protocol.message.LookupMessage.ShardLookup;
+import dev.coppice.protocol.message.LookupMessage.ShardScan;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * lookup of any size continues while it makes progress.
  */
 public final class ShardLookups {
+  /** The copies of a condition that the requests in flight may carry together. */
+  private static final long CONDITION_WINDOW_BYTES = 16 << 20;
+
   private final Scheduler scheduler;
   private final GroupCaller groupCaller;
   private final CollectionRoute route;
@@ -47,6 +50,7 @@ public final class ShardLookups {
   private final LookupCaller caller;
   private final Long2ObjectMap<FoundPoint> foundPoints = new Long2ObjectOpenHashMap<>();
   private final LookupMemory memory;
+  private final ShardScans scans;
   private long foundBytes;
   private int requestedIdCount;
   private int readIdCount;
@@ -64,6 +68,7 @@ public final class ShardLookups {
     this.timeout = timeout;
     this.caller = caller;
     memory = new LookupMemory(caller, foundPoints::clear);
+    scans = new ShardScans(scheduler, groupCaller, route, timeout, caller);
   }
 
   /** Yields the points that exist, in the order in which their ids first occur. */
@@ -76,8 +81,10 @@ public final class ShardLookups {
             idsByShard
                 .computeIfAbsent(route.getSpec().findShardIndex(id), _ -> new LongArrayList())
                 .add(id));
+    int maxIdCount = idsByShard.values().stream().mapToInt(LongList::size).max().orElse(0);
     return TaskWindow.runTasks(
             idsByShard.entrySet(),
+            reserveWindow(null, projection, maxIdCount, idsByShard.size()),
             entry -> getShardPoints(entry.getKey(), entry.getValue(), 0, projection))
         .thenApply(
             _ ->
@@ -128,8 +135,9 @@ public final class ShardLookups {
   public CompletableFuture<Long> countPoints(@Nullable Condition condition) {
     return TaskWindow.runTasks(
             listShardIndexes(),
+            getScanWindowSize(condition),
             shardIndex ->
-                callLeader(new CountRequest(shardIndex, condition), CountReply.class)
+                scanShard(new CountRequest(shardIndex, condition), CountReply.class)
                     .thenAccept(reply -> matchCount += reply.count()))
         .thenApply(_ -> matchCount);
   }
@@ -145,22 +153,31 @@ public final class ShardLookups {
   }
 
   public CompletableFuture<ScrollReply> readPage(ScrollRequest request) {
-    return callLeader(request, ScrollReply.class);
+    return scanShard(request, ScrollReply.class);
   }
 
-  /** Asks the shard's leader, which alone knows at once when the cells have its latest writes. */
-  private <T> CompletableFuture<T> callLeader(ShardLookup request, Class<T> replyType) {
+  private <T> CompletableFuture<T> scanShard(ShardScan scan, Class<T> replyType) {
     checkCallerWaits();
-    Message message = route.wrap(request);
-    var future = new CompletableFuture<T>();
-    groupCaller.callLeader(
-        Ids.getShardGroupId(request.shardIndex()),
-        () -> message,
-        scheduler.nanoTime(),
-        createDeadline(),
-        caller::isAbandoned,
-        outcome -> Replies.complete(future, outcome.reply(), replyType, Function.identity()));
-    return future;
+    return scans.scanShard(scan, replyType);
+  }
+
+  /** Returns how many requests that each carry {@code condition} may be in flight. */
+  public static int getWindowSize(@Nullable Condition condition) {
+    long conditionBytes = condition == null ? 1 : condition.estimateBytes();
+    return Math.clamp(
+        CONDITION_WINDOW_BYTES / conditionBytes, 1, TaskWindow.DEFAULT_MAX_TASK_COUNT);
+  }
+
+  private int getScanWindowSize(@Nullable Condition condition) {
+    return getWindowSize(scans.isPolled() ? null : condition);
+  }
+
+  /** Returns how many requests for {@code pointCount} points each the caller has memory for. */
+  int reserveWindow(
+      @Nullable Condition condition, Projection projection, int pointCount, int shardCount) {
+    return caller.reserveReplies(
+        projection.getMaxReplyBytes(pointCount, route.getSpec().dimension()),
+        Math.clamp(shardCount, 1, getScanWindowSize(condition)));
   }
 
   private void checkCallerWaits() {

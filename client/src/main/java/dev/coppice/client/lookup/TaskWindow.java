@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * fails once those in flight have ended, so that nothing outlives its result.
  */
 public final class TaskWindow<T> {
-  private static final int DEFAULT_MAX_TASK_COUNT = 32;
+  static final int DEFAULT_MAX_TASK_COUNT = 32;
 
   private final Iterator<T> items;
   private final int maxTaskCount;

@@ -28,6 +28,18 @@ public interface Cluster extends AutoCloseable {
   Fields getFields();
 
   /**
+   * Binds a filter on the calling thread, so that the I/O thread, which all requests share, need
+   * not.
+   */
+  default void prepareFilter(@Nullable Filter filter) {
+    try {
+      var _ = filter == null ? null : filter.bind(getFields());
+    } catch (IllegalArgumentException _) {
+      // The request itself reports this, unless later fields accept the filter.
+    }
+  }
+
+  /**
    * Runs {@code call} on an instance that addresses the collection or alias {@code name}. If it
    * throws an invalid argument, it may run again, with later settings of the collection.
    */

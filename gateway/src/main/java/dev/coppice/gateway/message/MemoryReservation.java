@@ -58,6 +58,18 @@ public final class MemoryReservation {
     reservedBytes = byteCount;
   }
 
+  /**
+   * Raises it to {@code byteCount} only if at least as much memory stays free as is then in use.
+   */
+  synchronized boolean tryGrowFromSpare(long byteCount) {
+    long addedBytes = Math.max(0, byteCount - reservedBytes);
+    boolean isAcquired =
+        budget.getFreeBytes() - addedBytes >= budget.getUsedBytes() + addedBytes
+            && budget.tryAcquire(addedBytes);
+    reservedBytes += isAcquired ? addedBytes : 0;
+    return isAcquired;
+  }
+
   /** Lowers the reservation to at most {@code byteCount}. */
   synchronized void shrinkTo(long byteCount) {
     if (byteCount < reservedBytes) {

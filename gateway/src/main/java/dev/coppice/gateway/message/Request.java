@@ -86,6 +86,13 @@ public final class Request {
     reservation.growTo(byteCount);
   }
 
+  /**
+   * For memory that only makes the request faster; see {@link MemoryReservation#tryGrowFromSpare}.
+   */
+  public boolean tryReserveSpareMemory(long byteCount) {
+    return reservation.tryGrowFromSpare(byteCount);
+  }
+
   /** Releases the reserved memory beyond {@code byteCount}. */
   public void releaseExcessMemory(long byteCount) {
     reservation.shrinkTo(byteCount);

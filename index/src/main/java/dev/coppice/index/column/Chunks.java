@@ -23,7 +23,7 @@ public abstract sealed class Chunks {
     return new MappedChunks(data);
   }
 
-  static Chunks ofArray(int[] values) {
+  public static Chunks ofArray(int[] values) {
     return new HeapChunks(values);
   }
 

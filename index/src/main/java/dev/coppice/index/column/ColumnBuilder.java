@@ -32,6 +32,9 @@ public final class ColumnBuilder {
   private static final int KEYWORD_BYTES = 96;
   private static final int TEXT_WORD_BYTES = 16;
 
+  /** Reached by an array of distinct keywords of one character. */
+  private static final int MAX_BYTES_PER_PAYLOAD_BYTE = 44;
+
   private final Field field;
   private final int rowCount;
   private LongArrayList entryKeys = new LongArrayList();
@@ -52,7 +55,8 @@ public final class ColumnBuilder {
     List<ColumnBuilder> builders =
         fields.stream().map(field -> new ColumnBuilder(field, rowCount)).toList();
     var reader = new FieldReader(fields);
-    for (int row = 0; row < rowCount && !fields.isEmpty(); row++) {
+    int omittedCount = 0;
+    for (int row = 0; row < rowCount && omittedCount < fields.size(); row++) {
       reader.read(readPayload.apply(row));
       long heapBytes = 0;
       for (int index = 0; index < builders.size(); index++) {
@@ -62,15 +66,16 @@ public final class ColumnBuilder {
       if (heapBytes > MAX_HEAP_BYTES) {
         Collections.max(builders, Comparator.comparingLong(ColumnBuilder::estimateHeapBytes))
             .omitColumn();
+        omittedCount++;
       }
     }
     return builders.stream().map(ColumnBuilder::encode).toList();
   }
 
-  /** Returns a column on the heap. */
-  public static Column buildColumn(Field field, int rowCount, IntFunction<byte[]> readPayload) {
-    int[] encoded = encodeColumns(List.of(field), rowCount, readPayload).getFirst();
-    return Column.openAll(Chunks.ofArray(encoded), rowCount).getFirst();
+  /** Returns an upper bound on the heap that the encoding of one column takes. */
+  public static long estimateMaxHeapBytes(int rowCount, long payloadBytes) {
+    return Math.min(MAX_HEAP_BYTES, MAX_BYTES_PER_PAYLOAD_BYTE * payloadBytes)
+        + 2L * Integer.BYTES * (rowCount + 16 * Chunks.SIZE);
   }
 
   private long estimateHeapBytes() {

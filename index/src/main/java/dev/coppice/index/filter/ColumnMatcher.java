@@ -17,6 +17,8 @@ abstract class ColumnMatcher extends ListingMatcher {
   private static final int WORD_COST = 2;
   private static final int WORDS_PER_CLEARING_COST = 8;
 
+  private static final int WORD_NANOS = 20;
+
   /** Receives {@code rows[i]} for each bit {@code i} of {@code slots}. */
   interface RowSink {
     void addRows(int[] rows, long slots);
@@ -76,6 +78,7 @@ abstract class ColumnMatcher extends ListingMatcher {
 
   @Override
   public final IntArrayList listRows(MatchContext listContext) {
+    buffers.meter.charge(maxCount);
     IntArrayList list = buffers.clearListedRows();
     list.size((int) maxCount);
     int[] target = list.elements();
@@ -125,6 +128,7 @@ abstract class ColumnMatcher extends ListingMatcher {
       batch[count] = word;
       count += words[word] == 0 ? 0 : 1;
     }
+    buffers.meter.charge((long) count * WORD_NANOS);
     int prefetchSum = 0;
     for (int index = 0; index < count; index++) {
       int row = batch[index] * Long.SIZE;
@@ -189,6 +193,7 @@ abstract class ColumnMatcher extends ListingMatcher {
 
   private Leaves getLeaves() {
     if (leaves == null) {
+      buffers.meter.charge(column.getLeafCount());
       leaves =
           new Leaves(
               column.getLeavesByRow(),

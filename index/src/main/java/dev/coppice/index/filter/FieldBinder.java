@@ -3,28 +3,29 @@ package dev.coppice.index.filter;
 import dev.coppice.index.column.BufferColumn;
 import dev.coppice.index.column.BufferCondition;
 import dev.coppice.index.column.GeoColumn;
-import dev.coppice.index.column.OmittedColumn;
 import dev.coppice.index.column.SortedColumn;
 import dev.coppice.index.column.SortedColumn.Keyword;
+import dev.coppice.index.column.WorkMeter;
 import dev.coppice.index.filter.Matcher.Constant;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.SegmentColumns;
 import dev.coppice.index.segment.WriteBuffer;
 import dev.coppice.payload.Condition;
-import dev.coppice.payload.ConditionEvaluator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the matcher of a condition on one field. What it derives from the condition is kept. */
 final class FieldBinder implements FilterPlan.Binder {
+  private static final int LOOKUP_NANOS = 300;
+  private static final int SUMMARY_NANOS = 30;
+
   private final Condition.OnField condition;
   private @Nullable BufferCondition bufferCondition;
   private @Nullable List<Keyword> keywords;
   private @Nullable Region region;
-  private @Nullable ConditionEvaluator evaluator;
+  private @Nullable PayloadFilter payloadFilter;
 
   FieldBinder(Condition.OnField condition) {
     this.condition = condition;
@@ -40,23 +41,34 @@ final class FieldBinder implements FilterPlan.Binder {
     return switch (source) {
       case WriteBuffer buffer -> {
         if (bufferCondition == null) {
+          context.buffers().meter.charge((long) SUMMARY_NANOS * countValues());
           bufferCondition = BufferCondition.compile(condition);
         }
         yield new BufferMatcher(
-            buffer.getColumn(condition.field()), bufferCondition, context.view().rowCount());
+            buffer.getColumn(condition.field()),
+            bufferCondition,
+            context.view().rowCount(),
+            context.buffers().meter);
       }
       case Segment segment -> bindColumn(context, segment.getColumns());
     };
   }
 
   private Matcher bindColumn(MatchContext context, SegmentColumns columns) {
-    IntPredicate matchesRow = row -> matchesPayload(columns.readPayload(row));
     return switch (columns.getColumn(condition.field())) {
-      case GeoColumn locations ->
-          negateIfEmptyTest(
-              context, RegionMatcher.create(context, locations, getRegion(), matchesRow));
+      case GeoColumn locations -> {
+        context.buffers().meter.charge(LOOKUP_NANOS + locations.getLeafCount());
+        yield negateIfEmptyTest(
+            context,
+            RegionMatcher.create(
+                context,
+                locations,
+                getRegion(),
+                getPayloadFilter().createPredicate(context, columns)));
+      }
       case SortedColumn sorted -> negateIfEmptyTest(context, bindRanges(context, sorted));
-      case OmittedColumn _ -> new RowMatcher(matchesRow);
+      case null, default ->
+          throw new IllegalStateException("field=%s has no column".formatted(condition.field()));
     };
   }
 
@@ -68,6 +80,7 @@ final class FieldBinder implements FilterPlan.Binder {
   }
 
   private Matcher bindRanges(MatchContext context, SortedColumn column) {
+    context.buffers().meter.charge((long) LOOKUP_NANOS * countValues());
     var builder = new RangeMatcher.Builder(context, column);
     switch (condition) {
       case Condition.InRange range -> builder.addKeys(range.minKey(), range.maxKey());
@@ -111,15 +124,23 @@ final class FieldBinder implements FilterPlan.Binder {
     return region;
   }
 
-  private boolean matchesPayload(byte[] payload) {
-    if (evaluator == null) {
-      evaluator = new ConditionEvaluator(condition);
+  private PayloadFilter getPayloadFilter() {
+    if (payloadFilter == null) {
+      payloadFilter = new PayloadFilter(condition, 1);
     }
-    return evaluator.matches(0, payload);
+    return payloadFilter;
   }
 
-  private record BufferMatcher(BufferColumn column, BufferCondition test, int rowCount)
-      implements Matcher {
+  private int countValues() {
+    return switch (condition) {
+      case Condition.InKeys set -> set.keys().length;
+      case Condition.InKeywords set -> set.keywords().size();
+      default -> 1;
+    };
+  }
+
+  private record BufferMatcher(
+      BufferColumn column, BufferCondition test, int rowCount, WorkMeter meter) implements Matcher {
     @Override
     public long getMaxCount() {
       return rowCount;
@@ -127,12 +148,15 @@ final class FieldBinder implements FilterPlan.Binder {
 
     @Override
     public void retainMatches(long[] words, int from, int to, Accuracy accuracy) {
-      column.retainMatches(test, words, from, to);
+      for (int word = from; word < to; word++) {
+        words[word] = column.findMatches(test, word, words[word], meter);
+      }
     }
 
     @Override
     public long testRows(int[] rows, int offset, long candidates) {
-      return new RowMatcher(row -> column.matchesRow(test, row)).testRows(rows, offset, candidates);
+      return new RowMatcher(row -> column.findMatches(test, row >>> 6, 1L << row, meter) != 0)
+          .testRows(rows, offset, candidates);
     }
   }
 }

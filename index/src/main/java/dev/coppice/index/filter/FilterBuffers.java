@@ -1,6 +1,7 @@
 package dev.coppice.index.filter;
 
 import dev.coppice.index.column.Chunks;
+import dev.coppice.index.column.WorkMeter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ public final class FilterBuffers {
   /** Keeps the compiler from removing the loads of a prefetch. */
   int prefetchSum;
 
+  WorkMeter meter = WorkMeter.createUnlimited();
+
   private final IntArrayList listedRows = new IntArrayList();
 
   /** A stack, whose first {@link #usedCount} bitmaps are in use. */
@@ -30,8 +33,9 @@ public final class FilterBuffers {
   private final List<long[]> queryBitmaps = new ArrayList<>();
   private int queryBitmapCount;
 
-  /** Ends the use of all bitmaps. */
-  public void reset() {
+  /** Ends the use of all bitmaps, and charges further work to {@code newMeter}. */
+  public void reset(WorkMeter newMeter) {
+    meter = newMeter;
     usedCount = 0;
     queryBitmapCount = 0;
     while (temporaryBitmaps.size() > MAX_RETAINED_COUNT) {

@@ -48,6 +48,7 @@ abstract class ListingMatcher implements Matcher {
   }
 
   private long[] fillBitmap(long[] bitmap) {
+    buffers.meter.charge(getMaxCount() + getWordCount());
     Arrays.fill(bitmap, 0, getWordCount(), 0);
     setBits(bitmap);
     return bitmap;

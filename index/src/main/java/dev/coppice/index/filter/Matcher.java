@@ -21,6 +21,11 @@ public interface Matcher {
    */
   long testRows(int[] rows, int offset, long candidates);
 
+  /** Returns whether testing some rows costs no more than their share of a test of all rows. */
+  default boolean testsEachRow() {
+    return false;
+  }
+
   /**
    * Returns the matching rows, each once, in any order. The caller may change the list, which is
    * valid until the next one is made.

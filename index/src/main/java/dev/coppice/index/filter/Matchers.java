@@ -73,6 +73,11 @@ final class Matchers {
     }
 
     @Override
+    public boolean testsEachRow() {
+      return children.getLast().testsEachRow();
+    }
+
+    @Override
     public void retainMatches(long[] words, int from, int to, Accuracy accuracy) {
       for (int index = 0; index < children.size(); index++) {
         children.get(index).retainMatches(words, from, to, accuracy);

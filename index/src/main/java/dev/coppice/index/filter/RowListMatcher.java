@@ -11,6 +11,8 @@ import java.util.Arrays;
 
 /** Matches the distinct rows of a list. */
 public final class RowListMatcher extends ListingMatcher {
+  private static final int ID_LOOKUP_NANOS = 100;
+
   private final int[] rows;
 
   private RowListMatcher(MatchContext context, int[] rows) {
@@ -40,6 +42,7 @@ public final class RowListMatcher extends ListingMatcher {
     RowView view = context.view();
     var rows = new IntArrayList();
     var checksum = new RowChecksum();
+    context.buffers().meter.charge((long) ID_LOOKUP_NANOS * ids.length);
     for (long id : ids) {
       // A point that is moving has two versions.
       int row = segment.findRow(id, Long.MAX_VALUE, view.deletions(), checksum);

@@ -10,6 +10,11 @@ record RowMatcher(IntPredicate matchesRow) implements Matcher {
   }
 
   @Override
+  public boolean testsEachRow() {
+    return true;
+  }
+
+  @Override
   public void retainMatches(long[] words, int from, int to, Accuracy accuracy) {
     for (int word = from; word < to; word++) {
       for (long bits = words[word]; bits != 0; bits &= bits - 1) {

@@ -2,6 +2,7 @@ package dev.coppice.index.search;
 
 import dev.coppice.geometry.NeighborPosition;
 import dev.coppice.index.RowMask;
+import dev.coppice.index.column.WorkMeter;
 import dev.coppice.index.segment.RowView;
 import java.util.List;
 
@@ -23,8 +24,8 @@ final class QueryScan {
   private boolean hasCoarseRadius;
   private int blockLimit;
 
-  void start(ScanQuery scanQuery, List<RowView> views) {
-    mask.start(views, scanQuery.filter());
+  void start(ScanQuery scanQuery, List<RowView> views, WorkMeter meter) {
+    mask.start(views, scanQuery.filter(), meter);
     after = scanQuery.after();
     query = scanQuery.vector();
     if (collector.getCapacity() == scanQuery.k()) {

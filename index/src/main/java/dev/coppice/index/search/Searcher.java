@@ -5,6 +5,7 @@ import dev.coppice.index.RowMask;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.index.SegmentStorage;
 import dev.coppice.index.Snapshot;
+import dev.coppice.index.column.WorkMeter;
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.KernelWarmUp;
 import dev.coppice.index.segment.RowView;
@@ -70,6 +71,11 @@ public final class Searcher {
    * @throws CorruptSegmentException if any bytes that the search has read fail their checksum
    */
   public ScanResult search(Snapshot snapshot, List<ScanQuery> queries) {
+    return search(snapshot, queries, WorkMeter.createUnlimited());
+  }
+
+  /** Does the same, and charges the filters to {@code meter}, which may interrupt the search. */
+  public ScanResult search(Snapshot snapshot, List<ScanQuery> queries, WorkMeter meter) {
     checkQueries(snapshot.getDimension(), queries);
     if (dimension != snapshot.getDimension()) {
       allocateBuffers(snapshot.getDimension());
@@ -79,7 +85,7 @@ public final class Searcher {
     int queryCount = queries.size();
     try {
       for (int index = 0; index < queryCount; index++) {
-        scansByQuery[index].start(queries.get(index), views);
+        scansByQuery[index].start(queries.get(index), views, meter);
         scans[index] = scansByQuery[index];
       }
       long scannedCount = runScans(views, queryCount);
@@ -93,7 +99,7 @@ public final class Searcher {
       // An idle searcher must not keep deleted files mapped.
       reranker.setViews(List.of());
       for (int index = 0; index < queryCount; index++) {
-        scansByQuery[index].getMask().start(List.of(), null);
+        scansByQuery[index].getMask().clear();
       }
       // No budget covers an idle searcher, so it keeps the large buffers of only one query.
       for (int index = 1; index < queryCount; index++) {

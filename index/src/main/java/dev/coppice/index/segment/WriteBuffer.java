@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class WriteBuffer implements RowSource {
   private static final int CHUNK_COMPONENT_COUNT = 4096;
   private static final int MAX_CHUNK_ROW_COUNT = 64;
+
+  /** Leaves small rows room for a few columns. */
+  private static final int COLUMN_BYTES_PER_ROW = 128;
 
   /** The most components that share byte codes. Encoding them delays one scan by about 0.1 ms. */
   private static final int GROUP_COMPONENT_COUNT = 1 << 15;
@@ -47,6 +51,7 @@ public final class WriteBuffer implements RowSource {
   private final IntArrayList previousRows = new IntArrayList();
 
   private final Map<Field, BufferColumn> columnsByField = new ConcurrentHashMap<>(0);
+  private final AtomicLong columnBytes = new AtomicLong();
   private volatile Chunk[] chunks = new Chunk[4];
 
   /**
@@ -128,7 +133,18 @@ public final class WriteBuffer implements RowSource {
 
   /** Returns the values of a field, for any thread. */
   public BufferColumn getColumn(Field field) {
-    return columnsByField.computeIfAbsent(field, _ -> new BufferColumn(field, this::readPayload));
+    return columnsByField.computeIfAbsent(
+        field, _ -> new BufferColumn(field, this::readPayload, this::tryAcquireColumnBytes));
+  }
+
+  /**
+   * The columns take at most about as much as the rows, so that the node's charge for those covers
+   * them.
+   */
+  private boolean tryAcquireColumnBytes(long byteCount) {
+    long maxUsedBytes = getByteCount() + (long) COLUMN_BYTES_PER_ROW * getRowCount() - byteCount;
+    return columnBytes.getAndUpdate(bytes -> bytes <= maxUsedBytes ? bytes + byteCount : bytes)
+        <= maxUsedBytes;
   }
 
   /** Applies {@link FloatKernels#estimateSquaredDistance} to a row. */

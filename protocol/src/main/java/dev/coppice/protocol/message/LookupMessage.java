@@ -13,6 +13,39 @@ public sealed interface LookupMessage extends ClientMessage {
     int shardIndex();
   }
 
+  /** A count or a page, whose work follows the size of the shard. */
+  sealed interface ShardScan extends ShardLookup {
+    @Nullable Condition condition();
+
+    ShardScan withoutCondition();
+  }
+
+  /**
+   * A scan that runs only while its caller repeats this request. It needs {@code
+   * FeatureLevel.VERSIONED_CATALOG}.
+   *
+   * @param scanId a random number, which the repetitions share
+   * @param filterId if not 0, the node keeps the condition under this random number for the other
+   *     scans of the lookup. A {@code scan} without a condition then refers to it.
+   * @param waitMillis the time after which the reply is {@link ScanPending}
+   */
+  @Added
+  record PolledScan(ShardScan scan, long scanId, long filterId, int waitMillis)
+      implements ShardLookup {
+    @Override
+    public int shardIndex() {
+      return scan.shardIndex();
+    }
+  }
+
+  /** The scan continues if its caller repeats the request at once. */
+  @Added
+  record ScanPending() implements LookupMessage {}
+
+  /** The caller must repeat the request with its condition. */
+  @Added
+  record FilterUnknown() implements LookupMessage {}
+
   /** Reads one point from its ID shard. */
   record GetRequest(long id) implements LookupMessage {}
 
@@ -44,7 +77,12 @@ public sealed interface LookupMessage extends ClientMessage {
   @Added
   record ScrollRequest(
       int shardIndex, @Nullable Condition condition, long firstId, int limit, Projection projection)
-      implements ShardLookup {}
+      implements ShardScan {
+    @Override
+    public ShardScan withoutCondition() {
+      return new ScrollRequest(shardIndex, null, firstId, limit, projection);
+    }
+  }
 
   /** {@code nextId} is the first match that did not fit, if {@code hasMore}. */
   @Added
@@ -52,7 +90,12 @@ public sealed interface LookupMessage extends ClientMessage {
 
   /** Counts the points of one ID shard that match {@code condition}, or all if it is null. */
   @Added
-  record CountRequest(int shardIndex, @Nullable Condition condition) implements ShardLookup {}
+  record CountRequest(int shardIndex, @Nullable Condition condition) implements ShardScan {
+    @Override
+    public ShardScan withoutCondition() {
+      return new CountRequest(shardIndex, null);
+    }
+  }
 
   /** The number of matches. */
   @Added

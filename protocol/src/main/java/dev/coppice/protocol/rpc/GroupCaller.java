@@ -76,6 +76,11 @@ public final class GroupCaller {
     fallbacks = new FallbackCoordinators(map, selector);
   }
 
+  /** See {@link ClusterMap#getFeatureLevel}. */
+  public int getFeatureLevel() {
+    return map.getFeatureLevel();
+  }
+
   /** Returns the version of the recovery record in the map, which may be outdated. */
   public long getRecoveryVersion() {
     return map.getRecovery().version();

@@ -9,8 +9,13 @@ public interface Workers {
   enum Lane {
     /** Query scans. On a one-core node they run on the owner thread, one between two turns. */
     SCAN,
-    /** Scans that would hold up all others. They have threads of low priority on any node. */
+    /**
+     * Scans that would hold up all others, by their k or their filter. They have threads of low
+     * priority on any node.
+     */
     LONG_SCAN,
+    /** Counts and scrolls with an expensive filter, at the priority of {@link #PLANNING}. */
+    LONG_LOOKUP,
     /** WAL writes and fsync, in order, on one thread. */
     LOG,
     /** Segment builds and scrubbing, at a lower priority than queries. */

@@ -11,6 +11,9 @@ import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
 import dev.coppice.protocol.message.LookupMessage.GetReply;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.Projection;
+import dev.coppice.protocol.message.SearchMessage.BusyReply;
+import dev.coppice.protocol.net.MemoryBudget;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.Intent;
@@ -20,15 +23,19 @@ import dev.coppice.server.runtime.NodeContext;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Reads points by id, on any replica of their ID shard. */
 final class PointGetter {
+  private static final int BUSY_PAUSE_MICROS = 10_000;
+
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final ShardAccess access;
+  private final MemoryBudget budget;
 
-  PointGetter(NodeContext context, ReplicaSet replicas, ShardAccess access) {
+  PointGetter(NodeContext context, ReplicaSet replicas, ShardAccess access, MemoryBudget budget) {
+    this.budget = budget;
     this.context = context;
     this.replicas = replicas;
     this.access = access;
@@ -46,11 +53,12 @@ final class PointGetter {
     readShard(
         shardIndex,
         ids,
+        Projection.ALL,
         request,
-        replica -> {
+        (replica, chargedRequest) -> {
           Row row = ((IdShard) replica.getMachine()).getRows().find(message.id());
           var reply = row == null ? new GetReply(null) : new GetReply(row.vector(), row.payload());
-          sendReply(replica, ids, reply, request);
+          sendReply(replica, ids, reply, chargedRequest);
         });
   }
 
@@ -58,15 +66,34 @@ final class PointGetter {
     readShard(
         message.shardIndex(),
         message.ids(),
+        message.projection(),
         request,
-        replica -> readPoints(replica, message, request));
+        (replica, chargedRequest) -> readPoints(replica, message, chargedRequest));
   }
 
-  private void readShard(int shardIndex, long[] ids, Request request, Consumer<Replica> onReady) {
+  /** Charges the largest possible reply until the request that {@code onReady} receives has one. */
+  private void readShard(
+      int shardIndex,
+      long[] ids,
+      Projection projection,
+      Request request,
+      BiConsumer<Replica, Request> onReady) {
+    long groupId = Ids.getShardGroupId(shardIndex);
+    long byteCount =
+        (long) Long.BYTES * ids.length
+            + projection.getMaxReplyBytes(
+                ids.length, context.map().getCollectionOf(groupId).dimension());
+    if (!budget.tryAcquire(byteCount)) {
+      request.reply(new BusyReply(BUSY_PAUSE_MICROS));
+      return;
+    }
+    Request chargedRequest = new ObservedRequest(request, () -> budget.release(byteCount));
     replicas.runAfterPrefetch(
-        Ids.getShardGroupId(shardIndex),
+        groupId,
         () -> ids,
-        () -> access.readShard(shardIndex, request, onReady));
+        () ->
+            access.readShard(
+                shardIndex, chargedRequest, replica -> onReady.accept(replica, chargedRequest)));
   }
 
   private void readPoints(Replica replica, GetPointsRequest message, Request request) {

@@ -19,7 +19,7 @@ public final class PointRowsBuilder {
 
   public PointRowsBuilder(Projection projection, int maxBytes) {
     this.projection = projection;
-    this.maxBytes = maxBytes;
+    this.maxBytes = Math.min(maxBytes, Projection.FULL_REPLY_BYTES);
   }
 
   public boolean isFull() {

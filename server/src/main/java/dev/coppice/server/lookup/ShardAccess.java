@@ -106,8 +106,14 @@ final class ShardAccess {
   }
 
   void reportCorruption(CorruptSegmentException corruption, Request request) {
+    request.reply(reportCorruption(corruption));
+  }
+
+  /** Returns the reply to the read that has found the damage. */
+  Message reportCorruption(CorruptSegmentException corruption) {
     // Deferred, because a read may complete inside a call of the Raft node.
     context.scheduler().defer(() -> replicas.getScrubber().removeUsers(corruption.getFileId()));
-    request.replyError(ErrorCode.UNAVAILABLE, "a replica is damaged: " + corruption.getMessage());
+    return new ErrorReply(
+        ErrorCode.UNAVAILABLE, "a replica is damaged: " + corruption.getMessage());
   }
 }

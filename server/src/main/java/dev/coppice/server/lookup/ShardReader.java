@@ -3,11 +3,13 @@ package dev.coppice.server.lookup;
 import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage;
-import dev.coppice.protocol.message.LookupMessage.CountRequest;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.LookupMessage.GetPointsRequest;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
-import dev.coppice.protocol.message.LookupMessage.ScrollRequest;
+import dev.coppice.protocol.message.LookupMessage.PolledScan;
+import dev.coppice.protocol.message.LookupMessage.ShardScan;
+import dev.coppice.protocol.net.MemoryBudget;
+import dev.coppice.protocol.net.NodeMemory.Priority;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
@@ -22,8 +24,10 @@ public final class ShardReader {
 
   public ShardReader(NodeContext context, ReplicaSet replicas) {
     access = new ShardAccess(context, replicas);
-    getter = new PointGetter(context, replicas, access);
-    scroller = new ShardScroller(context, access);
+    MemoryBudget budget =
+        context.getMemory().openAccount(Priority.REQUEST, context.getMemory().getHeapBytes() / 8);
+    getter = new PointGetter(context, replicas, access, budget);
+    scroller = new ShardScroller(context, access, budget);
     exporter = new ShardExporter(context, access);
   }
 
@@ -31,8 +35,8 @@ public final class ShardReader {
     switch (message) {
       case GetRequest get -> getter.getPoint(get, request);
       case GetPointsRequest get -> getter.getPoints(get, request);
-      case ScrollRequest scroll -> scroller.readPage(scroll, request);
-      case CountRequest count -> scroller.countPoints(count, request);
+      case ShardScan scan -> scroller.scanShard(scan, request);
+      case PolledScan scan -> scroller.scanShard(scan, request);
       case ExportRequest export -> exporter.exportPage(export, request);
       default ->
           request.replyError(
@@ -51,5 +55,6 @@ public final class ShardReader {
 
   public void expireCursors() {
     exporter.expireCursors();
+    scroller.expireFilters();
   }
 }

@@ -17,6 +17,7 @@ import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.query.admission.Admission;
 import dev.coppice.server.query.admission.CostClass;
+import dev.coppice.server.query.admission.QueryMemory;
 import dev.coppice.server.query.scan.LocalScanner;
 import dev.coppice.server.query.scan.NeighborPayloads;
 import dev.coppice.server.query.scan.ProvisionalReply;
@@ -29,9 +30,6 @@ import org.slf4j.LoggerFactory;
 /** Admits queries and measures their latency. */
 public final class QueryCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryCoordinator.class);
-
-  /** Bounds the heap of queries that wait for other nodes, which no local queue shows. */
-  private static final long MAX_ACTIVE_BYTES_PER_CORE = 64 << 20;
 
   // Estimates of the heap that an active query holds.
   private static final int QUERY_BYTES = 8 << 10;
@@ -48,8 +46,7 @@ public final class QueryCoordinator {
   private final Admission admission;
   private final CoordinatorState shared;
   private final SlowQueryLog slowQueryLog;
-  private final long maxActiveBytes;
-  private long activeBytes;
+  private final QueryMemory memory;
 
   public QueryCoordinator(NodeContext context, LocalScanner localScanner, Admission admission) {
     this.context = context;
@@ -57,7 +54,7 @@ public final class QueryCoordinator {
     this.admission = admission;
     shared = new CoordinatorState(context, localScanner);
     slowQueryLog = new SlowQueryLog(LOGGER::info, context.nanoTime());
-    maxActiveBytes = MAX_ACTIVE_BYTES_PER_CORE * context.workers().getCoreCount();
+    memory = new QueryMemory(context.caches().queries());
   }
 
   /** Runs a query that has been validated. */
@@ -75,8 +72,8 @@ public final class QueryCoordinator {
     long nowNanos = context.nanoTime();
     admission.recordDemand(message, nowNanos);
     var query = new ActiveQuery(message, request, nowNanos);
-    activeBytes += query.byteCount;
-    if (activeBytes > maxActiveBytes
+    query.isCharged = memory.tryAcquire(query.byteCount);
+    if (!query.isCharged
         || admission.shouldRefuseQuery(
             CostClass.classify(query.getScanNanos(), message), nowNanos)) {
       localScanner.recordDemand(findHomeLabel(message, request), message.demandCount());
@@ -111,6 +108,7 @@ public final class QueryCoordinator {
 
   private final class ActiveQuery implements QueryListener {
     final long byteCount;
+    boolean isCharged;
     private final Request request;
     private final SearchRequest message;
     private final long startNanos;
@@ -194,7 +192,7 @@ public final class QueryCoordinator {
 
     @Override
     public void onReply(Message reply) {
-      activeBytes -= byteCount;
+      memory.release(isCharged ? byteCount : 0);
       if (reply instanceof BusyReply) {
         context.counters().increment(Counter.QUERIES_SHED);
       } else {

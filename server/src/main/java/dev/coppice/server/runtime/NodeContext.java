@@ -33,7 +33,7 @@ public record NodeContext(
    * The budgets and tables that all replicas of the node share. Queries and scans have separate
    * budgets for payloads, so that the queries cannot take the memory that their scans need.
    *
-   * @param reads the account of queries, gets, scrolls and their filters
+   * @param queries the account of running queries and of the filters of scans
    */
   public record Caches(
       DepartureCounter departureCounter,
@@ -43,7 +43,7 @@ public record NodeContext(
       PayloadBudget queryPayloads,
       PayloadBudget scanPayloads,
       NodeMemory memory,
-      MemoryBudget reads) {}
+      MemoryBudget queries) {}
 
   /** Creates the context of the owner thread, with new caches. */
   public NodeContext(

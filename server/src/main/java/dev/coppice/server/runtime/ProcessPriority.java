@@ -55,7 +55,9 @@ public final class ProcessPriority {
   static void lowerCurrentThread(Workers.Lane lane) {
     Linux.setNiceValue(
         Linux.CURRENT_THREAD,
-        lane == Workers.Lane.PLANNING ? PLANNING_NICE_VALUE : LOW_PRIORITY_NICE_VALUE);
+        lane == Workers.Lane.PLANNING || lane == Workers.Lane.LONG_LOOKUP
+            ? PLANNING_NICE_VALUE
+            : LOW_PRIORITY_NICE_VALUE);
   }
 
   /** Lets the calling thread preempt the others when it wakes. Its share of the CPU stays. */

@@ -27,6 +27,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final int coreCount;
   private final ExecutorService scanPool;
   private final ExecutorService longScanPool;
+  private final ExecutorService longLookupPool;
   private final ExecutorService logThread;
   private final ExecutorService backgroundPool;
   private final ExecutorService copyPool;
@@ -59,6 +60,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
         Executors.newFixedThreadPool(
             getParallelism(Lane.PREFETCH), createThreadFactory("prefetch-"));
     longScanPool = createLowPriorityPool(Lane.LONG_SCAN, "long-scan-");
+    longLookupPool = createLowPriorityPool(Lane.LONG_LOOKUP, "long-lookup-");
     backgroundPool = createLowPriorityPool(Lane.BACKGROUND, "background-");
     planningPool = createLowPriorityPool(Lane.PLANNING, "planning-");
     classificationPool = createLowPriorityPool(Lane.CLASSIFICATION, "classification-");
@@ -94,6 +96,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
         switch (lane) {
           case SCAN -> scanPool;
           case LONG_SCAN -> longScanPool;
+          case LONG_LOOKUP -> longLookupPool;
           case LOG -> logThread;
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
@@ -134,7 +137,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public int getParallelism(Lane lane) {
     return switch (lane) {
-      case SCAN, LONG_SCAN -> coreCount;
+      case SCAN, LONG_SCAN, LONG_LOOKUP -> coreCount;
       case LOG -> 1;
       case COPY, PLANNING, CLASSIFICATION -> 4;
       case PREFETCH -> 16;
@@ -182,6 +185,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     List.of(
             scanPool,
             longScanPool,
+            longLookupPool,
             logThread,
             backgroundPool,
             copyPool,

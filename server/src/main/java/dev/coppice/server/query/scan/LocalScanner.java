@@ -1,6 +1,10 @@
 package dev.coppice.server.query.scan;
 
+import dev.coppice.payload.Condition;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.net.MemoryBudget;
+import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import java.util.function.Consumer;
@@ -41,4 +45,28 @@ public interface LocalScanner {
       @Nullable ProvisionalReply provisionalReply,
       long earlierRoundCount,
       Consumer<Message> onReply);
+
+  /**
+   * Serves a coordinator's request. The filter in one from another node is a copy, and is charged.
+   */
+  default void serveScan(ScanRequest message, Request request, MemoryBudget budget) {
+    Condition filter = request.isLocal() ? null : message.getOptions().filter();
+    if (filter == null) {
+      startScan(message, null, ScanConfirmer.NEW_ROUND, request::reply);
+      return;
+    }
+    long byteCount = filter.estimateBytes();
+    if (!budget.tryAcquire(byteCount)) {
+      request.replyError(ErrorCode.OVERLOADED, "other searches hold the node's memory for filters");
+      return;
+    }
+    startScan(
+        message,
+        null,
+        ScanConfirmer.NEW_ROUND,
+        reply -> {
+          budget.release(byteCount);
+          request.reply(reply);
+        });
+  }
 }

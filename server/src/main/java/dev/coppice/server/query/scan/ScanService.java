@@ -7,7 +7,6 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLoad;
-import dev.coppice.server.confirmation.ScanConfirmer;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.admission.Admission;
 import dev.coppice.server.query.scan.LocalScanner.Readiness;
@@ -85,7 +84,7 @@ public final class ScanService implements LocalScanner {
 
   /** Serves another node's request. */
   public void handleScanRequest(ScanRequest message, Request request) {
-    startScan(message, null, ScanConfirmer.NEW_ROUND, request::reply);
+    serveScan(message, request, context.caches().queries());
   }
 
   @Override

@@ -1,0 +1,67 @@
+package dev.coppice.index.column;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Counts the work of filters, whose cost the size of a snapshot does not bound, and interrupts it.
+ * The unit is an estimated nanosecond, so that the outcome depends on no clock. For one thread.
+ */
+public final class WorkMeter {
+  /** Ends the evaluation of a filter. Nothing that it has computed is valid. */
+  public static final class InterruptedWorkException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private InterruptedWorkException() {
+      super("the evaluation of the filter was interrupted", null, false, false);
+    }
+  }
+
+  private static final long POLL_INTERVAL_NANOS = 1_000_000;
+  private static final int PAYLOAD_NANOS = 300;
+  private static final int PAYLOAD_BYTE_NANOS = 8;
+
+  private final long intervalNanos;
+  private final BooleanSupplier shouldStop;
+  private long chargedNanos;
+  private long nextCheckNanos;
+
+  private WorkMeter(long intervalNanos, BooleanSupplier shouldStop) {
+    this.intervalNanos = intervalNanos;
+    this.shouldStop = shouldStop;
+    nextCheckNanos = intervalNanos;
+  }
+
+  public static WorkMeter createUnlimited() {
+    return createLimited(Long.MAX_VALUE);
+  }
+
+  /** Returns a meter that interrupts the work that would exceed {@code maxNanos}. */
+  public static WorkMeter createLimited(long maxNanos) {
+    return new WorkMeter(maxNanos, () -> true);
+  }
+
+  /** Returns a meter that calls {@code isCancelled} after each millisecond of work. */
+  public static WorkMeter createCancellable(BooleanSupplier isCancelled) {
+    return new WorkMeter(POLL_INTERVAL_NANOS, isCancelled);
+  }
+
+  public long getChargedNanos() {
+    return chargedNanos;
+  }
+
+  /** Call it before the work. It may throw an {@link InterruptedWorkException}. */
+  public void charge(long nanos) {
+    chargedNanos += nanos;
+    if (chargedNanos > nextCheckNanos) {
+      if (shouldStop.getAsBoolean()) {
+        throw new InterruptedWorkException();
+      }
+      nextCheckNanos = chargedNanos + intervalNanos;
+    }
+  }
+
+  /** Charges the parsing of payloads that have {@code byteCount} bytes together. */
+  public void chargeParsing(int payloadCount, long byteCount) {
+    charge((long) PAYLOAD_NANOS * payloadCount + PAYLOAD_BYTE_NANOS * byteCount);
+  }
+}
