@@ -283,7 +283,7 @@ final class NodeServices implements GroupFactory {
   void startQueryLoops(QueryLoops loops, List<String> seeds) {
     queryLoops = loops;
 
-    var publisher = new CellPublisher(replicas, eviction::mayBeEvicted, loops.getLoopCount());
+    var publisher = new CellPublisher(replicas, loops.getLoopCount());
     scanService.setScanListener(publisher::recordScan);
     loops.start(
         new OwnerServices(
@@ -293,6 +293,7 @@ final class NodeServices implements GroupFactory {
             new OwnerReadBarriers(replicas),
             replicas.getScrubber()::removeUsers,
             collectionFence,
+            eviction::admitsReads,
             RequestValidator::isValid),
         self);
   }

@@ -250,8 +250,7 @@ final class SplitPolicy {
     allocator.prepareAffinities(donor, /* isSplit= */ true);
     List<ReplicaModel> voters = new ArrayList<>();
     // A node that is down counts: a cell founded on two voters would not survive one lost disk.
-    int nodeCount = model.eligibleNodes.size() + model.downNodeCount;
-    while (voters.size() < Math.min(donor.getDesiredVoterCount(), nodeCount)) {
+    while (voters.size() < Math.min(donor.getDesiredVoterCount(), model.memberNodeCount)) {
       NodeModel node = allocator.selectVoter(donor, voters, _ -> true, hasBudget);
       if (node == null) {
         return List.of();

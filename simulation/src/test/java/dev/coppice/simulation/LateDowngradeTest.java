@@ -41,7 +41,7 @@ final class LateDowngradeTest {
 
   /** A node supersedes its record after a reboot, which changes its {@code machineId}. */
   @ParameterizedTest
-  @CsvSource({"3, REPLACED", "4, DOWN"})
+  @CsvSource({"3, REPLACED", "4, REPLACED", "5, DOWN"})
   void removedNodeReturnsOnlyAtTheCommittedLevel(int level, NodeState expectedState) {
     var cluster = new ManualCluster(1);
     Server server = cluster.foundCluster(List.of("a0:1", "a1:1", "a2:1"), 3).getFirst();

@@ -38,6 +38,9 @@ public final class EvictionCheck {
   private int generation;
   private int pendingCallCount;
 
+  /** Until this time no check is running or due. */
+  private volatile long validUntilNanos = Long.MIN_VALUE;
+
   EvictionCheck(NodeContext context, Consumer<Request> dispatcher) {
     this.context = context;
     this.dispatcher = dispatcher;
@@ -47,20 +50,22 @@ public final class EvictionCheck {
   void tick() {
     startAfterPause();
     lastTickNanos = context.nanoTime();
+    releaseIfEnded();
+  }
+
+  /** Returns whether no check is running or due. Thread-safe. */
+  boolean isValid() {
+    return context.nanoTime() <= validUntilNanos;
   }
 
   /** Returns whether {@code request} is held. It is dispatched again when the check has ended. */
   boolean tryHold(Request request) {
-    if (!isRunning() || request.getMessage() instanceof SyncRequest) {
+    startAfterPause();
+    if (pendingCallCount == 0 || request.getMessage() instanceof SyncRequest) {
       return false;
     }
     heldRequests.add(request);
     return true;
-  }
-
-  boolean isRunning() {
-    startAfterPause();
-    return pendingCallCount > 0;
   }
 
   private void startAfterPause() {
@@ -116,6 +121,7 @@ public final class EvictionCheck {
 
   private void releaseIfEnded() {
     if (pendingCallCount == 0) {
+      validUntilNanos = lastTickNanos + MAX_PAUSE_NANOS;
       List<Request> requests = List.copyOf(heldRequests);
       heldRequests.clear();
       requests.forEach(dispatcher);

@@ -36,6 +36,9 @@ public final class EvictionService {
   private boolean isStarted;
   private boolean isEvicted;
 
+  /** The node is evicted, or its map names cells that must not be read. */
+  private volatile boolean isFenced;
+
   /**
    * @param dispatcher receives the requests that {@link #interceptRequest} has held
    * @param onEvicted must stop the node, set its data aside and start a new node
@@ -85,9 +88,12 @@ public final class EvictionService {
     return false;
   }
 
-  /** Returns whether the node must answer no query, because it is or may be evicted. */
-  public boolean mayBeEvicted() {
-    return isEvicted || evictionCheck.isRunning();
+  /**
+   * Returns whether a thread other than the owner may serve a read. That needs an eviction check
+   * that no pause has outdated, and no cell that a repair withholds. Thread-safe.
+   */
+  public boolean admitsReads() {
+    return evictionCheck.isValid() && !isFenced;
   }
 
   public boolean isEvicted() {
@@ -167,8 +173,10 @@ public final class EvictionService {
     // Whether the data must be kept depends on the replicas, which are open once the node has
     // started.
     boolean hasMetDescendant = isStarted && historyTracker.getEvictingDelta() != null;
-    if (!isEvicted && (hasMetDescendant || repairFence.isEvicted(context.nodeId()))) {
-      isEvicted = true;
+    boolean wasEvicted = isEvicted;
+    isEvicted = wasEvicted || hasMetDescendant || repairFence.isEvicted(context.nodeId());
+    isFenced = isEvicted || context.map().getRecovery().unreconciledLabels().length > 0;
+    if (isEvicted && !wasEvicted) {
       LOGGER.error(
           "A recovery has evicted this node. It sets its data aside and rejoins as a new node.");
       onEvicted.run();

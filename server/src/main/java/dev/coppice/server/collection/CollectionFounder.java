@@ -59,9 +59,7 @@ final class CollectionFounder {
         nodes.add(node);
       }
     }
-    long upCount = map.getNodes().stream().filter(node -> node.state() == NodeState.UP).count();
-    // With fewer voters than the cluster can offer, one fault could lose acknowledged writes.
-    if (nodes.isEmpty() || nodes.size() < Math.min(ClusterSettings.CELL_VOTER_COUNT, upCount)) {
+    if (nodes.size() < getMinVoterCount()) {
       onDone.accept(List.of());
       return;
     }
@@ -98,6 +96,18 @@ final class CollectionFounder {
             }
           });
     }
+  }
+
+  /**
+   * Returns a majority of the voters that the cluster's members, down or not, can give a group.
+   * Demotions leave as many.
+   */
+  private long getMinVoterCount() {
+    long memberCount =
+        map.getNodes().stream()
+            .filter(node -> node.state() == NodeState.UP || node.state() == NodeState.DOWN)
+            .count();
+    return Math.min(ClusterSettings.METADATA_VOTER_COUNT, memberCount) / 2 + 1;
   }
 
   /** Saves the voters the wait for their next report. They also learn the facts from that. */

@@ -8,14 +8,16 @@ import dev.coppice.server.confirmation.ReadBarriers;
 import dev.coppice.server.query.scan.CellPublisher;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
  * What the query loops need of the owner thread. They call only {@code publisher}, {@code
- * collectionFence}, {@code validator} and the probe states of {@code barriers} on their own
- * threads.
+ * collectionFence}, {@code admitsReads}, {@code validator} and the probe states of {@code barriers}
+ * on their own threads.
  *
  * @param onCorruptFile receives the id of a segment file that a scan has found damaged
+ * @param admitsReads false while the owner thread would hold or refuse reads
  */
 public record OwnerServices(
     NodeContext context,
@@ -24,6 +26,7 @@ public record OwnerServices(
     ReadBarriers barriers,
     LongConsumer onCorruptFile,
     CollectionFence collectionFence,
+    BooleanSupplier admitsReads,
     Validator validator) {
   /** Tests whether a peer of {@code role} may send {@code message}, and its arguments. */
   public interface Validator {

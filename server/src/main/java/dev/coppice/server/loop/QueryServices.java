@@ -115,7 +115,8 @@ final class QueryServices {
             ? routed.collectionId()
             : CollectionSpec.DEFAULT_ID;
     CollectionRecord record = context.map().getCollections().findRecord(collectionId);
-    return record != null
+    return owner.admitsReads().getAsBoolean()
+        && record != null
         && !record.isDeleted()
         && owner.validator().isValid(message, role, record.spec())
         && switch (message) {

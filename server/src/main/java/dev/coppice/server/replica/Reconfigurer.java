@@ -17,6 +17,7 @@ import dev.coppice.raft.state.Configuration;
 import dev.coppice.server.replica.disk.StalledNodes;
 import dev.coppice.server.replica.restart.PeerLinks;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -36,6 +37,8 @@ final class Reconfigurer {
   /** With fewer voters, one lost disk stops a group permanently. */
   private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
 
+  private static final long NO_PROBE = Long.MIN_VALUE;
+
   private final Scheduler scheduler;
   private final ClusterMap map;
   private final PeerContacts contacts;
@@ -53,6 +56,10 @@ final class Reconfigurer {
   private final long transferTimeoutNanos;
 
   private long transferDeadlineNanos;
+
+  /** When the next removal of a voter became due. */
+  private long removalProbeNanos = NO_PROBE;
+
   private boolean isCancelled;
 
   Reconfigurer(ReplicaSet owner, Replica replica, Reconfigure target, Runnable onDone) {
@@ -156,7 +163,9 @@ final class Reconfigurer {
           || links.hasReportedCut(preferredLeader, replica.getVoterNodeIds())) {
         return true;
       }
-      if (!probeMembers(current)) {
+      // A failure unbalances the leaders, so the planner orders transfers before it knows of it. A
+      // transfer to the failed member would take place at its return, when it is slowest.
+      if (probeMembers(current.getMembers(), startNanos).length < current.getMembers().length) {
         return false;
       }
     }
@@ -167,22 +176,18 @@ final class Reconfigurer {
     return !isTransferring && !offeredVoters.isEmpty();
   }
 
-  /**
-   * Probes the members that have sent nothing since the order, and returns whether there is none.
-   *
-   * <p>A failure unbalances the leaders, so the planner orders transfers before it knows of it. A
-   * transfer to the failed member would take place at its return, when it is slowest.
-   */
-  private boolean probeMembers(Configuration current) {
-    long elapsedNanos = scheduler.nanoTime() - startNanos;
-    boolean areAllActive = true;
-    for (long member : current.getMembers()) {
-      if (!contacts.isActive(Ids.getNodeId(member), elapsedNanos)) {
-        areAllActive = false;
+  /** Returns the members that were heard from after {@code sinceNanos}, and probes the others. */
+  private long[] probeMembers(long[] members, long sinceNanos) {
+    long elapsedNanos = scheduler.nanoTime() - sinceNanos;
+    var activeMembers = new LongArrayList();
+    for (long member : members) {
+      if (contacts.isActive(Ids.getNodeId(member), elapsedNanos)) {
+        activeMembers.add(member);
+      } else {
         replica.updateRaft(raft -> raft.probeMember(member));
       }
     }
-    return areAllActive;
+    return activeMembers.toLongArray();
   }
 
   private boolean offerLeadership(LongPredicate isEligible) {
@@ -235,19 +240,31 @@ final class Reconfigurer {
 
   private boolean isNeededForRedundancy(RaftNode raft, Configuration current, long voter) {
     NodeRecord node = map.getNode(Ids.getNodeId(voter));
-    return current.getNominalVoters().length <= MIN_REDUNDANT_VOTER_COUNT
-        && (raft.isCaughtUp(voter) || current.getNominalVoters().length <= 2)
-        && node != null
-        && node.state() == NodeState.UP;
+    int voterCount = current.getNominalVoters().length;
+    // A sole voter would acknowledge writes that have one copy.
+    return voterCount <= 2
+        || (voterCount <= MIN_REDUNDANT_VOTER_COUNT
+            && raft.isCaughtUp(voter)
+            && node != null
+            && node.state() == NodeState.UP);
   }
 
-  /** Makes the voter a learner, which the next step removes unless the target has it. */
+  /**
+   * Makes the voter a learner, which the next step removes unless the target has it. A majority of
+   * the others must first answer a probe: the voters of an idle group seem responsive for seconds
+   * after they have failed.
+   */
   private void removeVoter(RaftNode raft, Configuration current, long voter) {
     long[] voters = remove(current.voters(), voter);
     long[] learners = remove(current.learners(), voter);
+    if (removalProbeNanos == NO_PROBE) {
+      removalProbeNanos = scheduler.nanoTime();
+    }
+    long[] probedVoters = probeMembers(voters, removalProbeNanos);
     if (current.isDemoted(voter)
-        || Arrays.stream(voters).filter(raft::isResponsive).count()
+        || Arrays.stream(probedVoters).filter(raft::isResponsive).count()
             > (current.getNominalVoters().length - 1) / 2) {
+      removalProbeNanos = NO_PROBE;
 
       replica.updateRaft(
           node ->

@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,6 @@ public final class CellPublisher {
 
   private final NodeContext context;
   private final ReplicaSet replicas;
-  private final BooleanSupplier mayBeEvicted;
   private final long maxCheapScanNanos;
   private final Map<Long, PublishedCell> cellsByLabel = new ConcurrentHashMap<>();
 
@@ -54,15 +52,10 @@ public final class CellPublisher {
 
   private boolean isSweepScheduled;
 
-  /**
-   * Takes over the change listener of {@code replicas}.
-   *
-   * @param mayBeEvicted tests whether the node must answer no query
-   */
-  public CellPublisher(ReplicaSet replicas, BooleanSupplier mayBeEvicted, int loopCount) {
+  /** Takes over the change listener of {@code replicas}. */
+  public CellPublisher(ReplicaSet replicas, int loopCount) {
     context = replicas.context;
     this.replicas = replicas;
-    this.mayBeEvicted = mayBeEvicted;
     maxCheapScanNanos = Math.max(MIN_SHARED_SCAN_NANOS, OWNER_SCAN_NANOS * loopCount);
     replicas.setChangeListener(this::updateCell);
   }
@@ -111,9 +104,7 @@ public final class CellPublisher {
     // A cell without leaves may be awaiting its activation, for which only the owner holds scans.
     if (replica == null
         || !(replica.getMachine() instanceof Cell cell)
-        || cell.getRegions().leafIds().length == 0
-        || mayBeEvicted.getAsBoolean()
-        || context.map().getRecovery().isUnreconciled(groupId)) {
+        || cell.getRegions().leafIds().length == 0) {
       withdrawCell(groupId);
       return;
     }
@@ -169,9 +160,6 @@ public final class CellPublisher {
 
   /** Returns whether the node's state can end the scans of cells that have not changed. */
   private boolean mayWithdrawAll() {
-    return mayBeEvicted.getAsBoolean()
-        || context.map().getRecovery().unreconciledLabels().length > 0
-        || replicas.isStopping()
-        || replicas.isFallingBehind();
+    return replicas.isStopping() || replicas.isFallingBehind();
   }
 }

@@ -389,6 +389,7 @@ final class NodeScan {
     }
   }
 
+  /** Ends a cell that has added no neighbors to the present result. */
   void failCell(int cellIndex, ClientMessage failure) {
     outcomes.add(new CellOutcome(request.labels()[cellIndex], LongArrays.EMPTY_ARRAY, failure));
     cells[cellIndex] = null;

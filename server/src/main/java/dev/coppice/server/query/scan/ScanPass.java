@@ -28,7 +28,10 @@ final class ScanPass {
   /** The result of one scan, and its share of the work of the scans that ran with it. */
   private record Outcome(Neighbors neighbors, long vectorCount, long elapsedNanos) {}
 
-  /** Null for a scan whose ball had left the cell when the pass began. */
+  /**
+   * Null for a scan that has added no neighbors: its ball had left the cell, or the pass has ended
+   * early. Every other scan must complete, because only that checks its confirmation.
+   */
   private final @Nullable Outcome[] outcomesByScan;
 
   /** For each scan, whether its confirmation has preceded the acquisition of the view. */
@@ -39,7 +42,7 @@ final class ScanPass {
   private long vectorsScanned;
   private long elapsedNanos;
 
-  /** Set if the pass has read a damaged row, and therefore has no result. */
+  /** Set if the pass has read a damaged row, and has therefore ended early. */
   private @Nullable CorruptSegmentException corruption;
 
   ScanPass(CellView view, List<QueuedScan> scans, long startNanos) {
@@ -110,10 +113,6 @@ final class ScanPass {
     view.release();
     if (corruption != null) {
       onCorruptFile.accept(corruption.getFileId());
-      var error =
-          new ErrorReply(ErrorCode.UNAVAILABLE, "a replica is damaged: " + corruption.getMessage());
-      scans.forEach(scan -> scan.nodeScan().failCell(scan.cellIndex(), error));
-      return;
     }
     counters.increment(Counter.SCAN_PASSES);
     counters.add(Counter.SCANS, searchCount);
@@ -123,7 +122,13 @@ final class ScanPass {
       NodeScan nodeScan = scans.get(index).nodeScan();
       Outcome outcome = outcomesByScan[index];
       if (outcome == null) {
-        nodeScan.skipCell();
+        if (corruption == null) {
+          nodeScan.skipCell();
+        } else {
+          String reason = "a replica is damaged: " + corruption.getMessage();
+          nodeScan.failCell(
+              scans.get(index).cellIndex(), new ErrorReply(ErrorCode.UNAVAILABLE, reason));
+        }
         continue;
       }
       Neighbors neighbors = outcome.neighbors();
