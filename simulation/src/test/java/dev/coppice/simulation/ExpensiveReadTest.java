@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.PointBatch;
+import dev.coppice.client.Query;
+import dev.coppice.client.SearchResult;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
@@ -30,6 +32,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read with a large filter or result takes bounded memory, and delays no cheap one. */
 final class ExpensiveReadTest {
@@ -70,6 +74,28 @@ final class ExpensiveReadTest {
             cluster.await(() -> client.scrollPoints(scroll, LookupCaller.WAITING)).points().ids())
         .containsExactly(LongStream.range(500, 510).toArray());
     assertThat(copyCount.get()).isBetween(1, ADDRESSES.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void searchWithASlowFilterLeavesTheThreadsOfCheapOnes(boolean isMultiCore) {
+    cluster = new ManualCluster(1, isMultiCore);
+    startCluster(1);
+    Query cheapQuery = Query.create(new float[1], 3);
+    cluster.await(() -> client.search(cheapQuery));
+    stallLane(Lane.LONG_SCAN, 2);
+    CompletableFuture<SearchResult> slowSearch =
+        cluster.startRequest(() -> client.search(cheapQuery.withFilter(SLOW_FILTER)));
+    cluster.runSeconds(1);
+
+    assertThat(cluster.await(() -> client.search(cheapQuery)).neighbors()).hasSize(3);
+
+    // The simulator stalls only the workers of the owner thread.
+    assertThat(isMultiCore || !slowSearch.isDone()).isTrue();
+    cluster.waitUntil(slowSearch::isDone);
+    assertThat(slowSearch.join().neighbors())
+        .map(SearchResult.Neighbor::id)
+        .containsExactly(0L, 2L, 4L);
   }
 
   @Test

@@ -40,9 +40,14 @@ public final class WorkMeter {
     return new WorkMeter(maxNanos, () -> true);
   }
 
-  /** Returns a meter that calls {@code isCancelled} after each millisecond of work. */
+  /**
+   * Returns a meter that checks {@code isCancelled} and the thread's interrupt after each
+   * millisecond of work.
+   */
   public static WorkMeter createCancellable(BooleanSupplier isCancelled) {
-    return new WorkMeter(POLL_INTERVAL_NANOS, isCancelled);
+    return new WorkMeter(
+        POLL_INTERVAL_NANOS,
+        () -> isCancelled.getAsBoolean() || Thread.currentThread().isInterrupted());
   }
 
   public long getChargedNanos() {

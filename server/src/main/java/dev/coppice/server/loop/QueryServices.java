@@ -140,8 +140,7 @@ final class QueryServices {
   private void dispatchRequest(Request request) {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
-      case ScanRequest scan ->
-          scanner.startScan(scan, null, ScanConfirmer.NEW_ROUND, request::reply);
+      case ScanRequest scan -> scanner.serveScan(scan, request, context.caches().queries());
       case ReadProbe probe -> request.reply(probeResponder.answerProbe(probe));
       default -> callOwner(request.getMessage(), request::reply);
     }

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 public final class QueryThreads implements AutoCloseable {
   private final List<EventLoop> loops;
   private final List<NettyTransport> transports;
+  private final List<ThreadWorkers> workers;
   private final List<QueryThread> threads;
 
   /** Call it before {@code ownerTransport} listens. {@code coreCount} may be a fraction. */
@@ -20,12 +21,12 @@ public final class QueryThreads implements AutoCloseable {
             .mapToObj(index -> ownerLoop.startSibling("query-" + index))
             .toList();
     transports = ownerTransport.createSiblings(loops);
+    workers = loops.stream().map(loop -> new ThreadWorkers(loop, 1)).toList();
     threads = IntStream.range(0, loopCount).mapToObj(this::createThread).toList();
   }
 
   private QueryThread createThread(int index) {
-    EventLoop loop = loops.get(index);
-    return new QueryThread(loop, transports.get(index), new ThreadWorkers(loop, 1));
+    return new QueryThread(loops.get(index), transports.get(index), workers.get(index));
   }
 
   public List<QueryThread> getThreads() {
@@ -37,5 +38,6 @@ public final class QueryThreads implements AutoCloseable {
   public void close() {
     transports.forEach(NettyTransport::close);
     loops.forEach(EventLoop::close);
+    workers.forEach(ThreadWorkers::close);
   }
 }

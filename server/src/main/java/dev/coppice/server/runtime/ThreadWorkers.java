@@ -182,6 +182,9 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    // Their filters would otherwise run on, because no timer cancels them any more.
+    longScanPool.shutdownNow();
+    longLookupPool.shutdownNow();
     List.of(
             scanPool,
             longScanPool,

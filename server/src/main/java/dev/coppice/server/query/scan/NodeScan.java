@@ -168,7 +168,10 @@ final class NodeScan {
   private int provisionalCount;
   private long vectorsScanned;
   private long scanNanos;
-  private boolean isCancelled;
+  private volatile boolean isCancelled;
+
+  /** The filter has outlasted a short task, so the remaining cells are long scans. */
+  private boolean hasExpensiveFilter;
 
   /**
    * {@code provisionalReply} is null if only a confirmed reply may reach {@code onReply}. It needs
@@ -306,6 +309,32 @@ final class NodeScan {
     if (payloads != null) {
       payloads.release();
     }
+  }
+
+  /** Thread-safe. */
+  boolean isCancelled() {
+    return isCancelled;
+  }
+
+  long getDeadlineNanos() {
+    return arrivalNanos + request.timeoutNanos();
+  }
+
+  boolean hasFilter() {
+    return request.getOptions().filter() != null;
+  }
+
+  boolean hasExpensiveFilter() {
+    return hasExpensiveFilter;
+  }
+
+  void markFilterExpensive() {
+    hasExpensiveFilter = true;
+  }
+
+  /** Queues a scan again that has added no neighbors. The reply never comes within this method. */
+  void requeueScan(QueuedScan scan) {
+    getCell(scan.cellIndex()).target.enqueueScan(scheduler, scan);
   }
 
   /** Ends {@code scan} and returns true if it is not worth starting. */

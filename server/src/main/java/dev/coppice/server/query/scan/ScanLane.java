@@ -2,7 +2,9 @@ package dev.coppice.server.query.scan;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.index.column.WorkMeter;
 import dev.coppice.index.search.Searcher;
+import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.query.admission.Admission;
 import dev.coppice.server.query.admission.CostClass;
@@ -13,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the scans that wait for one lane of the workers, in short tasks. The cost classes share the
@@ -21,6 +24,9 @@ import java.util.stream.Stream;
 final class ScanLane {
   /** A pass takes waiting scans, and a task passes, up to this cost. Nothing can preempt them. */
   static final long TASK_NANOS = MILLISECONDS.toNanos(3);
+
+  /** The cost of earlier scans says nothing about a filter, so its work has a limit of its own. */
+  private static final long MAX_FILTER_NANOS = 2 * TASK_NANOS;
 
   /**
    * Tasks are short, because scans that arrive during one cannot join its passes, and its replies
@@ -48,6 +54,8 @@ final class ScanLane {
     long backloggedSinceNanos;
 
     long budgetNanos = TASK_NANOS;
+
+    volatile boolean hasExpiredScan;
   }
 
   /** {@code initialScanNanos} stands for the cost of a scan until some have been measured. */
@@ -86,7 +94,11 @@ final class ScanLane {
   }
 
   void add(ScanTarget target, QueuedScan scan) {
-    ScanQueue<ScanTarget> queue = queues.get(scan.nodeScan().request.costClass());
+    ScanQueue<ScanTarget> queue =
+        queues.get(
+            scan.nodeScan().hasExpensiveFilter()
+                ? CostClass.COUNT - 1
+                : scan.nodeScan().request.costClass());
     queue.virtualTimeNanos = Math.max(queue.virtualTimeNanos, virtualTimeNanos);
     queue.add(target, scan);
     scheduleDispatch();
@@ -129,7 +141,8 @@ final class ScanLane {
         Math.min((double) idleWorkers.element().budgetNanos, backlogNanos / idleWorkers.size()),
         (double) TASK_NANOS,
         (target, scans) -> {
-          scans.removeIf(scan -> scan.nodeScan().dropIfObsolete(scan, nowNanos));
+          scans.removeIf(
+              scan -> scan.nodeScan().dropIfObsolete(scan, nowNanos) || tryMoveToLongLane(scan));
           CellView view = scans.isEmpty() ? null : target.acquireView();
           if (view == null) {
             scans.forEach(
@@ -143,14 +156,58 @@ final class ScanLane {
     }
     Worker worker = idleWorkers.pop();
     long startNanos = worker.backloggedSinceNanos > 0 ? worker.backloggedSinceNanos : nowNanos;
-    Workers workers = context.workers();
-    workers.submit(
-        lane,
-        () -> {
-          passes.forEach(pass -> pass.run(worker.searcher, workers));
-          return passes;
-        },
-        _ -> finishTask(worker, costClass, passes, startNanos));
+    Scheduler.Timer timer =
+        lane == Workers.Lane.LONG_SCAN ? scheduleExpiry(worker, passes, nowNanos) : null;
+    context
+        .workers()
+        .submit(
+            lane,
+            () -> {
+              runPasses(worker, passes);
+              return passes;
+            },
+            _ -> {
+              if (timer != null) {
+                timer.cancel();
+              }
+              finishTask(worker, costClass, passes, startNanos);
+            });
+  }
+
+  private boolean tryMoveToLongLane(QueuedScan scan) {
+    boolean isMoved = lane == Workers.Lane.SCAN && scan.nodeScan().hasExpensiveFilter();
+    if (isMoved) {
+      scan.nodeScan().requeueScan(scan);
+    }
+    return isMoved;
+  }
+
+  /** Returns null if no filter could outlast its query. */
+  private Scheduler.@Nullable Timer scheduleExpiry(
+      Worker worker, List<ScanPass> passes, long nowNanos) {
+    worker.hasExpiredScan = false;
+    if (passes.stream().noneMatch(ScanPass::hasFilter)) {
+      return null;
+    }
+    long deadlineNanos =
+        passes.stream().mapToLong(ScanPass::getFirstDeadlineNanos).min().orElseThrow();
+    return context
+        .scheduler()
+        .schedule(Math.max(0, deadlineNanos - nowNanos) + 1, () -> worker.hasExpiredScan = true);
+  }
+
+  /** Runs on the worker. The passes that it leaves out are queued again. */
+  private void runPasses(Worker worker, List<ScanPass> passes) {
+    long filterNanos = 0;
+    for (int index = 0; index < passes.size() && filterNanos <= MAX_FILTER_NANOS; index++) {
+      ScanPass pass = passes.get(index);
+      WorkMeter meter =
+          lane == Workers.Lane.SCAN
+              ? WorkMeter.createLimited(MAX_FILTER_NANOS)
+              : WorkMeter.createCancellable(() -> worker.hasExpiredScan || pass.hasCancelledScan());
+      pass.run(worker.searcher, context.workers(), meter);
+      filterNanos += meter.getChargedNanos();
+    }
   }
 
   private void finishTask(Worker worker, int costClass, List<ScanPass> passes, long startNanos) {

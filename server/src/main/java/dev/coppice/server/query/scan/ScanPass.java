@@ -1,6 +1,8 @@
 package dev.coppice.server.query.scan;
 
 import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.index.column.WorkMeter;
+import dev.coppice.index.column.WorkMeter.InterruptedWorkException;
 import dev.coppice.index.search.Neighbors;
 import dev.coppice.index.search.ScanQuery;
 import dev.coppice.index.search.ScanResult;
@@ -45,6 +47,9 @@ final class ScanPass {
   /** Set if the pass has read a damaged row, and has therefore ended early. */
   private @Nullable CorruptSegmentException corruption;
 
+  private boolean hasStarted;
+  private boolean isInterrupted;
+
   ScanPass(CellView view, List<QueuedScan> scans, long startNanos) {
     this.startNanos = startNanos;
     this.view = view;
@@ -57,31 +62,56 @@ final class ScanPass {
     }
   }
 
+  /** Returns 0 if the pass has not run. */
   int getScanCount() {
-    return scans.size();
+    return hasStarted ? scans.size() : 0;
+  }
+
+  boolean hasFilter() {
+    for (QueuedScan scan : scans) {
+      if (scan.nodeScan().hasFilter()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Thread-safe. */
+  boolean hasCancelledScan() {
+    return scans.stream().anyMatch(scan -> scan.nodeScan().isCancelled());
+  }
+
+  long getFirstDeadlineNanos() {
+    return scans.stream().mapToLong(scan -> scan.nodeScan().getDeadlineNanos()).min().orElseThrow();
   }
 
   long getElapsedNanos() {
     return elapsedNanos;
   }
 
-  void run(Searcher searcher, Workers workers) {
+  /** {@code meter} may interrupt the pass. Its remaining scans are then queued again. */
+  void run(Searcher searcher, Workers workers, WorkMeter meter) {
+    hasStarted = true;
     var sharedIndexes = new IntArrayList(scans.size());
     try {
       for (int index = 0; index < scans.size(); index++) {
         if (scans.get(index).nodeScan().request.getOptions().isProfiled()) {
-          runScans(searcher, workers, IntList.of(index)); // Alone, so that its cost is its own.
+          runScans(
+              searcher, workers, meter, IntList.of(index)); // Alone, so that its cost is its own.
         } else {
           sharedIndexes.add(index);
         }
       }
-      runScans(searcher, workers, sharedIndexes);
+      runScans(searcher, workers, meter, sharedIndexes);
     } catch (CorruptSegmentException failure) {
       corruption = failure;
+    } catch (InterruptedWorkException _) {
+      isInterrupted = true;
     }
   }
 
-  private void runScans(Searcher searcher, Workers workers, IntList candidateIndexes) {
+  private void runScans(
+      Searcher searcher, Workers workers, WorkMeter meter, IntList candidateIndexes) {
     long startClockNanos = workers.readWorkClockNanos(0);
     var queries = new ArrayList<ScanQuery>(candidateIndexes.size());
     int[] scanIndexes = new int[candidateIndexes.size()];
@@ -93,7 +123,7 @@ final class ScanPass {
         queries.add(query);
       }
     }
-    ScanResult result = searcher.search(view.snapshot(), queries);
+    ScanResult result = searcher.search(view.snapshot(), queries, meter);
     int count = queries.size();
     for (int index = 0; index < count; index++) {
       scans.get(scanIndexes[index]).nodeScan().addNeighbors(result.neighbors().get(index));
@@ -122,7 +152,12 @@ final class ScanPass {
       NodeScan nodeScan = scans.get(index).nodeScan();
       Outcome outcome = outcomesByScan[index];
       if (outcome == null) {
-        if (corruption == null) {
+        if (isInterrupted || !hasStarted) {
+          if (isInterrupted && nodeScan.hasFilter()) {
+            nodeScan.markFilterExpensive();
+          }
+          nodeScan.requeueScan(scans.get(index));
+        } else if (corruption == null) {
           nodeScan.skipCell();
         } else {
           String reason = "a replica is damaged: " + corruption.getMessage();

@@ -12,7 +12,8 @@ import java.util.function.LongConsumer;
 /**
  * Queues the scans of one event loop, and reports their delays. Most run in short tasks, between
  * which the loop serves replication. A scan that alone would exceed a task runs on a thread of low
- * priority instead, which the operating system preempts.
+ * priority instead, which the operating system preempts. That shows in its {@code k}, or when its
+ * filter is interrupted.
  */
 public final class ScanScheduler implements Admission.Delays {
   private static final long INITIAL_SCAN_NANOS = 100_000;
@@ -83,7 +84,8 @@ public final class ScanScheduler implements Admission.Delays {
 
   void add(ScanTarget target, QueuedScan scan) {
     if (!scan.nodeScan().tryPruneCell(scan.cellIndex(), loopSearcher)) {
-      (isLongScan(scan.nodeScan().request) ? longScans : shortScans).add(target, scan);
+      boolean isLong = scan.nodeScan().hasExpensiveFilter() || isLongScan(scan.nodeScan().request);
+      (isLong ? longScans : shortScans).add(target, scan);
     }
   }
 }
