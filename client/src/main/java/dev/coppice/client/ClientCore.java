@@ -59,7 +59,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -85,6 +84,7 @@ public final class ClientCore {
   private final GroupCaller caller;
   private final SearchSender searchSender;
   private final WriteSender writeSender;
+  private final WriteRouter writeRouter;
   private final AdminSender adminSender;
   private final Duration timeout;
 
@@ -113,6 +113,7 @@ public final class ClientCore {
     router = new CollectionRouter(scheduler, map, shared.catalog(), name, fixedRecord);
     searchSender = new SearchSender(scheduler, map, synchronizer, caller);
     writeSender = new WriteSender(scheduler, caller, shared.overlaps());
+    writeRouter = new WriteRouter(scheduler, router, timeout);
     adminSender =
         new AdminSender(shared.rpc(), map, synchronizer, caller, router, timeout.toNanos());
   }
@@ -204,6 +205,12 @@ public final class ClientCore {
   /** Yields the cached record of the collection, and fetches one only if there is none. */
   CompletableFuture<CollectionRecord> findRecord() {
     return router.route(createDeadline(), route -> completedFuture(route.record()));
+  }
+
+  /** The same after the map has merged {@code records}. */
+  public CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records) {
+    map.learnFacts(List.copyOf(records));
+    return findRecord();
   }
 
   CompletableFuture<CollectionRecord> confirmRecord() {
@@ -392,21 +399,34 @@ public final class ClientCore {
   /** The payloads must be normalized. */
   public CompletableFuture<@Nullable Void> upsert(
       PointBatch points, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
-    Limits.checkPayloadSizes(points.ids(), points.vectors(), points.payloads());
+    return upsert(
+        PreparedWrite.createUnchecked(points, identity, writeCaller), identity, writeCaller);
+  }
+
+  /** Prepares a write whose rows are all refused if one payload has a wrong type. Thread-safe. */
+  public PreparedWrite prepareWrite(
+      PointBatch points, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
+    return PreparedWrite.create(points, identity, writeCaller, router.getLastRecord());
+  }
+
+  public CompletableFuture<@Nullable Void> upsert(
+      PreparedWrite write, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     return routeWrite(
-        points.ids(),
+        write,
         writeCaller,
-        (route, deadlineNanos) -> {
-          Limits.checkPoints(points.ids(), points.vectors(), route.getSpec().dimension());
+        (route, writeRoute, points, deadlineNanos) -> {
+          CollectionSpec spec = route.getSpec();
+          Limits.checkPayloadSizes(points.ids(), points.vectors(), points.payloads());
+          Limits.checkPoints(points.ids(), points.vectors(), spec.dimension());
           PointBatch stored =
               route.isCosine()
                   ? new PointBatch(
                       points.ids(),
-                      Cosine.normalizePoints(
-                          points.ids(), points.vectors(), route.getSpec().dimension()),
+                      Cosine.normalizePoints(points.ids(), points.vectors(), spec.dimension()),
                       points.payloads())
                   : points;
-          return writeSender.write(route, stored, null, identity, writeCaller, deadlineNanos);
+          return writeSender.write(
+              spec, writeRoute, stored, null, identity, writeCaller, deadlineNanos);
         });
   }
 
@@ -419,17 +439,30 @@ public final class ClientCore {
       @Nullable WriteIdentity identity,
       WriteCaller writeCaller,
       LongSet missingIds) {
-    Limits.checkPointCount(updates.ids().length);
-    Limits.checkPayloadSizes(updates.ids(), updates.vectors(), updates.payloads());
     Limits.checkUpdate(updates.ids(), updates.vectors(), updates.payloads());
-    return routeWrite(
-        updates.ids(),
+    return updatePayloads(
+        PreparedWrite.createUnchecked(updates, identity, writeCaller),
+        identity,
         writeCaller,
-        (route, deadlineNanos) -> {
+        missingIds);
+  }
+
+  CompletableFuture<@Nullable Void> updatePayloads(
+      PreparedWrite write,
+      @Nullable WriteIdentity identity,
+      WriteCaller writeCaller,
+      LongSet missingIds) {
+    return routeWrite(
+        write,
+        writeCaller,
+        (route, writeRoute, updates, deadlineNanos) -> {
+          Limits.checkPointCount(updates.ids().length);
+          Limits.checkPayloadSizes(updates.ids(), updates.vectors(), updates.payloads());
           // An earlier attempt, in a collection that was then deleted, may have added these.
           Arrays.stream(updates.ids()).forEach(missingIds::remove);
           return writeSender.write(
-              route,
+              route.getSpec(),
+              writeRoute,
               updates,
               new WriteSender.Conditional(null, missingIds),
               identity,
@@ -444,36 +477,37 @@ public final class ClientCore {
 
   public CompletableFuture<@Nullable Void> delete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
-    Limits.checkPointCount(ids.length);
-    return routeWrite(
-        ids,
-        writeCaller,
-        (route, deadlineNanos) ->
-            writeSender.write(
-                route, PointBatch.createDelete(ids), null, identity, writeCaller, deadlineNanos));
+    return delete(
+        PreparedWrite.createUnchecked(PointBatch.createDelete(ids), identity, writeCaller),
+        identity,
+        writeCaller);
   }
 
-  /** A write keeps its position among this client's writes while it is routed again. */
+  CompletableFuture<@Nullable Void> delete(
+      PreparedWrite write, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
+    return routeWrite(
+        write,
+        writeCaller,
+        (route, writeRoute, points, deadlineNanos) -> {
+          Limits.checkPointCount(points.ids().length);
+          return writeSender.write(
+              route.getSpec(), writeRoute, points, null, identity, writeCaller, deadlineNanos);
+        });
+  }
+
+  /** A write keeps its position among this client's writes in each of its requests. */
   private CompletableFuture<@Nullable Void> routeWrite(
-      long[] ids,
-      WriteCaller writeCaller,
-      BiFunction<CollectionRoute, Long, CompletableFuture<@Nullable Void>> attempt) {
-    long deadlineNanos = createDeadline();
+      PreparedWrite write, WriteCaller writeCaller, WriteRouter.RequestSender sender) {
     Supplier<CompletableFuture<@Nullable Void>> start =
-        () ->
-            router.<@Nullable Void>route(
-                deadlineNanos,
-                route ->
-                    attempt
-                        .apply(route, deadlineNanos)
-                        .exceptionallyCompose(
-                            failure ->
-                                CompletableFuture.failedFuture(
-                                    router.dropDeletedEffects(route, failure))));
+        () -> writeRouter.routeWrite(write, writeCaller.getTarget(), sender);
+    boolean hasOneRequest =
+        router.isFixed() && write.dividedRows() == null && !write.checksFields();
     return shared
         .failures()
         .<@Nullable Void>observeRequest(
-            router.isFixed() ? start.get() : runDividedWrite(ids, writeCaller, start));
+            hasOneRequest
+                ? start.get()
+                : runDividedWrite(write.points().ids(), writeCaller, start));
   }
 
   /** Runs {@code sendParts}, whose writes for {@code writeCaller} all count as starting now. */
@@ -497,25 +531,18 @@ public final class ClientCore {
         };
     return router.route(
         createDeadline(),
-        route ->
-            new FilteredDelete(
-                    createLookups(route, lookupCaller),
-                    Limits.bindFilter(filter, route.getFields()),
-                    (points, conditional) ->
-                        writeSender.write(
-                            route, points, conditional, null, writeCaller, createDeadline()),
-                    onDeleted)
-                .start());
-  }
-
-  /** Fails if a payload does not fit the fields that the collection has now. */
-  CompletableFuture<@Nullable Void> checkFieldTypes(PointBatch points) {
-    return router.<@Nullable Void>route(
-        createDeadline(),
         route -> {
-          Limits.checkFieldTypes(
-              points.ids(), points.payloads(), route.getFields(), route.getSpec().partitionKey());
-          return completedFuture(null);
+          writeRouter.checkTarget(route, writeCaller.getTarget());
+          return new FilteredDelete(
+                  current -> createLookups(current, lookupCaller),
+                  Limits.bindFilter(filter, route.getFields()),
+                  (current, points, conditional) ->
+                      writeSender.write(
+                          current, points, conditional, null, writeCaller, createDeadline()),
+                  onDeleted)
+              .start(route, router::isFenced)
+              .exceptionallyCompose(
+                  failure -> failedFuture(router.dropDeletedEffects(route, failure)));
         });
   }
 

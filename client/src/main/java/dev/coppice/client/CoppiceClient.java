@@ -17,6 +17,7 @@ import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.CatalogOperation;
@@ -281,6 +282,21 @@ public final class CoppiceClient implements AutoCloseable {
             });
   }
 
+  /** Returns what this client's name stood for in its last request, or later. */
+  public NameBinding getLastBinding() {
+    return core.getRouter().getLastBinding();
+  }
+
+  /** Merges {@code records} into the cached map, and yields that of this client's collection. */
+  public CompletableFuture<CollectionRecord> learnRecordsAsync(List<CollectionRecord> records) {
+    return submit(() -> core.learnRecords(records));
+  }
+
+  /** Yields the existing collections that this client's name has left, by the cached map. */
+  public CompletableFuture<List<CollectionRecord>> listFormerTargetsAsync() {
+    return submit(() -> CompletableFuture.completedFuture(core.getRouter().listFormerTargets()));
+  }
+
   private CompletableFuture<CollectionRecord> findRecordAsync() {
     CollectionRecord record = core.getRouter().getLastRecord();
     return record == null ? submit(core::findRecord) : CompletableFuture.completedFuture(record);
@@ -404,8 +420,8 @@ public final class CoppiceClient implements AutoCloseable {
       PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
     try {
       PointBatch normalized = caller.hasCheckedPayloads() ? points : points.normalizePayloads();
-      if (shouldDivide(normalized, identity, caller)) {
-        // Each part checks the dimension of a collection that is not fixed.
+      if (PreparedWrite.shouldDivide(normalized, identity, caller)) {
+        // The first part checks the dimension of a collection that is not fixed.
         Limits.checkVectors(
             points.ids(),
             points.vectors(),
@@ -413,52 +429,11 @@ public final class CoppiceClient implements AutoCloseable {
                 ? getSpec().dimension()
                 : Math.max(1, points.getRowLength()));
       }
-      return prepareWrite(
-          normalized, identity, caller, batch -> core.upsert(batch, identity, caller));
+      PreparedWrite write = core.prepareWrite(normalized, identity, caller);
+      return () -> core.upsert(write, identity, caller);
     } catch (CoppiceException e) {
       return () -> CompletableFuture.failedFuture(e);
     }
-  }
-
-  private Supplier<CompletableFuture<@Nullable Void>> prepareWrite(
-      PointBatch points,
-      @Nullable WriteIdentity identity,
-      WriteCaller caller,
-      Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
-    boolean isDivided = shouldDivide(points, identity, caller);
-    Supplier<CompletableFuture<@Nullable Void>> start =
-        isDivided ? new DividedWrite(points, sendRequest)::start : () -> sendRequest.apply(points);
-    if (!caller.hasCheckedPayloads() && !fitsCachedFields(points)) {
-      return () ->
-          core.runDividedWrite(
-              points.ids(),
-              caller,
-              () -> core.checkFieldTypes(points).<@Nullable Void>thenCompose(_ -> start.get()));
-    }
-    return isDivided ? () -> core.runDividedWrite(points.ids(), caller, start) : start;
-  }
-
-  /** The ID shards check the types too, but each only those of its own rows. */
-  private boolean fitsCachedFields(PointBatch points) {
-    CollectionRecord record = core.getRouter().getLastRecord();
-    if (record == null) {
-      return points.payloads().isEmpty();
-    }
-    try {
-      Limits.checkFieldTypes(
-          points.ids(),
-          points.payloads(),
-          record.fields().declared(),
-          record.spec().partitionKey());
-      return true;
-    } catch (CoppiceException _) {
-      return false;
-    }
-  }
-
-  private static boolean shouldDivide(
-      PointBatch points, @Nullable WriteIdentity identity, WriteCaller caller) {
-    return identity == null && caller.allowsDivision() && DividedWrite.exceedsRequestLimits(points);
   }
 
   /**
@@ -510,11 +485,8 @@ public final class CoppiceClient implements AutoCloseable {
     try {
       Limits.checkUpdate(updates.ids(), updates.vectors(), updates.payloads());
       PointBatch normalized = caller.hasCheckedPayloads() ? updates : updates.normalizePayloads();
-      return prepareWrite(
-          normalized.mergeRepeatedIds(),
-          identity,
-          caller,
-          batch -> core.updatePayloads(batch, identity, caller, missingIds));
+      PreparedWrite write = core.prepareWrite(normalized.mergeRepeatedIds(), identity, caller);
+      return () -> core.updatePayloads(write, identity, caller, missingIds);
     } catch (CoppiceException e) {
       return () -> CompletableFuture.failedFuture(e);
     }
@@ -567,11 +539,8 @@ public final class CoppiceClient implements AutoCloseable {
 
   private Supplier<CompletableFuture<@Nullable Void>> prepareDelete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller caller) {
-    return prepareWrite(
-        PointBatch.createDelete(ids),
-        identity,
-        caller,
-        batch -> core.delete(batch.ids(), identity, caller));
+    PreparedWrite write = core.prepareWrite(PointBatch.createDelete(ids), identity, caller);
+    return () -> core.delete(write, identity, caller);
   }
 
   public Optional<float[]> get(long id) {

@@ -32,9 +32,16 @@ final class DividedWrite {
   /** Prepares a write of validated points. */
   DividedWrite(
       PointBatch points, Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
+    this(points, points.findLastRows(), sendRequest);
+  }
+
+  DividedWrite(
+      PointBatch points,
+      IntList rows,
+      Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
     this.points = points;
+    this.rows = rows;
     this.sendRequest = sendRequest;
-    rows = points.findLastRows();
   }
 
   static boolean exceedsRequestLimits(PointBatch points) {
@@ -42,6 +49,7 @@ final class DividedWrite {
         || (points.ids().length > 0 && points.getByteCount() > MAX_BYTES);
   }
 
+  /** Throws if the first request is invalid. Each later failure lists the ids. */
   CompletableFuture<@Nullable Void> start() {
     sendFrom(0);
     return result;
@@ -49,9 +57,18 @@ final class DividedWrite {
 
   private void sendFrom(int startIndex) {
     int endIndex = findEndIndex(startIndex);
+    CompletableFuture<@Nullable Void> request;
+    try {
+      request = sendRequest.apply(points.selectRows(rows.subList(startIndex, endIndex)));
+    } catch (CoppiceException e) {
+      if (startIndex == 0) {
+        throw e;
+      }
+      result.completeExceptionally(combineFailures(e, startIndex));
+      return;
+    }
     var _ =
-        sendRequest
-            .apply(points.selectRows(rows.subList(startIndex, endIndex)))
+        request
             .handle(
                 (_, failure) -> {
                   handleOutcome(failure, endIndex);
@@ -59,9 +76,13 @@ final class DividedWrite {
                 })
             .exceptionally(
                 failure -> {
-                  // Reached if sendFrom throws, which would otherwise leave the write open.
+                  // Reached after a defect, which would otherwise leave the write open.
                   result.completeExceptionally(
-                      new CoppiceException(ErrorCode.OUTCOME_UNKNOWN, failure.toString()));
+                      new WriteException(
+                          ErrorCode.OUTCOME_UNKNOWN,
+                          failure.toString(),
+                          new long[0],
+                          points.ids()));
                   return null;
                 });
   }
@@ -82,11 +103,7 @@ final class DividedWrite {
   private void handleOutcome(@Nullable Throwable failure, int endIndex) {
     boolean mayContinue = true;
     if (failure != null) {
-      Throwable cause = CoppiceException.unwrapFailure(failure);
-      if (!(cause instanceof WriteException e)) {
-        result.completeExceptionally(cause);
-        return;
-      }
+      var e = (WriteException) CoppiceException.unwrapFailure(failure);
       lastFailure = e;
       refusedIds.addElements(refusedIds.size(), e.getRefusedIds());
       unknownIds.addElements(unknownIds.size(), e.getUnknownIds());
@@ -101,7 +118,7 @@ final class DividedWrite {
     }
   }
 
-  private WriteException combineFailures(WriteException last, int unsentIndex) {
+  private WriteException combineFailures(CoppiceException last, int unsentIndex) {
     rows.subList(unsentIndex, rows.size()).forEach(row -> refusedIds.add(points.ids()[row]));
     return new WriteException(
         unknownIds.isEmpty() ? last.getCode() : ErrorCode.OUTCOME_UNKNOWN,
@@ -109,6 +126,9 @@ final class DividedWrite {
             .formatted(
                 refusedIds.size(), rows.size() - unsentIndex, unknownIds.size(), last.getMessage()),
         refusedIds.toLongArray(),
-        unknownIds.toLongArray());
+        unknownIds.toLongArray(),
+        /* isStale= */ false,
+        /* hasShardReply= */ false,
+        /* mayHaveEffect= */ refusedIds.size() < rows.size());
   }
 }

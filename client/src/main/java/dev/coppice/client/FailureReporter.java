@@ -3,6 +3,7 @@ package dev.coppice.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.client.write.WrongTargetException;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.AdminMessage.FailureReport;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
@@ -61,6 +62,7 @@ final class FailureReporter {
         && COUNTED_CODES.contains(exception.getCode())
         // A stale token is the first step of an HTTP write, which its caller repeats.
         && !(exception instanceof WriteException write && write.isStale())
+        && !(exception instanceof WrongTargetException)
         && map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
         && unreportedCount++ == 0) {
       firstFailureNanos = scheduler.nanoTime();

@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.lookup.ShardLookups;
 import dev.coppice.client.lookup.TaskWindow;
 import dev.coppice.payload.Condition;
@@ -12,8 +13,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +24,17 @@ import org.jspecify.annotations.Nullable;
  * so nothing continues after the call, and the caller's tokens protect later writes.
  */
 final class FilteredDelete {
+  /** Sends one delete of ids under a condition. */
+  interface DeleteSender {
+    CompletableFuture<@Nullable Void> sendDelete(
+        CollectionRoute route, PointBatch ids, WriteSender.Conditional conditional);
+  }
+
   private static final int PAGE_ROW_COUNT = 1024;
 
-  private final ShardLookups lookups;
+  private final Function<CollectionRoute, ShardLookups> createLookups;
   private final Condition condition;
-  private final BiFunction<PointBatch, WriteSender.Conditional, CompletableFuture<@Nullable Void>>
-      sendDelete;
+  private final DeleteSender sender;
   private final LongConsumer onDeleted;
   private final LongArrayList refusedIds = new LongArrayList();
   private final LongArrayList unknownIds = new LongArrayList();
@@ -36,22 +43,26 @@ final class FilteredDelete {
 
   /** {@code onDeleted} receives the number of points that each request has deleted. */
   FilteredDelete(
-      ShardLookups lookups,
+      Function<CollectionRoute, ShardLookups> createLookups,
       Condition condition,
-      BiFunction<PointBatch, WriteSender.Conditional, CompletableFuture<@Nullable Void>> sendDelete,
+      DeleteSender sender,
       LongConsumer onDeleted) {
-    this.lookups = lookups;
+    this.createLookups = createLookups;
     this.condition = condition;
-    this.sendDelete = sendDelete;
+    this.sender = sender;
     this.onDeleted = onDeleted;
   }
 
-  /** Yields the number of deleted points, after every request has ended. */
-  CompletableFuture<Long> start() {
+  /**
+   * Yields the number of deleted points, after every request has ended. A delete that has removed a
+   * point began before any fence that it meets, and so finishes in its collection.
+   */
+  CompletableFuture<Long> start(CollectionRoute route, Predicate<CollectionRoute> isFenced) {
+    ShardLookups lookups = createLookups.apply(route);
     return TaskWindow.runTasks(
             lookups.listShardIndexes(),
             ShardLookups.getWindowSize(condition),
-            shardIndex -> deleteFrom(shardIndex, 0))
+            shardIndex -> deleteFrom(route, lookups, shardIndex, 0))
         .handle(
             (_, failure) -> {
               if (failure == null && writeFailure == null) {
@@ -59,19 +70,29 @@ final class FilteredDelete {
               }
               throw createFailure(
                   failure == null ? writeFailure : CoppiceException.unwrapFailure(failure));
+            })
+        .exceptionallyCompose(
+            failure -> {
+              if (deletedCount == 0 || !unknownIds.isEmpty() || !isFenced.test(route)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              refusedIds.clear();
+              writeFailure = null;
+              return start(new CollectionRoute(route.record(), /* routeVersion= */ 0), isFenced);
             });
   }
 
-  private CompletableFuture<@Nullable Void> deleteFrom(int shardIndex, long firstId) {
+  private CompletableFuture<@Nullable Void> deleteFrom(
+      CollectionRoute route, ShardLookups lookups, int shardIndex, long firstId) {
     return lookups
         .readPage(new ScrollRequest(shardIndex, condition, firstId, PAGE_ROW_COUNT, Projection.IDS))
         .<@Nullable Void>thenCompose(
             page ->
-                deleteIds(page.points().ids())
+                deleteIds(route, page.points().ids())
                     .<@Nullable Void>thenCompose(
                         _ ->
                             page.hasMore() && mayContinue()
-                                ? deleteFrom(shardIndex, page.nextId())
+                                ? deleteFrom(route, lookups, shardIndex, page.nextId())
                                 : CompletableFuture.completedFuture(null)));
   }
 
@@ -81,10 +102,11 @@ final class FilteredDelete {
         || (writeFailure.isStale() && refusedIds.size() < Limits.MAX_POINTS_PER_REQUEST);
   }
 
-  private CompletableFuture<?> deleteIds(long[] ids) {
+  private CompletableFuture<?> deleteIds(CollectionRoute route, long[] ids) {
     var keptIds = new LongOpenHashSet();
-    return sendDelete
-        .apply(PointBatch.createDelete(ids), new WriteSender.Conditional(condition, keptIds))
+    return sender
+        .sendDelete(
+            route, PointBatch.createDelete(ids), new WriteSender.Conditional(condition, keptIds))
         .handle(
             (_, failure) -> {
               if (failure != null) {

@@ -96,20 +96,28 @@ final class WriteSender {
       @Nullable WriteIdentity identity,
       WriteCaller writeCaller,
       long deadlineNanos) {
+    var writeRoute = new WriteRoute(route.routeVersion(), /* checkedRecordVersion= */ 0);
+    return write(
+        route.getSpec(), writeRoute, points, conditional, identity, writeCaller, deadlineNanos);
+  }
+
+  /** The same for one request of a call that has the route {@code route}. */
+  CompletableFuture<@Nullable Void> write(
+      CollectionSpec collection,
+      WriteRoute route,
+      PointBatch points,
+      @Nullable Conditional conditional,
+      @Nullable WriteIdentity identity,
+      WriteCaller writeCaller,
+      long deadlineNanos) {
     if (points.ids().length == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    var write =
-        new Write(
-            new WriteRoute(route.routeVersion()),
-            conditional,
-            identity,
-            writeCaller,
-            deadlineNanos);
-    groupRowsByShard(route.getSpec(), points)
+    var write = new Write(route, conditional, identity, writeCaller, deadlineNanos);
+    groupRowsByShard(collection, points)
         .forEach(
             (shardIndex, rows) ->
-                write.sendShardWrite(route.getSpec().id(), shardIndex, points.selectRows(rows)));
+                write.sendShardWrite(collection.id(), shardIndex, points.selectRows(rows)));
     return write.future;
   }
 
@@ -235,10 +243,10 @@ final class WriteSender {
         error = result.error();
         isStale = result.isStale();
       }
-      if (--pendingShardCount == 0) {
+      boolean isLast = --pendingShardCount == 0;
+      route.closePart();
+      if (isLast) {
         finishWrite();
-      } else {
-        route.closePart();
       }
     }
 

@@ -191,6 +191,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       }
     }
     context.channel().config().setAutoRead(queuedMessages.isEmpty());
+    if (isInputClosed && request != null) {
+      request.recordInputClosed();
+    }
     // After a half-close, the requests that arrived completely are still answered.
     if (isInputClosed && state != State.PROCESSING && state != State.WRITING) {
       close(context);

@@ -1,6 +1,11 @@
 package dev.coppice.gateway;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.coppice.client.WriteException;
+import dev.coppice.client.write.WriteTarget;
+import dev.coppice.client.write.WrongTargetException;
 import dev.coppice.gateway.cluster.Cluster;
 import dev.coppice.gateway.cluster.ClusterConnector;
 import dev.coppice.gateway.cluster.Write;
@@ -14,8 +19,11 @@ import dev.coppice.gateway.message.WriteRedirect;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Upserts, payload updates and deletes. A request that holds nothing from the cluster looks the
@@ -52,12 +60,24 @@ final class WriteEndpoint {
         (componentCount * Float.BYTES + Limits.countBytes(write.payloads()))
                 * COPIES_PER_WRITTEN_BYTE
             + (long) write.ids().length * BYTES_PER_WRITTEN_ID);
-    return connector
-        .callCollection(request.getCollectionName(), cluster -> startWrite(request, write, cluster))
-        .exceptionallyAsync(failure -> createFailureResponse(request, write, failure), executor);
+    return routeWrite(request, write, executor);
   }
 
-  private CompletableFuture<Response> startWrite(Request request, Write write, Cluster cluster) {
+  /** Starts again if the name turns out to stand for another collection. */
+  private CompletableFuture<Response> routeWrite(Request request, Write write, Executor executor) {
+    return connector
+        .callCollection(
+            request.getCollectionName(), cluster -> startWrite(request, write, cluster, executor))
+        .exceptionallyComposeAsync(
+            failure ->
+                isWrongTarget(failure)
+                    ? routeWrite(request, write, executor)
+                    : completedFuture(createFailureResponse(request, write, null, failure)),
+            executor);
+  }
+
+  private CompletableFuture<Response> startWrite(
+      Request request, Write write, Cluster cluster, Executor executor) {
     if (write instanceof Write.Upsert upsert) {
       upsert.checkPoints(cluster.getDimension());
     }
@@ -71,16 +91,49 @@ final class WriteEndpoint {
       var _ = Limits.bindFilter(delete.filter(), cluster.getFields());
     }
     String token = request.getWriteToken();
-    return token == null
-        ? tokens
-            .issueToken(cluster.getSpec(), write)
-            .thenApply(issued -> createRedirect(request, issued, 1))
-        : tokens
-            .write(cluster, write, token, request::isCancelled)
-            .thenApply(_ -> Response.createJson(WriteJson.encodeResult(write)));
+    if (token == null) {
+      return tokens
+          .issueToken(cluster, write)
+          .thenApply(issued -> createRedirect(request, issued, 1));
+    }
+    return WriteTokens.listTargets(cluster, write, token)
+        .thenCompose(targets -> tryTargets(request, write, cluster, targets, executor));
   }
 
-  private Response createFailureResponse(Request request, Write write, Throwable cause) {
+  private CompletableFuture<Response> tryTargets(
+      Request request, Write write, Cluster cluster, List<WriteTarget> targets, Executor executor) {
+    String targetName = targets.getFirst().record().name();
+    String aliasTarget = targetName.equals(request.getCollectionName()) ? null : targetName;
+    // A close looks like a half-close, after which only a write of bounded duration may go on.
+    BooleanSupplier isAbandoned =
+        write instanceof Write.FilteredDelete ? request::hasInputEnded : request::isCancelled;
+    return tokens
+        .write(
+            cluster,
+            targets.getFirst(),
+            write,
+            requireNonNull(request.getWriteToken()),
+            isAbandoned)
+        .thenApply(_ -> Response.createJson(WriteJson.encodeResult(write, aliasTarget)))
+        .exceptionallyComposeAsync(
+            failure -> {
+              if (!isWrongTarget(failure)) {
+                return completedFuture(createFailureResponse(request, write, aliasTarget, failure));
+              }
+              List<WriteTarget> others = targets.subList(1, targets.size());
+              return others.isEmpty()
+                  ? CompletableFuture.failedFuture(failure)
+                  : tryTargets(request, write, cluster, others, executor);
+            },
+            executor);
+  }
+
+  private static boolean isWrongTarget(Throwable failure) {
+    return CoppiceException.unwrapFailure(failure) instanceof WrongTargetException;
+  }
+
+  private Response createFailureResponse(
+      Request request, Write write, @Nullable String aliasTarget, Throwable cause) {
     WriteFailure failure = WriteFailure.create(write, cause);
     boolean isStale =
         CoppiceException.unwrapFailure(cause) instanceof WriteException exception
@@ -88,7 +141,7 @@ final class WriteEndpoint {
             && failure.unknownIds().length == 0;
     String token = isStale ? tokens.getToken() : null;
     if (token == null) {
-      return failure.createResponse(request.getRoute(), write);
+      return failure.createResponse(request.getRoute(), write, aliasTarget);
     }
     WriteRedirect redirect = request.getRedirect();
     // The next attempt would apply an accepted row a second time.
@@ -98,7 +151,7 @@ final class WriteEndpoint {
     }
     return failure
         .withError(new ApiError(409, "STALE_WRITE_TOKEN", failure.error().message()))
-        .createResponse(request.getRoute(), write);
+        .createResponse(request.getRoute(), write, aliasTarget);
   }
 
   private static Response createRedirect(Request request, String token, int attempt) {

@@ -17,17 +17,19 @@ import dev.coppice.gateway.cluster.Search;
 import dev.coppice.gateway.cluster.TokenIssuer;
 import dev.coppice.gateway.cluster.Write;
 import dev.coppice.geometry.Distance;
-import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.HttpToken.Resolution;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.status.ClusterHealth;
@@ -40,7 +42,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,10 +140,15 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
-      HttpToken token, CollectionSpec collection, long[] ids) {
+  public void recordBinding(NameBinding binding) {}
+
+  @Override
+  public CompletableFuture<Resolution> resolveToken(
+      HttpToken token, String name, CollectionSpec collection, long[] ids) {
     return completedFuture(
-        token.equals(issueToken()) ? Optional.of(Map.of(0, SHARD_TOKEN)) : Optional.empty());
+        token.equals(issueToken())
+            ? new Resolution(Map.of(0, SHARD_TOKEN), List.of())
+            : Resolution.UNKNOWN);
   }
 
   @Override
@@ -178,8 +184,18 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public Fields getFields() {
-    return Fields.NONE;
+  public NameBinding getBinding() {
+    return getRecord().names().getFirst();
+  }
+
+  @Override
+  public CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records) {
+    return completedFuture(getRecord());
+  }
+
+  @Override
+  public CompletableFuture<List<CollectionRecord>> listFormerTargets() {
+    return completedFuture(List.of());
   }
 
   @Override
@@ -208,8 +224,8 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CollectionSpec getSpec() {
-    return CollectionSpec.createDefault(DIMENSION, 1);
+  public CollectionRecord getRecord() {
+    return CollectionRecord.createDefault(new ClusterSettings(DIMENSION, 1, 1000, true));
   }
 
   @Override

@@ -3,11 +3,11 @@ package dev.coppice.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.write.WriteTarget;
 import dev.coppice.gateway.TestConnection.Reply;
 import dev.coppice.gateway.cluster.Write;
 import dev.coppice.gateway.cluster.WriteTokens;
 import dev.coppice.gateway.message.HttpLimits;
-import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.WriteToken;
@@ -85,16 +85,39 @@ final class HttpWriteOrderTest {
   }
 
   @Test
+  void deleteByFilterIsAbandonedOnceItsCallerHasClosedTheConnection() throws Exception {
+    var writeStart = new CompletableFuture<Void>();
+    var writeCompletion = new CompletableFuture<Void>();
+    cluster.writeHandler =
+        _ -> {
+          writeStart.complete(null);
+          return writeCompletion;
+        };
+    try (var caller = new TestConnection(server)) {
+      String body = "{\"filter\":{\"has_id\":[1]}}";
+      caller.send(TestConnection.formatRequest(DELETE, body, caller.fetchTokenHeader()));
+      writeStart.get();
+      assertThat(cluster.lastCaller.isAbandoned()).isFalse();
+    }
+    while (!cluster.lastCaller.isAbandoned()) {
+      Thread.sleep(10);
+    }
+    writeCompletion.complete(null);
+  }
+
+  @Test
   void turnKeyOfARedirectSurvivesARenewal() {
     var tokens = new WriteTokens(cluster);
     var write = new Write.Delete(new long[] {1}, null);
-    String token = tokens.issueToken(CollectionSpec.createDefault(1, 1), write).join();
+    String token = tokens.issueToken(cluster, write).join();
+    var target = new WriteTarget(cluster.getRecord(), /* isFormer= */ false);
     assertThat(cluster.refreshedIds).containsExactly(1);
-    tokens.write(cluster, write, token, () -> false).join();
+    tokens.write(cluster, target, write, token, () -> false).join();
     long turnKey = cluster.lastCaller.getTurnKey();
 
     tokens
-        .write(cluster, write, WriteTokens.copyTurnKey(token, tokens.getToken()), () -> false)
+        .write(
+            cluster, target, write, WriteTokens.copyTurnKey(token, tokens.getToken()), () -> false)
         .join();
 
     assertThat(cluster.lastCaller.getTurnKey()).isEqualTo(turnKey).isNotZero();

@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.gateway.cluster.TokenIssuer;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.HttpToken.Resolution;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.write.order.HttpTokenIssuer;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -45,13 +45,19 @@ record GatewayTokenIssuer(HttpTokenIssuer issuer, Executor ownerThread) implemen
   }
 
   @Override
-  public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
-      HttpToken token, CollectionSpec collection, long[] ids) {
+  public CompletableFuture<Resolution> resolveToken(
+      HttpToken token, String name, CollectionSpec collection, long[] ids) {
     int[] shardIndexes = HttpTokenIssuer.findShardIndexes(collection, ids);
-    return issuer.canResolveOnAnyThread(token, collection)
-        ? issuer.resolveToken(token, collection, shardIndexes)
+    Resolution local = issuer.tryResolveLocally(token, name, collection, shardIndexes);
+    return local != null
+        ? CompletableFuture.completedFuture(local)
         : callOwnerThread(
-            () -> issuer.resolveToken(token, collection, shardIndexes), Optional.empty());
+            () -> issuer.resolveToken(token, name, collection, shardIndexes), Resolution.UNKNOWN);
+  }
+
+  @Override
+  public void recordBinding(NameBinding binding) {
+    issuer.recordBinding(binding);
   }
 
   /** Returns {@code fallback} if the owner thread has stopped or does not finish in time. */

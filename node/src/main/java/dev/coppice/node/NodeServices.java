@@ -248,6 +248,7 @@ final class NodeServices implements GroupFactory {
                   replicas.onPlacementChanged(placement);
                 } else if (fact instanceof CollectionRecord record) {
                   collectionFence.updateRecord(record);
+                  tokenIssuer.recordNames(record);
                   replicas.onCollectionChanged(record);
                   if (record.isDeleted()) {
                     tokenIssuer.removeCollection(record.spec());

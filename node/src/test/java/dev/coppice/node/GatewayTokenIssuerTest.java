@@ -2,11 +2,11 @@ package dev.coppice.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.server.cell.CellFixture;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.write.order.HttpTokenIssuer;
-import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.Test;
 
@@ -32,8 +32,9 @@ final class GatewayTokenIssuerTest {
     assertThat(
             issuer.resolveToken(
                 new HttpToken(context.nodeId() + 1, 1, 1),
+                CollectionSpec.DEFAULT_NAME,
                 context.getSettings().getDefaultCollection(),
                 ids))
-        .isCompletedWithValue(Optional.empty());
+        .isCompletedWithValue(HttpToken.Resolution.UNKNOWN);
   }
 }

@@ -120,15 +120,16 @@ final class SimulatedGateway {
                 getIssuer()
                     .resolveToken(
                         token,
+                        CollectionSpec.DEFAULT_NAME,
                         getCollection(),
                         HttpTokenIssuer.findShardIndexes(getCollection(), ids)))
         .thenApply(
             tokens -> {
-              if (tokens.isEmpty()) {
+              if (tokens.tokensByShard() == null) {
                 throw new WriteException(
                     ErrorCode.UNAVAILABLE, "unknown token", ids, new long[0], /* isStale= */ true);
               }
-              return new Caller(getIssuer(), tokens.get(), turnKey, firstAttempt);
+              return new Caller(getIssuer(), tokens.tokensByShard(), turnKey, firstAttempt);
             });
   }
 

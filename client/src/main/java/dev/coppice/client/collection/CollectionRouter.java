@@ -7,11 +7,13 @@ import dev.coppice.payload.UndeclaredFieldException;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionTable;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Scheduler;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -37,6 +39,7 @@ public final class CollectionRouter {
   private final @Nullable CollectionSpec fixedSpec;
 
   private volatile @Nullable CollectionRecord lastRecord;
+  private volatile NameBinding lastBinding;
 
   /** With {@code fixedRecord}, the router ignores what becomes of the name. */
   public CollectionRouter(
@@ -51,6 +54,7 @@ public final class CollectionRouter {
     collections = map.getCollections();
     fixedSpec = fixedRecord == null ? null : fixedRecord.spec();
     lastRecord = fixedRecord;
+    lastBinding = NameBinding.createUnused(name);
   }
 
   public String getName() {
@@ -65,6 +69,22 @@ public final class CollectionRouter {
   /** Returns the record of the last attempt, or null if that found none. Thread-safe. */
   public @Nullable CollectionRecord getLastRecord() {
     return lastRecord;
+  }
+
+  /** Returns a binding of the name that is no older than the last record. Thread-safe. */
+  public NameBinding getLastBinding() {
+    return lastBinding;
+  }
+
+  /** Returns the collections that the name has stood for, and that still exist. */
+  public List<CollectionRecord> listFormerTargets() {
+    int currentId = collections.getBinding(name).collectionId();
+    return collections
+        .streamRecords()
+        .filter(record -> record.state() == CollectionRecord.State.ACTIVE)
+        .filter(record -> record.getId() != currentId)
+        .filter(record -> record.names().stream().anyMatch(each -> each.name().equals(name)))
+        .toList();
   }
 
   /** Yields the record that the name stands for now, with all acknowledged fields. */
@@ -91,6 +111,9 @@ public final class CollectionRouter {
    */
   public <T extends @Nullable Object> CompletableFuture<T> route(
       long deadlineNanos, Function<CollectionRoute, CompletableFuture<T>> attempt) {
+    if (fixedSpec == null) {
+      lastBinding = collections.getBinding(name);
+    }
     CollectionRecord record =
         fixedSpec == null ? collections.resolveName(name) : collections.getRecord(fixedSpec.id());
     lastRecord = record;
@@ -132,9 +155,26 @@ public final class CollectionRouter {
   public Throwable dropDeletedEffects(CollectionRoute route, Throwable failure) {
     CollectionRecord record = collections.getRecord(route.getSpec().id());
     boolean isAlias = fixedSpec == null && !name.equals(record.name());
-    return isAlias && record.state() != CollectionRecord.State.ACTIVE
+    return isAlias && isDeleted(route)
         ? Replies.toError(new CollectionChanged(record)).toException()
         : failure;
+  }
+
+  /** Returns whether the deletion of the route's collection has begun. */
+  public boolean isDeleted(CollectionRoute route) {
+    return collections.getRecord(route.getSpec().id()).state() != CollectionRecord.State.ACTIVE;
+  }
+
+  /** Returns whether a declaration has ended since the route's record. */
+  public boolean hasLaterFields(CollectionRoute route) {
+    return collections.getRecord(route.getSpec().id()).fields().version()
+        > route.record().version();
+  }
+
+  /** Returns whether a name has left the route's collection, which still exists. */
+  public boolean isFenced(CollectionRoute route) {
+    return !isDeleted(route)
+        && collections.getRecord(route.getSpec().id()).fences(route.routeVersion());
   }
 
   /** Returns whether another record than the cached one may accept the argument. Thread-safe. */

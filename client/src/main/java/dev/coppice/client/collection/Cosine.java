@@ -30,11 +30,24 @@ public final class Cosine {
     float[] unitVectors = vectors.clone();
     for (int row = 0; row < ids.length; row++) {
       if (!normalizeRow(unitVectors, row * dimension, dimension)) {
-        throw createZeroVectorError(
-            "point %d (id=%s): vector".formatted(row, Long.toUnsignedString(ids[row])));
+        throw createZeroPointError(ids, row);
       }
     }
     return unitVectors;
+  }
+
+  /** Throws what {@link #normalizePoints} would, without a copy. */
+  public static void checkPoints(long[] ids, float[] vectors, int dimension) {
+    for (int row = 0; row < ids.length; row++) {
+      int index = row * dimension;
+      int endIndex = index + dimension;
+      while (index < endIndex && vectors[index] == 0) {
+        index++;
+      }
+      if (index == endIndex) {
+        throw createZeroPointError(ids, row);
+      }
+    }
   }
 
   /** Returns the cosine distance of two unit vectors, whose rounding could take it past 2. */
@@ -66,6 +79,11 @@ public final class Cosine {
       }
     }
     return norm > 0;
+  }
+
+  private static CoppiceException createZeroPointError(long[] ids, int row) {
+    return createZeroVectorError(
+        "point %d (id=%s): vector".formatted(row, Long.toUnsignedString(ids[row])));
   }
 
   private static CoppiceException createZeroVectorError(String subject) {

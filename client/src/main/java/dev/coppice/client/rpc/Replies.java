@@ -33,7 +33,8 @@ public final class Replies {
       return record.state() == CollectionRecord.State.ACTIVE
           ? new ErrorReply(
               ErrorCode.UNAVAILABLE,
-              "an alias has left collection %s during the request".formatted(record.name()))
+              "an alias has left collection %s during the request, or a field was declared"
+                  .formatted(record.name()))
           : new ErrorReply(
               ErrorCode.NOT_FOUND, "collection %s was deleted".formatted(record.name()));
     }

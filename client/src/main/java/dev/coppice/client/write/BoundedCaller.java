@@ -54,4 +54,9 @@ public record BoundedCaller(WriteCaller caller, CompletableFuture<?> result)
   public boolean hasCheckedPayloads() {
     return caller.hasCheckedPayloads();
   }
+
+  @Override
+  public @Nullable WriteTarget getTarget() {
+    return caller.getTarget();
+  }
 }

@@ -117,16 +117,18 @@ public final class ShardWrite implements WriteWindows.Request {
     WriteToken finalToken = context.caller().getFinalToken(shardIndex);
     WriteToken token =
         finalToken == null ? context.tokens().getSnapshot().get(shardIndex) : finalToken;
-    var precondition =
-        WritePrecondition.create(
-                token,
-                previousToken,
-                /* isFinal= */ finalToken != null,
-                context.hasCallerIdentity(),
-                context.caller().forbidsOverwrite(),
-                context.caller().getTurnKey())
-            .withRouteVersion(context.route().getVersion())
-            .withFirstAttempt(attempts.getFirstAttempt(context, token));
+    WritePrecondition precondition =
+        context
+            .route()
+            .addVersions(
+                WritePrecondition.create(
+                        token,
+                        previousToken,
+                        /* isFinal= */ finalToken != null,
+                        context.hasCallerIdentity(),
+                        context.caller().forbidsOverwrite(),
+                        context.caller().getTurnKey())
+                    .withFirstAttempt(attempts.getFirstAttempt(context, token)));
     context
         .groupCaller()
         .callLeader(
@@ -143,7 +145,9 @@ public final class ShardWrite implements WriteWindows.Request {
     if (hasUnansweredAttempt) {
       attempts.recordPossibleEffect();
     }
-    if (outcome.reply() instanceof CollectionChanged change && precondition.routeVersion() != 0) {
+    if (outcome.reply() instanceof CollectionChanged change
+        && precondition.dependsOnRecord()
+        && context.route().isFenceFinal(change.record())) {
       context
           .route()
           .holdFencedPart(() -> sendRequest(WriteToken.NONE), () -> refuseAsFenced(change));

@@ -25,6 +25,11 @@ public interface WriteCaller {
     return null;
   }
 
+  /** Returns null unless the caller's tokens are valid for only one collection. Thread-safe. */
+  default @Nullable WriteTarget getTarget() {
+    return null;
+  }
+
   /** Receives the token of each reply to the write. */
   default void recordToken(int shardIndex, WriteToken token) {}
 

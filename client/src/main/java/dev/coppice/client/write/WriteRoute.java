@@ -1,33 +1,75 @@
 package dev.coppice.client.write;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.message.WritePrecondition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Keeps a write to several ID shards in one collection while an alias switches. Some shards may
  * have committed the fence, and others not. If one has acknowledged a row, the write began before
  * the switch was acknowledged, so it finishes in the old collection. Otherwise the fenced parts end
- * as refused, and the whole write can go to the new one.
+ * as refused, and the whole write can go to the new one. A declared field fences a write with
+ * payloads in the same way, so that its client checks them all again.
  */
 public final class WriteRoute {
   private record FencedPart(Runnable resume, Runnable refuse) {}
 
   private final List<FencedPart> fencedParts = new ArrayList<>(0);
+  private final Predicate<CollectionRecord> isFenceFinal;
   private long version;
+  private long checkedRecordVersion;
   private int openPartCount;
 
-  /** See {@link RoutedMessage#routeVersion}. */
-  public WriteRoute(long version) {
+  /** The parts that have not ended at a fence. */
+  private int unfencedPartCount;
+
+  /** See {@link WritePrecondition}. The consecutive requests of a call share one instance. */
+  public WriteRoute(long version, long checkedRecordVersion) {
+    this(version, checkedRecordVersion, _ -> true);
+  }
+
+  private WriteRoute(
+      long version, long checkedRecordVersion, Predicate<CollectionRecord> isFenceFinal) {
     this.version = version;
+    this.checkedRecordVersion = checkedRecordVersion;
+    this.isFenceFinal = isFenceFinal;
   }
 
-  long getVersion() {
-    return version;
+  /**
+   * Creates the route of a retry to a collection that {@code name} has left. A shard that has not
+   * committed that yet could still accept a delayed attempt.
+   */
+  public static WriteRoute createForFormerTarget(CollectionRecord former, String name) {
+    return new WriteRoute(
+        WritePrecondition.FENCED_ROUTE_VERSION,
+        /* checkedRecordVersion= */ 0,
+        record ->
+            record.fenceVersion() >= former.fenceVersion()
+                && record.names().stream()
+                    .anyMatch(
+                        each -> each.name().equals(name) && each.collectionId() != former.getId()));
   }
 
-  /** Counts one more ID shard. All are added before the first reply. */
+  WritePrecondition addVersions(WritePrecondition precondition) {
+    return precondition.withRoute(version, checkedRecordVersion);
+  }
+
+  /** Returns whether a shard that has refused a part by {@code record} accepts no attempt of it. */
+  boolean isFenceFinal(CollectionRecord record) {
+    return isFenceFinal.test(record);
+  }
+
+  /** Returns whether every shard has refused its part at a fence. */
+  public boolean isFenced() {
+    return unfencedPartCount == 0;
+  }
+
+  /** Counts one more ID shard. All of a request are added before its first reply. */
   public void openPart() {
     openPartCount++;
+    unfencedPartCount++;
   }
 
   /** Call it when a shard's part has its result. */
@@ -38,12 +80,13 @@ public final class WriteRoute {
 
   void recordAcknowledgment() {
     version = 0;
+    checkedRecordVersion = 0;
     takeFencedParts().forEach(part -> part.resume().run());
   }
 
   /** Runs one of the two actions, now or later. */
   void holdFencedPart(Runnable resume, Runnable refuse) {
-    if (version == 0) {
+    if (version == 0 && checkedRecordVersion == 0) {
       resume.run();
     } else {
       fencedParts.add(new FencedPart(resume, refuse));
@@ -53,6 +96,7 @@ public final class WriteRoute {
 
   private void refuseIfAllFenced() {
     if (fencedParts.size() == openPartCount) {
+      unfencedPartCount -= openPartCount;
       takeFencedParts().forEach(part -> part.refuse().run());
     }
   }

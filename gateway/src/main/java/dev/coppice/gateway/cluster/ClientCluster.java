@@ -9,10 +9,9 @@ import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
-import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.CollectionRecord;
-import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.status.ClusterStatus;
@@ -28,13 +27,23 @@ public record ClientCluster(CoppiceClient client, CollectionRecord record) imple
   }
 
   @Override
-  public CollectionSpec getSpec() {
-    return record.spec();
+  public CollectionRecord getRecord() {
+    return record;
   }
 
   @Override
-  public Fields getFields() {
-    return record.fields().declared();
+  public NameBinding getBinding() {
+    return client.getLastBinding();
+  }
+
+  @Override
+  public CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records) {
+    return client.learnRecordsAsync(records);
+  }
+
+  @Override
+  public CompletableFuture<List<CollectionRecord>> listFormerTargets() {
+    return client.listFormerTargetsAsync();
   }
 
   @Override

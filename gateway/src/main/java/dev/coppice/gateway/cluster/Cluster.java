@@ -10,7 +10,9 @@ import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.payload.Fields;
 import dev.coppice.payload.Filter;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.status.ClusterStatus;
@@ -22,10 +24,16 @@ import org.jspecify.annotations.Nullable;
 /** The operations that the gateway forwards, with the contracts of the routing client. */
 public interface Cluster extends AutoCloseable {
   /** Returns the collection that this instance addresses, as far as it is known. */
-  CollectionSpec getSpec();
+  CollectionRecord getRecord();
+
+  default CollectionSpec getSpec() {
+    return getRecord().spec();
+  }
 
   /** Returns the fields of that collection, as far as they are known. */
-  Fields getFields();
+  default Fields getFields() {
+    return getRecord().fields().declared();
+  }
 
   /**
    * Binds a filter on the calling thread, so that the I/O thread, which all requests share, need
@@ -38,6 +46,15 @@ public interface Cluster extends AutoCloseable {
       // The request itself reports this, unless later fields accept the filter.
     }
   }
+
+  /** Returns the latest known binding of the name by which this instance addresses it. */
+  NameBinding getBinding();
+
+  /** Yields the collection that the name stands for once {@code records} are known too. */
+  CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records);
+
+  /** Yields the existing collections that the name has left. */
+  CompletableFuture<List<CollectionRecord>> listFormerTargets();
 
   /**
    * Runs {@code call} on an instance that addresses the collection or alias {@code name}. If it

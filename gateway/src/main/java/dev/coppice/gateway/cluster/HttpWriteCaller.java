@@ -1,6 +1,7 @@
 package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.client.write.WriteTarget;
 import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.WriteToken;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.function.BooleanSupplier;
  */
 record HttpWriteCaller(
     TokenIssuer issuer,
+    WriteTarget target,
     Map<Integer, WriteToken> tokensByShard,
     long turnKey,
     FirstAttempt firstAttempt,
@@ -54,5 +56,10 @@ record HttpWriteCaller(
   @Override
   public boolean hasCheckedPayloads() {
     return true;
+  }
+
+  @Override
+  public WriteTarget getTarget() {
+    return target;
   }
 }

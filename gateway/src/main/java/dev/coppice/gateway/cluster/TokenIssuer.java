@@ -1,11 +1,11 @@
 package dev.coppice.gateway.cluster;
 
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.HttpToken.Resolution;
 import dev.coppice.protocol.message.WriteToken;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +23,13 @@ public interface TokenIssuer {
   /** Asks the ID shards of {@code ids} for new tokens. It succeeds also if some do not answer. */
   CompletableFuture<@Nullable Void> refreshShardTokens(CollectionSpec collection, long[] ids);
 
+  /** Makes later tokens stand for {@code binding}, unless the node knows a later one. */
+  void recordBinding(NameBinding binding);
+
   /**
-   * Returns the shard tokens for which {@code token} stands, by shard index, for at least the
-   * shards of {@code ids}. The result is empty if its issuer has restarted or does not answer.
+   * Returns the shard tokens for which {@code token} stands, for at least the shards of {@code
+   * ids}. Unless {@code name} is empty, the token must stand for {@code collection} under it.
    */
-  CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
-      HttpToken token, CollectionSpec collection, long[] ids);
+  CompletableFuture<Resolution> resolveToken(
+      HttpToken token, String name, CollectionSpec collection, long[] ids);
 }

@@ -1,20 +1,28 @@
 package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.WriteException;
+import dev.coppice.client.write.WriteTarget;
+import dev.coppice.client.write.WrongTargetException;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.WriteToken;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +58,8 @@ public final class WriteTokens {
   }
 
   /** Returns a token for a redirect, which covers all acknowledged writes of the write's ids. */
-  public CompletableFuture<String> issueToken(CollectionSpec collection, Write write) {
-    return requireIssuer()
-        .refreshShardTokens(collection, write.findTokenIds(collection))
+  public CompletableFuture<String> issueToken(Cluster cluster, Write write) {
+    return prepareNextToken(cluster, cluster.getSpec(), write)
         .thenApply(
             _ -> {
               String token = getToken();
@@ -71,11 +78,33 @@ public final class WriteTokens {
   }
 
   /**
-   * Runs {@code write}, without the rows whose ids may have been written since the token {@code
-   * text}. After a stale failure, the node's next token covers the writes that caused it.
+   * Yields the collections in which to try {@code write}, in order. An earlier attempt of a retry
+   * may have begun in one that the name has left since.
+   */
+  public static CompletableFuture<List<WriteTarget>> listTargets(
+      Cluster cluster, Write write, String text) {
+    var current = new WriteTarget(cluster.getRecord(), /* isFormer= */ false);
+    if (write.identity() == null || text.indexOf(',') < 0) {
+      return CompletableFuture.completedFuture(List.of(current));
+    }
+    return cluster
+        .listFormerTargets()
+        .thenApply(
+            records ->
+                Stream.concat(
+                        records.stream().map(each -> new WriteTarget(each, /* isFormer= */ true)),
+                        Stream.of(current))
+                    .toList());
+  }
+
+  /**
+   * Runs {@code write} in {@code target}, without the rows whose ids may have been written since
+   * the token {@code text}. After a stale failure, the node's next token covers the writes that
+   * caused it. It fails with {@link WrongTargetException} if the write belongs in another
+   * collection.
    */
   public CompletableFuture<@Nullable Void> write(
-      Cluster cluster, Write write, String text, BooleanSupplier isAbandoned) {
+      Cluster cluster, WriteTarget target, Write write, String text, BooleanSupplier isAbandoned) {
     int commaIndex = text.indexOf(',');
     Matcher matcher = matchToken(commaIndex < 0 ? text : text.substring(0, commaIndex).strip());
     Matcher dated = commaIndex < 0 ? matcher : matchToken(text.substring(commaIndex + 1).strip());
@@ -88,16 +117,20 @@ public final class WriteTokens {
         new HttpToken(parseGroup(matcher, 1), parseGroup(matcher, 2), parseGroup(matcher, 3));
     long turnKey = parseGroup(matcher, TURN_KEY_GROUP);
     TokenIssuer issuer = requireIssuer();
+    CollectionSpec collection = target.record().spec();
+    String name = target.isFormer() ? "" : cluster.getBinding().name();
     return issuer
-        .resolveToken(token, cluster.getSpec(), write.findTokenIds(cluster.getSpec()))
+        .resolveToken(token, name, collection, write.findTokenIds(collection))
         .<@Nullable Void>thenCompose(
-            tokens ->
-                tokens.isEmpty()
-                    ? refuseUnknownToken(issuer, cluster.getSpec(), write)
-                    : cluster.write(
-                        write,
-                        new HttpWriteCaller(
-                            issuer, tokens.get(), turnKey, firstAttempt, isAbandoned)));
+            resolution -> {
+              Map<Integer, WriteToken> tokens = resolution.tokensByShard();
+              return tokens == null
+                  ? refuseToken(cluster, collection, write, resolution.records())
+                  : cluster.write(
+                      write,
+                      new HttpWriteCaller(
+                          issuer, target, tokens, turnKey, firstAttempt, isAbandoned));
+            });
   }
 
   public static String formatToken(HttpToken token) {
@@ -112,20 +145,54 @@ public final class WriteTokens {
         : "-" + HEX.toHexDigits(date.startMillis()) + HEX.toHexDigits(date.recoveryVersion());
   }
 
-  private static CompletableFuture<@Nullable Void> refuseUnknownToken(
-      TokenIssuer issuer, CollectionSpec collection, Write write) {
-    return issuer
-        .refreshShardTokens(collection, write.findTokenIds(collection))
+  /** The issuer's {@code records} may show that only this gateway's map was out of date. */
+  private CompletableFuture<@Nullable Void> refuseToken(
+      Cluster cluster, CollectionSpec collection, Write write, List<CollectionRecord> records) {
+    if (records.isEmpty()) {
+      return refuseAsStale(
+          cluster,
+          collection,
+          write,
+          "the node that issued the write token is unknown, has restarted, runs release 0.6.0, does"
+              + " not answer or did not know the collection");
+    }
+    String name = cluster.getBinding().name();
+    return cluster
+        .learnRecords(records)
+        .<@Nullable Void>thenCompose(
+            current ->
+                current.getId() == collection.id()
+                    ? refuseAsStale(
+                        cluster,
+                        collection,
+                        write,
+                        "the write token is from before name=%s stood for collection %s"
+                            .formatted(name, current.name()))
+                    : CompletableFuture.failedFuture(new WrongTargetException(name)));
+  }
+
+  private CompletableFuture<@Nullable Void> refuseAsStale(
+      Cluster cluster, CollectionSpec collection, Write write, String reason) {
+    return prepareNextToken(cluster, collection, write)
         .<@Nullable Void>thenCompose(
             _ ->
                 CompletableFuture.failedFuture(
                     new WriteException(
                         ErrorCode.UNAVAILABLE,
-                        "the node that issued the write token is unknown, has restarted, runs"
-                            + " release 0.6.0 or does not answer",
+                        reason,
                         Arrays.stream(write.ids()).distinct().toArray(),
                         new long[0],
                         /* isStale= */ true)));
+  }
+
+  private CompletableFuture<@Nullable Void> prepareNextToken(
+      Cluster cluster, CollectionSpec collection, Write write) {
+    TokenIssuer issuer = requireIssuer();
+    NameBinding binding = cluster.getBinding();
+    if (binding.isBound()) {
+      issuer.recordBinding(binding);
+    }
+    return issuer.refreshShardTokens(collection, write.findTokenIds(collection));
   }
 
   private TokenIssuer requireIssuer() {

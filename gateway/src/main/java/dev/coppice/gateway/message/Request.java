@@ -34,6 +34,7 @@ public final class Request {
   private final CompositeByteBuf body;
   private final AtomicBoolean isBodyReleased = new AtomicBoolean();
   private volatile boolean isCancelled;
+  private volatile boolean isInputClosed;
 
   /** {@code target} must have a route. */
   public Request(
@@ -116,6 +117,15 @@ public final class Request {
   /** Returns whether the client has disconnected. */
   public boolean isCancelled() {
     return isCancelled;
+  }
+
+  /** Returns whether the client has disconnected, or has closed only its side of the connection. */
+  public boolean hasInputEnded() {
+    return isInputClosed || isCancelled;
+  }
+
+  public void recordInputClosed() {
+    isInputClosed = true;
   }
 
   public void cancel() {

@@ -6,6 +6,7 @@ import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.Arrays;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The error of a write, with every id that is not acknowledged, because a caller takes all others
@@ -52,16 +53,20 @@ public record WriteFailure(ApiError error, boolean listsIds, long[] refusedIds, 
     return new WriteFailure(newError, listsIds, refusedIds, unknownIds);
   }
 
-  public Response createResponse(Route route, Write write) {
+  /** See {@link WriteJson#encodeResult} for {@code aliasTarget}. */
+  public Response createResponse(Route route, Write write, @Nullable String aliasTarget) {
     if (!listsIds) {
       return Response.createError(error);
     }
     return route == Route.UPSERT_BY_PUT && refusedIds.length > 0
-        ? convertToUnknownOutcome().createResponse(route, write)
+        ? convertToUnknownOutcome().createResponse(route, write, aliasTarget)
         : Response.createError(
             error,
             JsonResponses.encodeWriteError(
-                error, refusedIds, unknownIds, json -> WriteJson.writeEffects(json, write)));
+                error,
+                refusedIds,
+                unknownIds,
+                json -> WriteJson.writeEffects(json, write, aliasTarget)));
   }
 
   /**

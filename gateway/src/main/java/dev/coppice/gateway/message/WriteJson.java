@@ -76,17 +76,25 @@ public final class WriteJson {
     return payloads;
   }
 
-  /** Returns the body of the response to a write that has succeeded. */
-  public static byte[] encodeResult(Write write) {
+  /**
+   * Returns the body of the response to a write that has succeeded.
+   *
+   * @param aliasTarget the collection that the write has reached, if it has named an alias
+   */
+  public static byte[] encodeResult(Write write, @Nullable String aliasTarget) {
     return Json.encode(
         json -> {
-          writeEffects(json.writeStartObject().writeStringProperty("status", "ok"), write);
+          writeEffects(
+              json.writeStartObject().writeStringProperty("status", "ok"), write, aliasTarget);
           json.writeEndObject();
         });
   }
 
   /** Writes what a write that has ended has found. */
-  static void writeEffects(JsonGenerator json, Write write) {
+  static void writeEffects(JsonGenerator json, Write write, @Nullable String aliasTarget) {
+    if (aliasTarget != null) {
+      json.writeStringProperty("collection", aliasTarget);
+    }
     if (write instanceof Write.PayloadUpdate update) {
       var remainingIds = new LongOpenHashSet(update.missingIds());
       JsonResponses.writeIds(

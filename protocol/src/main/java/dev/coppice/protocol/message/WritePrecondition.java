@@ -1,5 +1,6 @@
 package dev.coppice.protocol.message;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.schema.Added;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param turnKey if not 0, it identifies the attempts of a caller that has no identity
  * @param routeVersion see {@link RoutedMessage#routeVersion}
  * @param firstAttempt null from a sender of release 0.6.0
+ * @param checkedRecordVersion if not 0, the sender has checked the payloads of all shards' rows
+ *     against that version of the collection's record, and must do so again after a declaration
  */
 public record WritePrecondition(
     WriteToken token,
@@ -34,9 +37,13 @@ public record WritePrecondition(
     HttpConnection httpConnection,
     @Added long turnKey,
     @Added long routeVersion,
-    @Added @Nullable FirstAttempt firstAttempt) {
+    @Added @Nullable FirstAttempt firstAttempt,
+    @Added long checkedRecordVersion) {
   /** The connection and the request of a write to a 0.6.0 gateway; otherwise zeros. */
   public record HttpConnection(long connectionId, long requestIndex) {}
+
+  /** Precedes every fence, so the write only continues where an earlier attempt was accepted. */
+  public static final long FENCED_ROUTE_VERSION = -1;
 
   private static final long[] NO_IDS = {};
   private static final HttpConnection NO_CONNECTION = new HttpConnection(0, 0);
@@ -70,7 +77,8 @@ public record WritePrecondition(
         NO_CONNECTION,
         turnKey,
         /* routeVersion= */ 0,
-        /* firstAttempt= */ null);
+        /* firstAttempt= */ null,
+        /* checkedRecordVersion= */ 0);
   }
 
   /** Creates that of a first attempt, whose caller still waits and has no identity. */
@@ -85,22 +93,36 @@ public record WritePrecondition(
   }
 
   public WritePrecondition withSkippedIds(long[] ids) {
-    return copy(ids, routeVersion, firstAttempt);
+    return copy(ids, routeVersion, checkedRecordVersion, firstAttempt);
   }
 
-  public WritePrecondition withRouteVersion(long version) {
-    return version == routeVersion ? this : copy(skippedIds, version, firstAttempt);
+  public WritePrecondition withRoute(long version, long checkedVersion) {
+    return version == routeVersion && checkedVersion == checkedRecordVersion
+        ? this
+        : copy(skippedIds, version, checkedVersion, firstAttempt);
+  }
+
+  /** Returns whether a later record of the collection can refuse the write, without a deletion. */
+  public boolean dependsOnRecord() {
+    return routeVersion != 0 || checkedRecordVersion != 0;
+  }
+
+  /** Returns whether the sender must route or check the write again, by {@code record}. */
+  public boolean isOutdatedBy(CollectionRecord record) {
+    return record.fences(routeVersion)
+        || (checkedRecordVersion != 0 && checkedRecordVersion < record.fields().version());
   }
 
   public WritePrecondition withFirstAttempt(FirstAttempt attempt) {
-    return copy(skippedIds, routeVersion, attempt);
+    return copy(skippedIds, routeVersion, checkedRecordVersion, attempt);
   }
 
   public FirstAttempt getFirstAttempt() {
     return firstAttempt == null ? FirstAttempt.UNDATED : firstAttempt;
   }
 
-  private WritePrecondition copy(long[] ids, long newRouteVersion, @Nullable FirstAttempt attempt) {
+  private WritePrecondition copy(
+      long[] ids, long newRouteVersion, long newCheckedVersion, @Nullable FirstAttempt attempt) {
     return new WritePrecondition(
         token,
         latestToken,
@@ -113,7 +135,8 @@ public record WritePrecondition(
         httpConnection,
         turnKey,
         newRouteVersion,
-        attempt);
+        attempt,
+        newCheckedVersion);
   }
 
   /** Returns whether the sender cannot use a later token, because its caller may have left. */

@@ -1,5 +1,6 @@
 package dev.coppice.server.message;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.schema.Added;
 import java.util.List;
@@ -13,13 +14,27 @@ public sealed interface TokenMessage extends NodeMessage {
   /**
    * Asks the issuer of an HTTP token for a {@link TokenReply} with the shard tokens for which it
    * stands: those of {@code shardIndexes}, and any that it received after {@code knownCounter}.
+   *
+   * @param name if not empty, the token must stand for {@code collectionId} under this name
    */
   @Added
-  record TokenLookup(long runId, long counter, long knownCounter, int[] shardIndexes)
+  record TokenLookup(
+      long runId,
+      long counter,
+      long knownCounter,
+      int[] shardIndexes,
+      String name,
+      int collectionId)
       implements TokenMessage {}
 
+  /** If {@code isStaleForName}, it has no tokens, but the records of both collections. */
   @Added
-  record TokenReply(List<ShardToken> tokens) implements TokenMessage {}
+  record TokenReply(List<ShardToken> tokens, boolean isStaleForName, List<CollectionRecord> records)
+      implements TokenMessage {
+    public TokenReply(List<ShardToken> tokens) {
+      this(tokens, /* isStaleForName= */ false, List.of());
+    }
+  }
 
   record ShardToken(int shardIndex, WriteToken token) {}
 }

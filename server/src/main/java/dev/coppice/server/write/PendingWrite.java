@@ -464,13 +464,18 @@ public final class PendingWrite implements IdReservations.Attempt {
   }
 
   /**
-   * Refuses the write, and returns true, if a name has left the collection since it was routed.
-   * Earlier attempts must be resolved. A write with an accepted row began before the fence, and
-   * continues. No attempt of any other is accepted from now on, so its client may redirect it.
+   * Refuses the write, and returns true, if a name has left the collection or a field was declared
+   * since it was routed. Earlier attempts must be resolved. A write with an accepted row began
+   * before the fence, and continues. No attempt of any other is accepted from now on, so its client
+   * may redirect it.
    */
   boolean refuseIfFenced() {
     CollectionRecord record = view.getShard().getRecord();
-    if (record == null || hasAcceptedRows() || !record.fences(precondition.routeVersion())) {
+    if (record == null && precondition.routeVersion() == WritePrecondition.FENCED_ROUTE_VERSION) {
+      // Only the default collection has had writes without a record in its log.
+      record = CollectionRecord.createDefault(context.getSettings());
+    }
+    if (record == null || hasAcceptedRows() || !precondition.isOutdatedBy(record)) {
       return false;
     }
     releaseReservations();

@@ -3,14 +3,18 @@ package dev.coppice.server.write.order;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.message.HttpToken.Resolution;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
@@ -31,6 +35,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +65,7 @@ public final class HttpTokenIssuer {
   private final GroupCaller caller;
   private final WriteCounter counter;
   private final ShardTokenHistory history;
+  private final TokenBindings bindings;
 
   /** The latest token of each other node whose shard tokens are in {@link #history}. */
   private final Long2ObjectMap<HttpToken> mergedTokensByNode = new Long2ObjectOpenHashMap<>();
@@ -75,6 +82,18 @@ public final class HttpTokenIssuer {
 
     counter = recentWrites.getCounter();
     history = recentWrites.getShardTokens();
+    bindings = new TokenBindings(counter);
+    map.getCollections().streamRecords().forEach(this::recordNames);
+  }
+
+  /** Call it for each record that the node's map learns. */
+  public void recordNames(CollectionRecord record) {
+    record.names().forEach(each -> recordBinding(map.getCollections().getBinding(each.name())));
+  }
+
+  /** Makes later tokens stand for {@code binding}, unless a later one is known. Thread-safe. */
+  public void recordBinding(NameBinding binding) {
+    bindings.recordBinding(binding, map.getRecovery().version());
   }
 
   /** Sends no message. Thread-safe. */
@@ -122,38 +141,51 @@ public final class HttpTokenIssuer {
   }
 
   /**
-   * Returns the tokens of at least {@code shardIndexes}, by shard. The result is empty if the
-   * issuer has restarted, runs release 0.6.0 or does not answer.
+   * Returns the tokens of at least {@code shardIndexes}, by shard. There are none if the issuer has
+   * restarted, runs release 0.6.0 or does not answer, or if the token is stale for {@code name}.
+   *
+   * @param name by which the caller addresses {@code collection}, or empty if that does not matter
    */
-  public CompletableFuture<Optional<Map<Integer, WriteToken>>> resolveToken(
-      HttpToken token, CollectionSpec collection, int[] shardIndexes) {
+  public CompletableFuture<Resolution> resolveToken(
+      HttpToken token, String name, CollectionSpec collection, int[] shardIndexes) {
     refreshUnknownShardsOnce(collection, shardIndexes);
+    HttpToken merged = mergedTokensByNode.get(token.nodeId());
+    long knownCounter = merged != null && merged.runId() == token.runId() ? merged.counter() : 0;
     if (token.nodeId() == nodeId) {
-      return completedFuture(resolveOwnToken(token, shardIndexes));
+      return completedFuture(
+          isValidForName(token, name, collection.id())
+              ? new Resolution(resolveOwnToken(token, shardIndexes).orElse(null), List.of())
+              : new Resolution(null, findRecords(name, collection.id())));
     }
     NodeRecord issuer = map.getNode(token.nodeId());
     if (issuer == null || issuer.featureLevel() < FeatureLevel.CLOCK_FREE) {
-      return completedFuture(Optional.empty());
+      return completedFuture(Resolution.UNKNOWN);
     }
-    HttpToken merged = mergedTokensByNode.get(token.nodeId());
-    long knownCounter = merged != null && merged.runId() == token.runId() ? merged.counter() : 0;
-    var result = new CompletableFuture<Optional<Map<Integer, WriteToken>>>();
+    var result = new CompletableFuture<Resolution>();
     rpc.call(
         issuer.address(),
-        new TokenLookup(token.runId(), token.counter(), knownCounter, shardIndexes),
+        new TokenLookup(
+            token.runId(), token.counter(), knownCounter, shardIndexes, name, collection.id()),
         LOOKUP_TIMEOUT_NANOS,
         reply -> {
-          if (reply instanceof TokenReply tokens && token.counter() > knownCounter) {
+          if (reply instanceof TokenReply tokens
+              && !tokens.isStaleForName()
+              && token.counter() > knownCounter) {
             mergeTokens(token, tokens);
           }
-          result.complete(toTokenMap(reply));
+          result.complete(toResolution(reply));
         });
     return result;
   }
 
-  /** Returns whether {@link #resolveToken} needs no message for {@code token}. Thread-safe. */
-  public boolean canResolveOnAnyThread(HttpToken token, CollectionSpec collection) {
-    return token.nodeId() == nodeId && refreshedCollectionIds.contains(collection.id());
+  /** Returns null unless {@link #resolveToken} would find the tokens at once. Thread-safe. */
+  public @Nullable Resolution tryResolveLocally(
+      HttpToken token, String name, CollectionSpec collection, int[] shardIndexes) {
+    return token.nodeId() == nodeId
+            && refreshedCollectionIds.contains(collection.id())
+            && isValidForName(token, name, collection.id())
+        ? new Resolution(resolveOwnToken(token, shardIndexes).orElse(null), List.of())
+        : null;
   }
 
   public Message answerLookup(TokenLookup lookup) {
@@ -161,6 +193,10 @@ public final class HttpTokenIssuer {
     Map<Integer, WriteToken> requested = resolveOwnToken(token, lookup.shardIndexes()).orElse(null);
     if (requested == null) {
       return new ErrorReply(ErrorCode.NOT_FOUND, "this run of the node has not issued " + token);
+    }
+    if (!isValidForName(token, lookup.name(), lookup.collectionId())) {
+      return new TokenReply(
+          List.of(), /* isStaleForName= */ true, findRecords(lookup.name(), lookup.collectionId()));
     }
     var shardIndexes = new TreeSet<>(requested.keySet());
     for (int shardIndex : history.findShardsChangedAfter(lookup.knownCounter())) {
@@ -206,6 +242,21 @@ public final class HttpTokenIssuer {
             .collect(Collectors.toMap(index -> index, index -> findToken(index, token.counter()))));
   }
 
+  private boolean isValidForName(HttpToken token, String name, int collectionId) {
+    return name.isEmpty()
+        || name.equals(CollectionSpec.DEFAULT_NAME)
+        || bindings.isBoundSince(name, collectionId, token.counter());
+  }
+
+  /** Returns the records from which a gateway with an older map learns the name's target. */
+  private List<CollectionRecord> findRecords(String name, int collectionId) {
+    CollectionTable collections = map.getCollections();
+    return Stream.of(collections.findRecord(collectionId), collections.resolveName(name))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
   /** For a shard that this node leads, the HTTP token's own counter is the best proof. */
   private WriteToken findToken(int shardIndex, long issuedCounter) {
     Sample<WriteToken> sample = history.findSample(shardIndex, issuedCounter);
@@ -227,12 +278,16 @@ public final class HttpTokenIssuer {
     mergedTokensByNode.put(token.nodeId(), token);
   }
 
-  private static Optional<Map<Integer, WriteToken>> toTokenMap(Message reply) {
-    return reply instanceof TokenReply tokens
-        ? Optional.of(
-            tokens.tokens().stream()
-                .collect(Collectors.toMap(ShardToken::shardIndex, ShardToken::token)))
-        : Optional.empty();
+  private static Resolution toResolution(Message reply) {
+    if (!(reply instanceof TokenReply tokens)) {
+      return Resolution.UNKNOWN;
+    }
+    return new Resolution(
+        tokens.isStaleForName()
+            ? null
+            : tokens.tokens().stream()
+                .collect(Collectors.toMap(ShardToken::shardIndex, ShardToken::token)),
+        tokens.records());
   }
 
   /** Otherwise a caller with a token in the header could get one 409 per shard. */

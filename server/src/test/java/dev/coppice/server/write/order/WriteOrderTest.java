@@ -103,7 +103,8 @@ final class WriteOrderTest {
             new WritePrecondition.HttpConnection(5, 0),
             0,
             0,
-            null);
+            null,
+            /* checkedRecordVersion= */ 0);
     assertThat(leader.isStale(guessed, ID)).isFalse();
 
     fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
@@ -214,6 +215,7 @@ final class WriteOrderTest {
         new WritePrecondition.HttpConnection(0, 0),
         0,
         0,
-        null);
+        null,
+        /* checkedRecordVersion= */ 0);
   }
 }

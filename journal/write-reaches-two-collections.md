@@ -1,0 +1,16 @@
+# One write stored rows in two collections
+
+**Found by** a model that checked the promises. 7 of 6,700 writes that overlapped a switch got 409 after some rows were in the old target, and their repetition stored all rows in the new one.
+The requests of a large Java or Python call could also use both.
+
+**Cause.** Each request resolved the name anew, and sessions belong to one collection.
+
+**Fix.** The parts of a Java call share one route, which loses its fence at the first acknowledgment. A response names the target of an alias, and Python sends the rest of the call to that name.
+Until the first acknowledgment it has one attempt in flight. Naming the target is not enough if the response is lost, so the gateway first offers a dated retry to the name's former targets, whose fences refuse it unless it has begun there.
+
+**Cost.** The first batch of a Python call through an alias runs alone. A dated retry takes one more round trip per former target that still exists, and needs its ID shards.
+
+**What remains.** A retry that does not name its first token is a new write in the new target. Offering every write with a `client_id` to the former targets would make all writes of the alias depend on those collections.
+A delete by filter has no identity, so after a lost response its repetition runs on the current target.
+
+**Test.** `WholeCallTest`, `test_alias_writes.py`.

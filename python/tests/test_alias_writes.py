@@ -1,0 +1,99 @@
+"""A write through an alias applies once, to one collection, on real processes."""
+
+import json
+from typing import Any
+
+import numpy as np
+import pytest
+import urllib3
+from test_collections import client as client
+
+from coppice import Client
+from coppice._transport import Failure, Response, Transport
+from local_cluster import LocalCluster
+
+TOKEN_HEADER = "Coppice-Write-Token"
+UNKNOWN_TOKEN = "0" * 48
+POINT_COUNT = 8000
+
+
+@pytest.fixture
+def targets(client: Client) -> tuple[Client, Client]:
+    """Two collections, of which the first has the alias `live`."""
+    blue, green = (client.create_collection(name, 1, shard_count=2) for name in ("blue", "green"))
+    client.set_alias("live", "blue")
+    return blue, green
+
+
+def send_upsert(url: str, token: str, **identity: object) -> urllib3.BaseHTTPResponse:
+    body = {"points": [{"id": point_id, "vector": [1]} for point_id in range(10)], **identity}
+    return urllib3.request("POST", f"{url}/v1/collections/live/points/upsert", json=body, headers={TOKEN_HEADER: token})
+
+
+def upsert_with_renewals(url: str, token: str, first_token: str = "", **identity: Any) -> tuple[str, dict[str, Any]]:
+    """Returns the token of the attempt that succeeds, and the body of its response."""
+    for _ in range(5):
+        response = send_upsert(url, f"{token}, {first_token}" if first_token else token, **identity)
+        if response.status != 409:
+            break
+        token = response.headers[TOKEN_HEADER]
+    assert response.status == 200, response.data
+    return token, response.json()
+
+
+def test_delayed_copy_is_stale_after_a_switch(
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client]
+) -> None:
+    blue, green = targets
+    # The node's later tokens cover this write, so only the name can make them stale.
+    Client(cluster.get_url(), discover=False).get_collection("green").upsert(range(10), np.full((10, 1), 2))
+    token, result = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN)
+    client.set_alias("live", "green")
+
+    assert [send_upsert(cluster.get_url(index), token).status for index in range(3)] == [409] * 3
+    assert (result["collection"], blue.count_points()) == ("blue", 10)
+    assert green.search([2], max_distance=0).ids.tolist() == list(range(10))
+
+
+@pytest.mark.parametrize("has_first_attempt_arrived", [True, False])
+def test_retry_stays_in_the_collection_of_its_first_attempt(
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], has_first_attempt_arrived: bool
+) -> None:
+    identity: dict[str, Any] = {"client_id": f"dated-{has_first_attempt_arrived}", "sequence": 1}
+    if has_first_attempt_arrived:
+        first_token, _ = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, **identity)
+    else:
+        first_token = send_upsert(cluster.get_url(), UNKNOWN_TOKEN).headers[TOKEN_HEADER]
+    client.set_alias("live", "green")
+
+    for index in range(3):
+        _, result = upsert_with_renewals(cluster.get_url(index), UNKNOWN_TOKEN, first_token, **identity)
+        assert result["collection"] == ("blue" if has_first_attempt_arrived else "green")
+    assert [target.count_points() for target in targets] == ([10, 0] if has_first_attempt_arrived else [0, 10])
+
+
+@pytest.mark.parametrize("is_old_target_deleted", [False, True])
+def test_batches_of_one_call_reach_one_collection(
+    client: Client, targets: tuple[Client, Client], monkeypatch: pytest.MonkeyPatch, is_old_target_deleted: bool
+) -> None:
+    send_to_node = Transport.send_to_node
+    first_results: list[object] = []
+
+    def switch_after_first_batch(
+        transport: Transport, url: str, method: str, path: str, *arguments: Any
+    ) -> Response | Failure:
+        reply = send_to_node(transport, url, method, path, *arguments)
+        if path.endswith("/upsert") and isinstance(reply, Response) and not first_results:
+            first_results.append(json.loads(reply.body))
+            client.set_alias("live", "green")
+            if is_old_target_deleted:
+                client.delete_collection("blue")
+        return reply
+
+    monkeypatch.setattr(Transport, "send_to_node", switch_after_first_batch)
+    monkeypatch.setattr("coppice._client._MAX_POINTS_PER_BATCH", 500)
+    client.get_collection("live").upsert(range(POINT_COUNT), np.zeros((POINT_COUNT, 1)))
+
+    blue, green = targets
+    assert green.count_points() == (POINT_COUNT if is_old_target_deleted else 0)
+    assert is_old_target_deleted or blue.count_points() == POINT_COUNT

@@ -1,0 +1,145 @@
+package dev.coppice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PreparedWrite;
+import dev.coppice.client.WriteException;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.write.WriteCaller;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Filter;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec.Metric;
+import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
+import dev.coppice.protocol.message.CatalogOperation.DeclareField;
+import dev.coppice.protocol.message.CatalogOperation.SetAlias;
+import dev.coppice.protocol.message.CollectionOptions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The requests of one call reach one collection, and an invalid row refuses them all. */
+final class WholeCallTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
+
+  /** More than one request holds. */
+  private static final long[] MANY_IDS = LongStream.range(0, 17_000).toArray();
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final ClientCore admin;
+  private final ClientCore client;
+
+  WholeCallTest() {
+    cluster.settings = new ClusterSettings(1, 4, 100_000, false);
+    cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    admin = cluster.connect(ADDRESSES);
+    client = cluster.connect(ADDRESSES);
+    changeCatalog(new CreateCollection("blue", CollectionOptions.create(1).withShardCount(4)));
+    changeCatalog(new SetAlias("live", "blue"));
+  }
+
+  @Test
+  void dividedWriteFinishesInTheCollectionThatTheAliasHasLeft() {
+    delayWrites();
+    CompletableFuture<?> write =
+        cluster.startRequest(
+            () -> client.getCollection("live").upsert(MANY_IDS, new float[MANY_IDS.length], null));
+    while (countPoints("blue") == 0) {
+      assertThat(write).isNotDone();
+    }
+    changeCatalog(new SetAlias("live", "default"));
+    assertThat(write).isNotDone();
+    cluster.await(() -> write);
+
+    assertThat(countPoints("blue")).isEqualTo(MANY_IDS.length);
+    assertThat(countPoints("default")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"blue", "live"})
+  void deleteByFilterFinishesInTheCollectionThatTheAliasHasLeft(String name) {
+    long[] ids = Arrays.copyOf(MANY_IDS, 9000);
+    cluster.await(() -> admin.getCollection("blue").upsert(ids, new float[ids.length], null));
+    cluster.await(() -> admin.upsert(new long[] {1}, new float[1], null));
+    var counts = new ArrayList<Long>();
+    CompletableFuture<Long> delete =
+        cluster.startRequest(
+            () ->
+                client
+                    .getCollection(name)
+                    .delete(Filter.hasId(ids), WriteCaller.WAITING, counts::add));
+    cluster.waitUntil(() -> !counts.isEmpty());
+    delayWrites();
+    changeCatalog(new SetAlias("live", "default"));
+    assertThat(delete).isNotDone();
+
+    assertThat(cluster.await(() -> delete)).isEqualTo(ids.length);
+    assertThat(countPoints("blue")).isZero();
+    assertThat(countPoints("default")).isOne();
+  }
+
+  @Test
+  void zeroVectorInTheLastRequestRefusesTheWholeCall() {
+    changeCatalog(
+        new CreateCollection("cosine", CollectionOptions.create(1).withMetric(Metric.COSINE)));
+    var vectors = new float[MANY_IDS.length];
+    Arrays.fill(vectors, 0, vectors.length - 1, 1);
+
+    assertThatThrownBy(
+            () ->
+                cluster.await(() -> client.getCollection("cosine").upsert(MANY_IDS, vectors, null)))
+        .hasMessageContaining("point 16999 (id=16999): vector is zero");
+    assertThat(countPoints("cosine")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "blue"})
+  void wrongTypeOfAFieldThatTheClientDoesNotKnowRefusesEveryRow(String name) {
+    ClientCore other = cluster.connect(ADDRESSES);
+    changeCatalog(new DeclareField(name, new Field("drive", FieldType.INTEGER)));
+    var payloads = new ArrayList<>(Collections.nCopies(40, "{\"drive\":7}"));
+    long[] ids = Arrays.copyOf(MANY_IDS, payloads.size());
+    PointBatch valid = PointBatch.create(ids, new float[ids.length], payloads);
+    payloads.set(0, "{\"drive\":\"seven\"}");
+    PointBatch invalid = PointBatch.create(ids, new float[ids.length], payloads);
+
+    assertThatThrownBy(() -> upsertChecked(other.getCollection(name), invalid))
+        .cause()
+        .isNotInstanceOf(WriteException.class)
+        .hasMessageContaining("id=0");
+    assertThat(countPoints(name)).isZero();
+    upsertChecked(client.getCollection(name), valid);
+    assertThat(countPoints(name)).isEqualTo(ids.length);
+  }
+
+  private void upsertChecked(ClientCore writer, PointBatch points) {
+    PreparedWrite write = writer.prepareWrite(points, null, WriteCaller.WAITING);
+    cluster.await(() -> writer.upsert(write, null, WriteCaller.WAITING));
+  }
+
+  private void delayWrites() {
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("WriteRequest") ? TimeUnit.SECONDS.toNanos(1) : 0,
+        TimeUnit.SECONDS.toNanos(5));
+  }
+
+  private void changeCatalog(CatalogOperation operation) {
+    cluster.await(() -> admin.changeCatalog(operation));
+  }
+
+  private long countPoints(String name) {
+    return cluster.await(() -> admin.getCollection(name).countPoints(null, LookupCaller.WAITING));
+  }
+}
