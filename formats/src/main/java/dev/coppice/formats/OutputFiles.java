@@ -20,9 +20,13 @@ public final class OutputFiles {
 
   /** Returns whether the file starts with a JSON object whose first key is {@code key}. */
   public static boolean startsWithKey(Path path, String key) throws IOException {
+    return readPrefix(path).startsWith("{\"" + key + "\":");
+  }
+
+  /** Returns the start of the file, without white space. */
+  public static String readPrefix(Path path) throws IOException {
     try (InputStream input = Files.newInputStream(path)) {
-      String prefix = new String(input.readNBytes(PREFIX_BYTES), UTF_8);
-      return prefix.replaceAll("\\s", "").startsWith("{\"" + key + "\":");
+      return new String(input.readNBytes(PREFIX_BYTES), UTF_8).replaceAll("\\s", "");
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.coppice.client.PointBatch;
 import dev.coppice.client.PointPage;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.formats.Json;
+import dev.coppice.formats.export.ExportSource;
 import dev.coppice.formats.writer.PartWriter;
 import dev.coppice.formats.writer.PointWriter;
 import dev.coppice.payload.Filter;
@@ -69,7 +70,10 @@ public final class ExportCommand implements Callable<Integer> {
       description = "Continue an unfinished export in the directory, and keep its intact parts.")
   private boolean isResumed;
 
-  @Option(names = "--overwrite", description = "Replace a file that is not an earlier export.")
+  @Option(
+      names = "--overwrite",
+      description =
+          "Replace a file that is not an earlier export of the same collection and filter.")
   private boolean overwritesFile;
 
   @Option(
@@ -154,7 +158,11 @@ public final class ExportCommand implements Callable<Integer> {
   private Report writeFile(CoppiceClient client, AtomicInteger lastShardIndex) throws IOException {
     String startedAt = Instant.now().toString();
     try (PointWriter writer =
-            PointWriter.create(output, client.getSettings().dimension(), overwritesFile);
+            PointWriter.create(
+                output,
+                client.getSettings().dimension(),
+                ExportSource.create(client.getCollectionKey(), filter),
+                overwritesFile);
         ProgressBar progress = startProgress(client)) {
       readPoints(
           client,

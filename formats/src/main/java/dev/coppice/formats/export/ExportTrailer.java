@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.FilenameUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes after the elements of an exported .npy file, which NumPy ignores. They tell an import
@@ -24,12 +25,18 @@ import org.apache.commons.io.FilenameUtils;
  * </pre>
  *
  * Integers are little-endian. An export with payloads has version 2. Its payloads follow the
- * elements, one JSON object per line, and then their size as a u64.
+ * elements, one JSON object per line, and then their size as a u64. An export to a single file has
+ * version 3, in which that size may be 0, and is followed by the two u64 of its {@link
+ * ExportSource}.
  */
-public record ExportTrailer(int vectorChecksum, int idChecksum, boolean hasPayloads) {
+public record ExportTrailer(int vectorChecksum, int idChecksum, int version) {
   private static final byte[] MAGIC = "COPPICE-EXPORT".getBytes(US_ASCII);
-  private static final int VERSION = 2;
-  private static final int VERSION_WITHOUT_PAYLOADS = 1;
+  public static final int VERSION_WITHOUT_PAYLOADS = 1;
+  public static final int VERSION_WITH_PAYLOADS = 2;
+  public static final int VERSION_WITH_SOURCE = 3;
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+  private static final int SOURCE_BYTES = 2 * Long.BYTES;
   private static final int MAX_BUFFER_BYTES = 1 << 24;
   public static final int BYTES = 3 * Integer.BYTES + MAGIC.length;
 
@@ -44,7 +51,7 @@ public record ExportTrailer(int vectorChecksum, int idChecksum, boolean hasPaylo
             .order(LITTLE_ENDIAN)
             .putInt(vectorChecksum)
             .putInt(idChecksum)
-            .putInt(hasPayloads ? VERSION : VERSION_WITHOUT_PAYLOADS)
+            .putInt(version)
             .put(MAGIC);
     Files.write(vectorPath, buffer.array(), APPEND);
   }
@@ -59,38 +66,48 @@ public record ExportTrailer(int vectorChecksum, int idChecksum, boolean hasPaylo
     if (!isPresent(file)) {
       return Optional.empty();
     }
-    long offset = file.byteSize() - BYTES;
-    byte[] bytes = file.asSlice(offset).toArray(ValueLayout.JAVA_BYTE);
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
-    int version = buffer.getInt(2 * Integer.BYTES);
-    var trailer = new ExportTrailer(buffer.getInt(), buffer.getInt(), version == VERSION);
-    if (version != VERSION && version != VERSION_WITHOUT_PAYLOADS) {
+    ExportTrailer trailer = decodeTrailer(file);
+    if (trailer.version < VERSION_WITHOUT_PAYLOADS || trailer.version > VERSION_WITH_SOURCE) {
       throw new IllegalArgumentException(
           "the export has version=%d; this release reads up to version=%d"
-              .formatted(version, VERSION));
+              .formatted(trailer.version, VERSION_WITH_SOURCE));
     }
-    if (computeChecksum(file.asSlice(0, offset)) != trailer.vectorChecksum) {
+    if (computeChecksum(file.asSlice(0, file.byteSize() - BYTES)) != trailer.vectorChecksum) {
       throw new IllegalArgumentException("the export is corrupt: its checksum does not match");
     }
     return Optional.of(trailer);
   }
 
-  /** Returns the .npy array of the verified {@code file}. */
-  public MemorySegment getArray(MemorySegment file) {
-    return file.asSlice(
-        0,
-        file.byteSize()
-            - BYTES
-            - (hasPayloads ? getPayloadLines(file).byteSize() + Long.BYTES : 0));
+  /** Returns the source that {@code file} records, without verifying the file. */
+  public static @Nullable ExportSource findSource(MemorySegment file) {
+    long offset = file.byteSize() - BYTES - SOURCE_BYTES;
+    return offset >= 0 && isPresent(file) && decodeTrailer(file).version == VERSION_WITH_SOURCE
+        ? new ExportSource(file.get(LONG, offset), file.get(LONG, offset + Long.BYTES))
+        : null;
   }
 
-  /** Returns the payloads of the verified {@code file}, which must have some. */
+  private static ExportTrailer decodeTrailer(MemorySegment file) {
+    ByteBuffer buffer = file.asSlice(file.byteSize() - BYTES).asByteBuffer().order(LITTLE_ENDIAN);
+    return new ExportTrailer(buffer.getInt(), buffer.getInt(), buffer.getInt());
+  }
+
+  /** Returns the .npy array of the verified {@code file}. */
+  public MemorySegment getArray(MemorySegment file) {
+    return file.asSlice(0, getPayloadEnd(file) - getPayloadLines(file).byteSize());
+  }
+
+  private long getPayloadEnd(MemorySegment file) {
+    return file.byteSize()
+        - BYTES
+        - (version >= VERSION_WITH_PAYLOADS ? Long.BYTES : 0)
+        - (version >= VERSION_WITH_SOURCE ? SOURCE_BYTES : 0);
+  }
+
+  /** Returns the payloads of the verified {@code file}, which are empty if no point has one. */
   public MemorySegment getPayloadLines(MemorySegment file) {
-    long endOffset = file.byteSize() - BYTES - Long.BYTES;
+    long endOffset = getPayloadEnd(file);
     long byteCount =
-        endOffset < 0
-            ? -1
-            : file.get(ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN), endOffset);
+        endOffset < 0 ? -1 : version == VERSION_WITHOUT_PAYLOADS ? 0 : file.get(LONG, endOffset);
     if (byteCount < 0 || byteCount > endOffset) {
       throw new IllegalArgumentException("the export is corrupt: its payloads do not fit the file");
     }

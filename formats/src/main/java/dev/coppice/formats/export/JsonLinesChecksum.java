@@ -3,22 +3,41 @@ package dev.coppice.formats.export;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.nio.ByteBuffer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Protects a JSON Lines export. Its first line has the key {@code export_version}, and its last
- * {@code export_checksum}: the CRC32C of each row's id and components, little-endian, and its
- * payload. The keys share their lines with points, so that other programs still find one point per
- * line.
+ * Protects a JSON Lines export. Its first line has the keys {@code export_version} and {@code
+ * export_source}, and its last {@code export_checksum}: the CRC32C of each row's id and components,
+ * little-endian, and its payload. The keys share their lines with points, so that other programs
+ * still find one point per line.
  */
 public final class JsonLinesChecksum {
   public static final String VERSION_KEY = "export_version";
+  public static final String SOURCE_KEY = "export_source";
   public static final String CHECKSUM_KEY = "export_checksum";
   public static final int VERSION = 2;
   public static final int VERSION_WITHOUT_PAYLOADS = 1;
 
+  private static final Pattern SOURCE_PREFIX =
+      Pattern.compile(
+          "\\{\"%s\":\\d+,\"%s\":\"(\\p{XDigit}{32})\"".formatted(VERSION_KEY, SOURCE_KEY));
+
   private final CRC32C checksum = new CRC32C();
   private boolean isChecksumExpected;
+
+  /** Returns whether {@code key} describes the export, and not the point of its line. */
+  public static boolean isExportKey(String key) {
+    return key.equals(VERSION_KEY) || key.equals(SOURCE_KEY) || key.equals(CHECKSUM_KEY);
+  }
+
+  /** Returns the source that the start of a file records. */
+  public static @Nullable ExportSource findSource(String prefix) {
+    Matcher match = SOURCE_PREFIX.matcher(prefix);
+    return match.lookingAt() ? ExportSource.parseText(match.group(1)) : null;
+  }
 
   public void addRow(long id, float[] vector, byte[] payload) {
     ByteBuffer bytes =

@@ -228,9 +228,7 @@ public final class JsonLinesParser {
             isIdRoot(key)
                 ? options.payloads().columns().stream().anyMatch(key::equalsIgnoreCase)
                     || (key.equalsIgnoreCase(PayloadLayout.PAYLOAD_NAME) && columns.isStored(key))
-                : columns.isStored(key)
-                    && !key.equals(JsonLinesChecksum.VERSION_KEY)
-                    && !key.equals(JsonLinesChecksum.CHECKSUM_KEY));
+                : columns.isStored(key) && !JsonLinesChecksum.isExportKey(key));
   }
 
   /** Returns whether the id is the value of the top-level {@code key}, or lies inside it. */
@@ -270,8 +268,7 @@ public final class JsonLinesParser {
       boolean isUsed =
           (idPath != null && (idPath + ".").startsWith(key + "."))
               || (isIdRoot(rootKey) && isStored(rootKey))
-              || key.equals(JsonLinesChecksum.VERSION_KEY)
-              || key.equals(JsonLinesChecksum.CHECKSUM_KEY);
+              || JsonLinesChecksum.isExportKey(key);
       // The key of an object stands for its fields, which follow it.
       if (!isUsed && (unusedPrefix == null || !key.startsWith(unusedPrefix))) {
         unusedKeys.add(key);

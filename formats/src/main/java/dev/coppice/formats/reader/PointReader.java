@@ -253,7 +253,7 @@ public final class PointReader implements PointSource {
         yield new FileContent(
             vectors,
             null,
-            trailer != null && trailer.hasPayloads()
+            trailer != null && trailer.getPayloadLines(file).byteSize() > 0
                 ? new PayloadLines(trailer.getPayloadLines(file), vectors.rowCount())
                 : null);
       }

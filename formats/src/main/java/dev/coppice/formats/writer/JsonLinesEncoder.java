@@ -3,6 +3,7 @@ package dev.coppice.formats.writer;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.coppice.formats.Json;
+import dev.coppice.formats.export.ExportSource;
 import dev.coppice.formats.export.JsonLinesChecksum;
 import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.payload.Payloads;
@@ -22,10 +23,11 @@ final class JsonLinesEncoder implements PointEncoder {
   private boolean hasPoints;
   private boolean hasPayloads;
 
-  JsonLinesEncoder(Path path) throws IOException {
+  JsonLinesEncoder(Path path, ExportSource source) throws IOException {
     this.path = path;
     output = Files.newBufferedWriter(path, WRITE);
     output.write(VERSION_PREFIX + JsonLinesChecksum.VERSION_WITHOUT_PAYLOADS);
+    output.write(",\"%s\":\"%s\"".formatted(JsonLinesChecksum.SOURCE_KEY, source.formatText()));
   }
 
   /** Leaves the line open, because the last one also takes the checksum. */

@@ -1,6 +1,7 @@
 package dev.coppice.formats.writer;
 
 import dev.coppice.client.PointBatch;
+import dev.coppice.formats.export.ExportSource;
 import dev.coppice.formats.export.ExportTrailer;
 import dev.coppice.formats.input.PayloadLines;
 import dev.coppice.formats.input.SpoolFile;
@@ -13,6 +14,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Appends float32 vectors and their payloads to one .npy file and their uint64 ids to another. */
 final class NpyArrayPair implements Closeable {
@@ -51,12 +53,23 @@ final class NpyArrayPair implements Closeable {
     rowCount += batch.ids().length;
   }
 
-  /** Completes both files, and returns the trailer. The trailer itself is not yet durable. */
-  ExportTrailer finishFiles() throws IOException {
-    if (payloads.hasPayloads()) {
+  /**
+   * Completes both files, and returns the trailer. The trailer itself is not yet durable.
+   *
+   * @param source null for a part, whose manifest has the source
+   */
+  ExportTrailer finishFiles(@Nullable ExportSource source) throws IOException {
+    int version = ExportTrailer.VERSION_WITHOUT_PAYLOADS;
+    if (payloads.hasPayloads() || source != null) {
       appendPayloads();
+      version = ExportTrailer.VERSION_WITH_PAYLOADS;
     }
-    var trailer = new ExportTrailer(vectors.finishFile(), ids.finishFile(), payloads.hasPayloads());
+    if (source != null) {
+      appendLong(source.collectionKey());
+      appendLong(source.filterHash());
+      version = ExportTrailer.VERSION_WITH_SOURCE;
+    }
+    var trailer = new ExportTrailer(vectors.finishFile(), ids.finishFile(), version);
     trailer.appendTo(vectorPath);
     return trailer;
   }
@@ -69,11 +82,12 @@ final class NpyArrayPair implements Closeable {
               .asSlice(offset, Math.min(COPY_BYTES, lines.byteSize() - offset))
               .toArray(ValueLayout.JAVA_BYTE));
     }
+    appendLong(lines.byteSize());
+  }
+
+  private void appendLong(long value) throws IOException {
     vectors.appendTrailingBytes(
-        ByteBuffer.allocate(Long.BYTES)
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .putLong(lines.byteSize())
-            .array());
+        ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(value).array());
   }
 
   @Override

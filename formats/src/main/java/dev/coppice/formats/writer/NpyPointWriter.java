@@ -3,6 +3,7 @@ package dev.coppice.formats.writer;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.AtomicFile;
 import dev.coppice.formats.export.ExportIdFiles;
+import dev.coppice.formats.export.ExportSource;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,11 +29,13 @@ final class NpyPointWriter implements PointWriter {
 
   private final Deque<Closeable> resources = new ArrayDeque<>();
   private final List<Path> paths;
+  private final ExportSource source;
   private final AtomicFile vectorFile;
   private final AtomicFile idFile;
   private final NpyArrayPair arrays;
 
-  NpyPointWriter(Path path, int dimension) throws IOException {
+  NpyPointWriter(Path path, int dimension, ExportSource source) throws IOException {
+    this.source = source;
     paths = List.of(path, ExportIdFiles.selectOutputPath(path));
     try {
       resources.push(ExportLock.lockFile(path));
@@ -65,7 +68,7 @@ final class NpyPointWriter implements PointWriter {
 
   /** Commits, and runs {@code onRenamed} in each state that a crash can leave. */
   List<Path> commit(Runnable onRenamed) throws IOException {
-    Path pendingPath = ExportIdFiles.getPendingPath(idFile.getPath(), arrays.finishFiles());
+    Path pendingPath = ExportIdFiles.getPendingPath(idFile.getPath(), arrays.finishFiles(source));
     vectorFile.sync();
     idFile.sync();
     RENAME_LOCK.lock();

@@ -98,7 +98,7 @@ public final class PartWriter implements Closeable {
             }
           });
       pointCount = arrays.getRowCount();
-      trailer = arrays.finishFiles();
+      trailer = arrays.finishFiles(null);
     }
     for (Path path : List.of(vectorPath, idPath, directory)) {
       AtomicFile.syncPath(path);

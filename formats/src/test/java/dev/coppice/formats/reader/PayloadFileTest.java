@@ -1,5 +1,6 @@
 package dev.coppice.formats.reader;
 
+import static dev.coppice.formats.reader.PointAssertions.SOURCE;
 import static dev.coppice.formats.reader.PointAssertions.assertRejected;
 import static dev.coppice.formats.reader.PointAssertions.parseOptions;
 import static dev.coppice.formats.reader.PointAssertions.read;
@@ -128,7 +129,7 @@ class PayloadFileTest {
   void aTableReplacesAFileOnlyOnRequest() throws IOException {
     Path path = writeFile("a.csv", "mine");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> PointWriter.create(path, 3, false))
+        .isThrownBy(() -> PointWriter.create(path, 3, SOURCE, false))
         .withMessageContaining("--overwrite");
     assertThat(path).hasContent("mine");
   }
@@ -216,7 +217,7 @@ class PayloadFileTest {
   }
 
   private Path exportPoints(String name, PointBatch points) throws IOException {
-    try (PointWriter writer = PointWriter.create(directory.resolve(name), 3, false)) {
+    try (PointWriter writer = PointWriter.create(directory.resolve(name), 3, SOURCE, false)) {
       writer.writeBatch(points);
       return writer.commit().getFirst();
     }

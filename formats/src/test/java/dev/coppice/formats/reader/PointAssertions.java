@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.coppice.client.PointBatch;
+import dev.coppice.formats.export.ExportSource;
 import dev.coppice.formats.input.ComponentOrder;
 import dev.coppice.formats.input.PayloadOptions;
 import dev.coppice.formats.input.ReadOptions;
@@ -21,6 +22,8 @@ import java.util.stream.IntStream;
 
 /** Reads whole files of dimension 3, and checks the outcome. */
 public final class PointAssertions {
+  public static final ExportSource SOURCE = ExportSource.create(1, null);
+
   private static final Fields FIELDS =
       Fields.of(
           new Field("count", FieldType.INTEGER),

@@ -1,5 +1,6 @@
 package dev.coppice.formats.reader;
 
+import static dev.coppice.formats.reader.PointAssertions.SOURCE;
 import static dev.coppice.formats.reader.PointAssertions.assertPoints;
 import static dev.coppice.formats.reader.PointAssertions.assertRejected;
 import static dev.coppice.formats.reader.PointAssertions.parseOptions;
@@ -478,7 +479,7 @@ class PointReaderTest {
   @ValueSource(strings = {"backup.npy", "backup.jsonl"})
   void abandonedExportKeepsThePreviousOne(String name) throws IOException {
     Path path = export(name, IDS, VECTORS);
-    try (PointWriter writer = PointWriter.create(path, 3, false)) {
+    try (PointWriter writer = PointWriter.create(path, 3, SOURCE, false)) {
       writer.writeBatch(new PointBatch(ROW_INDEXES, VECTORS));
     }
     assertPoints(read(path, DEFAULTS), IDS, VECTORS);
@@ -486,7 +487,7 @@ class PointReaderTest {
   }
 
   private Path export(String name, long[] ids, float[] vectors) throws IOException {
-    try (PointWriter writer = PointWriter.create(directory.resolve(name), 3, false)) {
+    try (PointWriter writer = PointWriter.create(directory.resolve(name), 3, SOURCE, false)) {
       writer.writeBatch(new PointBatch(ids, vectors));
       return writer.commit().getFirst();
     }

@@ -1,5 +1,6 @@
 package dev.coppice.formats.writer;
 
+import static dev.coppice.formats.reader.PointAssertions.SOURCE;
 import static dev.coppice.formats.reader.PointAssertions.assertPoints;
 import static dev.coppice.formats.reader.PointAssertions.assertRejected;
 import static dev.coppice.formats.reader.PointAssertions.parseOptions;
@@ -12,13 +13,16 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.coppice.client.PointBatch;
+import dev.coppice.formats.export.ExportSource;
 import dev.coppice.formats.input.ReadOptions;
+import dev.coppice.payload.Filter;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -52,7 +56,7 @@ class PointWriterTest {
   @ValueSource(strings = {"backup.npy", "backup.jsonl"})
   void overlappingExportIsRefused(String name) throws IOException {
     Path path = directory.resolve(name);
-    try (PointWriter writer = PointWriter.create(path, 3, false)) {
+    try (PointWriter writer = PointWriter.create(path, 3, SOURCE, false)) {
       writer.writeBatch(createPoints(1));
       assertThatIllegalArgumentException()
           .isThrownBy(() -> exportPoints(path, 2))
@@ -60,6 +64,38 @@ class PointWriterTest {
       writer.commit();
     }
     assertRestores(path, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup.npy", "backup.jsonl"})
+  void exportReplacesOnlyOneOfTheSameSource(String name) throws IOException {
+    Path path = exportPoints(directory.resolve(name), 1);
+    for (ExportSource other :
+        List.of(ExportSource.create(2, null), ExportSource.create(1, Filter.hasId(1)))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> PointWriter.create(path, 3, other, false))
+          .withMessageContaining("--overwrite");
+      assertRestores(path, 1);
+      try (PointWriter writer = PointWriter.create(path, 3, other, true)) {
+        writer.commit();
+      }
+      PointWriter.create(path, 3, other, false).close();
+      assertThatIllegalArgumentException().isThrownBy(() -> exportPoints(path, 1));
+      Files.write(path, new byte[0]);
+      Files.deleteIfExists(directory.resolve("backup.ids.npy"));
+      exportPoints(path, 1);
+    }
+  }
+
+  @Test
+  void exportThatNamesNoSourceIsKept() throws IOException {
+    Path path =
+        Files.writeString(
+            directory.resolve("old.jsonl"), "{\"export_version\":1,\"export_checksum\":0}\n");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> exportPoints(path, 1))
+        .withMessageContaining("does not name its collection");
+    assertRestores(path, 0);
   }
 
   @Test
@@ -84,7 +120,7 @@ class PointWriterTest {
   @Test
   void changedTemporaryFileIsNotCommitted() throws IOException {
     Path path = exportPoints(directory.resolve("backup.npy"), 1);
-    try (PointWriter writer = PointWriter.create(path, 3, false)) {
+    try (PointWriter writer = PointWriter.create(path, 3, SOURCE, false)) {
       writer.writeBatch(createPoints(2));
       try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "backup.npy.*.tmp")) {
         Files.write(files.iterator().next(), new byte[150], WRITE);
@@ -157,7 +193,7 @@ class PointWriterTest {
   private static void exportAndCrash(Path path, int generation, int renameCount)
       throws IOException {
     var remainingCount = new AtomicInteger(renameCount);
-    try (var writer = new NpyPointWriter(path, 3)) {
+    try (var writer = new NpyPointWriter(path, 3, SOURCE)) {
       writer.writeBatch(createPoints(generation));
       assertThatIllegalStateException()
           .isThrownBy(
@@ -172,7 +208,7 @@ class PointWriterTest {
   }
 
   private static Path exportPoints(Path path, int generation) throws IOException {
-    try (PointWriter writer = PointWriter.create(path, 3, false)) {
+    try (PointWriter writer = PointWriter.create(path, 3, SOURCE, false)) {
       writer.writeBatch(createPoints(generation));
       writer.commit();
     }
