@@ -74,11 +74,16 @@ final class CsvRows {
             : blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
     hasLeadingBlankLine = !blankLines.isEmpty();
     isOnlyFirstRowQuoted = firstLine.contains("\"");
+    // If a space follows every delimiter of the first row, it is no part of the values.
+    boolean isPadded =
+        unquoted.indexOf(delimiter) >= 0
+            && StringUtils.countMatches(unquoted, delimiter + " ")
+                == StringUtils.countMatches(unquoted, delimiter);
     parser =
         CSVFormat.DEFAULT
             .builder()
             .setDelimiter(delimiter)
-            .setIgnoreSurroundingSpaces(delimiter != ' ' && !keepsText)
+            .setIgnoreSurroundingSpaces(delimiter != ' ' && (isPadded || !keepsText))
             .setIgnoreEmptyLines(false)
             .get()
             .parse(

@@ -1,7 +1,9 @@
 package dev.coppice.formats.input;
 
 import dev.coppice.formats.Json;
+import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
+import dev.coppice.payload.Fields;
 import dev.coppice.payload.Payloads;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +79,7 @@ public final class PayloadLayout {
         if (name.equalsIgnoreCase(PAYLOAD_NAME)) {
           payloadColumn = findColumn("the column", PAYLOAD_NAME, false);
         } else {
+          checkKeyCase(name, options.fields());
           addEntry(name, options.findType(name), column, Columns.NONE);
         }
       }
@@ -195,6 +198,21 @@ public final class PayloadLayout {
           "two columns would have the payload key " + Columns.quoteArgument(key));
     }
     entries.add(new Entry(quotedKey, type, column, longitudeColumn));
+  }
+
+  /**
+   * Column names match in any case, but keys do not, so filters on the field would miss the rows.
+   */
+  private void checkKeyCase(String name, Fields fields) {
+    for (Field field : fields.list()) {
+      if (field.key().equalsIgnoreCase(name)
+          && fields.find(name) == null
+          && !names.contains(field.key())) {
+        throw new IllegalArgumentException(
+            "the column %1$s differs from a declared field only in case; pass --payload-columns %2$s to store it in that field, or --payload-columns %1$s to keep its name"
+                .formatted(Columns.quoteArgument(name), Columns.quoteArgument(field.key())));
+      }
+    }
   }
 
   private boolean hasName(String name) {

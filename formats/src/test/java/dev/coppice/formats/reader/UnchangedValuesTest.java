@@ -62,6 +62,7 @@ class UnchangedValuesTest {
           a.jsonl | {"id":1,"vector":[1,2,3]}                   | --payload-columns url | no row has the top-level key 'url'
           a.jsonl | {"meta":{"id":1,"d":2},"vector":[1,2,3]}    | --id-column meta.id | pass --payload-columns 'meta'
           a.csv   | id,name,color,v/1,Red chair,red,"[1,2,3]"   | --header | pass --vector-column NAME
+          a.csv   | id,v,Count/1,"[1,2,3]",7                    | --vector-column v --store-other-columns | differs from a declared field only in case
           k=%FC/a.csv | id,x,y,z/1,1,2,3                        | --payload-columns k | is not valid UTF-8
           k=7/a.csv   | id,x,y,z,k/1,1,2,3,8                    | --payload-columns k | different values
           """)
@@ -81,6 +82,7 @@ class UnchangedValuesTest {
           a.csv | id,x,y,z,time/1,1,2,3,2026-03-01 09:30:00+00 | --payload-columns time | {"time":"2026-03-01T09:30:00+00:00"}
           a.csv | id,x,y,z,time/1,1,2,3,2026-03-01T09:30:00.5-0130 | --payload-columns time | {"time":"2026-03-01T09:30:00.5-01:30"}
           k=7/a.jsonl  | {"id":1,"vector":[1,2,3],"k":7}       | --payload-columns k | {"k":7}
+          a.csv | id, x, y, z, a, b/1, 1, 2, 3, c, " d, e"       | --payload-columns a,b | {"a":"c","b":" d, e"}
           k=5%/a.jsonl | {"id":1,"vector":[1,2,3]}             | --store-other-columns | {"k":"5%"}
           """)
   void readsValuesAsCommonToolsWriteThem(String name, String lines, String options, String expected)
