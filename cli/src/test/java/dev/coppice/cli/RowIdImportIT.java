@@ -3,6 +3,8 @@ package dev.coppice.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.protocol.cluster.CollectionSpec.Metric;
+import dev.coppice.protocol.message.CollectionOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,6 +45,16 @@ class RowIdImportIT {
 
         cluster.run("import", second, "--row-ids").checkSuccess();
         assertThat(client.get(1000).orElseThrow()).containsExactly(5, 6);
+
+        client.updatePayloads(new long[] {1000}, List.of("{\"is_blurred\":true}"));
+        client.delete(0);
+        assertThat(cluster.run("import", second).exitCode()).isEqualTo(2);
+        assertThat(client.get(0)).isEmpty();
+
+        client.createCollection("cosine", CollectionOptions.create(2).withMetric(Metric.COSINE));
+        for (int run = 0; run < 2; run++) {
+          cluster.run("import", first, "--collection", "cosine").checkSuccess();
+        }
       }
     } finally {
       cluster.destroy();
