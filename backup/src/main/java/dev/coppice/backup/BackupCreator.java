@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,7 @@ public final class BackupCreator {
     List<CatalogEntry> catalog = caller.callCluster(BackupSender::readCatalog);
     Repository.Listing listing = repository.listBackups();
     Manifest base = isFull ? null : findBase(listing);
-    long lastId = listing.startedIds().isEmpty() ? BackupIds.NONE : listing.startedIds().last();
+    long lastId = listing.getAllIds().isEmpty() ? BackupIds.NONE : listing.getAllIds().last();
     var start =
         new BackupStart(
             BackupIds.createNextId(lastId, random),
@@ -96,6 +97,13 @@ public final class BackupCreator {
     // A failure now leaves the start, because a prune may already have kept only this backup.
     repository.writeManifest(manifest);
     checkNotPruned(start.id());
+    repository.writeMarker(start);
+    try {
+      checkNotPruned(start.id());
+    } catch (CoppiceException e) {
+      repository.deleteMarker(start.id());
+      throw e;
+    }
     return manifest;
   }
 
@@ -186,20 +194,40 @@ public final class BackupCreator {
     }
   }
 
-  /** A node can see the start and yet write elsewhere, as into the upper layer of an overlay. */
+  /**
+   * A node can see the start and yet write elsewhere, as into the upper layer of an overlay, or
+   * below a mount point while that is unmounted.
+   */
   private void checkUploadsAreVisible(Manifest manifest) {
     long backupId = manifest.start().id();
     Map<String, Long> sizesByKey = repository.listData(backupId);
     checkNotPruned(backupId);
-    for (ShardBackup shard : manifest.streamShards().toList()) {
-      StoredObject index = shard.index();
-      if (index != null
-          && index.backupId() == backupId
-          && !Repository.isListed(index, sizesByKey)) {
-        throw new IllegalArgumentException(
-            "target=%s lacks %s, which a node has written; the command and all nodes must share the target"
-                .formatted(target, Repository.getDataKey(index)));
-      }
+    List<StoredObject> indexes =
+        manifest
+            .streamShards()
+            .map(ShardBackup::index)
+            .filter(index -> index != null && index.backupId() == backupId)
+            .toList();
+    Consumer<StoredObject> checkListed =
+        object -> {
+          if (object.backupId() == backupId && !Repository.isListed(object, sizesByKey)) {
+            throw new IllegalArgumentException(
+                "target=%s lacks %s, which a node has written; the command and all nodes must share the target"
+                    .formatted(target, Repository.getDataKey(object)));
+          }
+        };
+    indexes.forEach(checkListed);
+    try {
+      var _ =
+          Requests.runAll(
+              indexes,
+              index -> {
+                repository.readIndex(index).streamObjects().forEach(checkListed);
+                return true;
+              });
+    } catch (DamagedBackupException e) {
+      checkNotPruned(backupId);
+      throw e;
     }
   }
 

@@ -15,23 +15,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start null if it is unreadable
  * @param manifest null unless the backup is complete and that is readable
- * @param damage why the start or the manifest is unreadable, or empty
+ * @param damage why the start or the manifest is unreadable or missing, or empty
  */
 public record BackupInfo(
     long id, @Nullable BackupStart start, @Nullable Manifest manifest, String damage) {
   /** Reads the backups of {@code listing}, the oldest first, and omits those that are gone. */
   public static List<BackupInfo> readAll(Repository repository, Repository.Listing listing) {
-    return Requests.runAll(listing.startedIds(), id -> Optional.ofNullable(read(repository, id)))
+    return Requests.runAll(
+            listing.getExistingIds(), id -> Optional.ofNullable(read(repository, listing, id)))
         .stream()
         .flatMap(Optional::stream)
         .toList();
   }
 
-  /** Returns the complete backup {@code id}, or the newest for {@link BackupIds#NONE}. */
+  /**
+   * Returns the complete backup {@code id}, or the newest for {@link BackupIds#NONE}. A backup that
+   * has lost only its start must be selected by its id.
+   */
   public static Manifest selectManifest(Repository repository, long id) {
     Repository.Listing listing = repository.listBackups();
     if (id != BackupIds.NONE) {
-      Manifest manifest = listing.startedIds().contains(id) ? repository.readManifest(id) : null;
+      boolean isMarked = listing.markedIds().contains(id);
+      Manifest manifest =
+          isMarked || listing.startedIds().contains(id) ? repository.readManifest(id) : null;
+      if (manifest == null && isMarked) {
+        throw new DamagedBackupException(describeMissing(Repository.getManifestKey(id)));
+      }
       if (manifest == null) {
         throw new IllegalArgumentException(
             "the target has no complete backup " + BackupIds.formatId(id));
@@ -40,7 +49,10 @@ public record BackupInfo(
     }
     List<BackupInfo> backups =
         readAll(repository, listing).stream()
-            .filter(backup -> listing.manifestIds().contains(backup.id()))
+            .filter(
+                backup ->
+                    listing.manifestIds().contains(backup.id())
+                        || listing.markedIds().contains(backup.id()))
             .toList();
     if (backups.isEmpty()) {
       throw new IllegalArgumentException("the target has no complete backup");
@@ -55,7 +67,33 @@ public record BackupInfo(
       throw new IllegalArgumentException(
           "the target has backups of several clusters; select one with --backup");
     }
-    return selectManifest(repository, backups.getLast().id());
+    BackupInfo newest = backups.getLast();
+    if (!newest.damage().isEmpty()) {
+      throw new DamagedBackupException(
+          "the newest backup, %s, is damaged: %s; select a backup with --backup"
+              .formatted(BackupIds.formatId(newest.id()), newest.damage()));
+    }
+    return selectManifest(repository, newest.id());
+  }
+
+  private static @Nullable BackupInfo read(
+      Repository repository, Repository.Listing listing, long id) {
+    boolean isMarked = listing.markedIds().contains(id);
+    // A listing may miss an object that was written while it ran.
+    boolean hasStart = listing.startedIds().contains(id) || repository.hasStart(id);
+    BackupInfo backup = read(repository, id);
+    boolean lacksManifest =
+        backup == null || (backup.manifest() == null && backup.damage().isEmpty());
+    // A prune deletes the marker first, so one that remains rules that out.
+    if (isMarked && (!hasStart || lacksManifest) && repository.hasMarker(id)) {
+      String key = hasStart ? Repository.getManifestKey(id) : Repository.getStartKey(id);
+      return new BackupInfo(id, backup == null ? null : backup.start(), null, describeMissing(key));
+    }
+    return hasStart ? backup : null;
+  }
+
+  private static String describeMissing(String key) {
+    return "object %s is missing".formatted(key);
   }
 
   private static @Nullable BackupInfo read(Repository repository, long id) {

@@ -51,9 +51,9 @@ public final class BackupPruner {
   }
 
   public Result deleteBackups(Set<Long> ids) {
-    Set<Long> startedIds = repository.listBackups().startedIds();
+    Set<Long> existingIds = repository.listBackups().getExistingIds();
     for (long id : ids) {
-      if (!startedIds.contains(id)) {
+      if (!existingIds.contains(id)) {
         throw new IllegalArgumentException("the target has no backup " + BackupIds.formatId(id));
       }
     }
@@ -106,7 +106,10 @@ public final class BackupPruner {
       }
       for (BackupInfo backup : backups) {
         if (selectedIds.contains(backup.id())) {
+          repository.deleteMarker(backup.id());
           repository.deleteStart(backup.id());
+          // The backup may have become complete in between.
+          repository.deleteMarker(backup.id());
           deletedIds.add(backup.id());
         }
       }
@@ -127,11 +130,14 @@ public final class BackupPruner {
     private final Map<String, Long> sizesByKey;
     private final Set<String> dataKeys;
     private final Set<Long> manifestIds;
+    private final Set<Long> orphanedMarkerIds;
 
     Garbage(Repository.Listing listing, Map<String, Long> sizesByKey) {
       this.sizesByKey = sizesByKey;
       dataKeys = new TreeSet<>(sizesByKey.keySet());
       manifestIds = new TreeSet<>(listing.manifestIds());
+      orphanedMarkerIds = new TreeSet<>(listing.markedIds());
+      orphanedMarkerIds.removeAll(listing.getExistingIds());
     }
 
     /** Throws if the backup is damaged: the ones to be deleted may be the last intact ones. */
@@ -189,6 +195,7 @@ public final class BackupPruner {
 
     /** Deletes the manifests first, so that each one that remains has all its objects. */
     long deleteObjects() {
+      orphanedMarkerIds.forEach(repository::deleteMarker);
       manifestIds.forEach(repository::deleteManifest);
       return Requests.runAll(
               dataKeys,

@@ -10,12 +10,16 @@ import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.backup.BackupSender;
 import dev.coppice.client.backup.CatalogEntry;
 import dev.coppice.payload.Field;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.message.CollectionOptions;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,19 +77,77 @@ public final class BackupRestorer {
         if (!isImporting(collection, existing) && checkPoints(collection)) {
           presentNames.add(collection.name());
         }
+        checkFurtherFields(collection, existing.fields().getEnforced());
       }
     }
+    var restoredNames = new ArrayList<String>();
     for (CollectionBackup collection : collections) {
-      CoppiceClient destination =
-          prepareCollection(collection, recordsByName.get(collection.name()));
-      if (presentNames.contains(collection.name())) {
-        onStored.accept(collection.getPointCount());
-      } else if (collection.getPointCount() > 0) {
-        importPoints(collection, destination);
+      try {
+        restoreCollection(
+            collection,
+            recordsByName.get(collection.name()),
+            presentNames.contains(collection.name()));
+      } catch (CoppiceException e) {
+        String message = describeFailure(collection, e, restoredNames);
+        // An invalid argument would mean that nothing has changed.
+        throw new CoppiceException(
+            e.getCode() == ErrorCode.INVALID_ARGUMENT ? ErrorCode.CONFLICT : e.getCode(), message);
+      } catch (UncheckedIOException e) {
+        throw new UncheckedIOException(
+            describeFailure(collection, e, restoredNames), new IOException(e));
       }
-      collection.aliases().forEach(alias -> client.setAlias(alias, collection.name()));
+      restoredNames.add(collection.name());
     }
     return presentNames;
+  }
+
+  private void restoreCollection(
+      CollectionBackup collection, @Nullable CollectionRecord existing, boolean hasPoints) {
+    CoppiceClient destination = prepareCollection(collection, existing);
+    if (hasPoints) {
+      onStored.accept(collection.getPointCount());
+    } else if (collection.getPointCount() > 0) {
+      importPoints(collection, destination);
+    }
+    collection.aliases().forEach(alias -> client.setAlias(alias, collection.name()));
+  }
+
+  private static String describeFailure(
+      CollectionBackup collection, RuntimeException failure, List<String> restoredNames) {
+    return "%s; the restore has stopped at collection %s%s"
+        .formatted(
+            failure.getMessage(),
+            collection.name(),
+            restoredNames.isEmpty()
+                ? ""
+                : ", after it has restored " + String.join(", ", restoredNames));
+  }
+
+  /** Fields that only the cluster declares can refuse the backup's fields or its payloads. */
+  private void checkFurtherFields(CollectionBackup collection, Fields clusterFields) {
+    List<Field> furtherFields =
+        clusterFields.list().stream()
+            .filter(field -> !field.equals(collection.fields().find(field.key())))
+            .toList();
+    int fieldCount = collection.fields().list().size() + furtherFields.size();
+    if (fieldCount > Fields.MAX_COUNT) {
+      throw createConflict(
+          collection,
+          "it would have %d fields; the limit is %d".formatted(fieldCount, Fields.MAX_COUNT));
+    }
+    if (furtherFields.isEmpty()) {
+      return;
+    }
+    var fields = new Fields(furtherFields);
+    try {
+      new BackupReader(repository, collection)
+          .readPoints(
+              collection.shards(),
+              0,
+              points -> Limits.checkFieldTypes(points.ids(), points.payloads(), fields, null));
+    } catch (CoppiceException e) {
+      throw createConflict(collection, "a field of the cluster refuses " + e.getMessage());
+    }
   }
 
   private static void checkNames(

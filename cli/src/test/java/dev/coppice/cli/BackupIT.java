@@ -65,6 +65,7 @@ final class BackupIT {
         runBackup(source, "create", target).checkSuccess();
         tiles.upsert(createPoints(50, 3));
         tiles.delete(70, 71);
+        tiles.updatePayloads(new long[] {72}, List.of("{\"drive\":\"seven\"}"));
         runBackup(source, "create", target).checkSuccess();
         expectedTiles = readPoints(tiles);
         expectedDefault = readPoints(root);
@@ -80,6 +81,7 @@ final class BackupIT {
     try {
       destination.create(2, "--dimension", 3, "--id-shards", 2, "--max-cell-size", 1000);
       try (CoppiceClient root = destination.connect()) {
+        checkFurtherFieldChangesNothing(destination, root, target);
         checkDamagedBackupStoresNothing(destination, root, target);
         killRestoreDuringImport(destination, root, target);
         assertThat(runBackup(destination, "restore", target).checkSuccess())
@@ -163,6 +165,22 @@ final class BackupIT {
 
   private static String getSeed(TestCluster cluster) {
     return cluster.readNodes().get(0).get("address").asString();
+  }
+
+  /** The default collection is restored first, and must stay empty. */
+  private static void checkFurtherFieldChangesNothing(
+      TestCluster cluster, CoppiceClient root, Path target) {
+    root.createCollection(
+        "tiles",
+        CollectionOptions.create(3)
+            .withMetric(Metric.COSINE)
+            .withFields(Fields.of(TENANT, new Field("drive", FieldType.INTEGER)))
+            .withPartitionKey(TENANT.key()));
+    Launcher.Result result = runBackup(cluster, "restore", target);
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errorOutput()).contains("CONFLICT", "collection tiles", "drive");
+    assertThat(root.countPoints(null)).isZero();
+    root.deleteCollection("tiles");
   }
 
   private static void checkDamagedBackupStoresNothing(

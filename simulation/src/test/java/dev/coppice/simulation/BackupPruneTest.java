@@ -103,6 +103,7 @@ final class BackupPruneTest {
   void pausedPruneKeepsTheObjectsOfABackupThatCompletesMeanwhile() {
     Manifest manifest = cluster.createBackup();
     long id = manifest.start().id();
+    cluster.repository.deleteMarker(id);
     cluster.repository.deleteManifest(id);
     initialObjects = Map.copyOf(store.objects);
     InMemoryObjectStore commandStore = store.createView();
@@ -244,6 +245,6 @@ final class BackupPruneTest {
                     Stream.concat(
                         Stream.of(index), cluster.repository.readIndex(index).streamObjects()))
             .toList();
-    assertThat(store.objects).hasSize(objects.size() + 2);
+    assertThat(store.objects).hasSize(objects.size() + 3);
   }
 }

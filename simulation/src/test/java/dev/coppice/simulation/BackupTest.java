@@ -32,9 +32,11 @@ import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -213,7 +215,7 @@ final class BackupTest {
       byte[] flipped = bytes.clone();
       flipped[cluster.random.nextInt(bytes.length)] ^= 1;
       for (byte[] damaged :
-          key.endsWith(".start")
+          key.endsWith(".start") || key.endsWith(".complete")
               ? List.<byte[]>of()
               : List.of(flipped, Arrays.copyOf(bytes, bytes.length - 1), new byte[0])) {
         store.objects.put(key, damaged);
@@ -241,6 +243,66 @@ final class BackupTest {
       store.objects.remove(Repository.getDataKey(round % 2 == 0 ? index : lastChunk));
       assertThat(cluster.readPoints(cluster.createBackup())).isEqualTo(cluster.pointsByName);
     }
+  }
+
+  @Test
+  void backupReplacesTheDamagedVectorsOfItsBase() {
+    var cluster = new BackupCluster(8, store);
+    cluster.insertPoints(DEFAULT, 400);
+    StoredObject index = cluster.createBackup().streamShards().toList().getLast().index();
+    StoredObject lastChunk = cluster.repository.readIndex(index).streamObjects().toList().getLast();
+    store.objects.get(Repository.getDataKey(lastChunk))[0] ^= 1;
+
+    assertThat(cluster.readPoints(cluster.createBackup())).isEqualTo(cluster.pointsByName);
+  }
+
+  @Test
+  void backupFailsIfAChunkHasNotReachedTheTarget() {
+    var cluster = new BackupCluster(8, store);
+    cluster.insertPoints(DEFAULT, 400);
+    var dataKeys = new ArrayList<String>();
+    store.beforeOperation =
+        key -> {
+          if (key.startsWith("data/")) {
+            dataKeys.add(key);
+            store.objects.remove(dataKeys.getFirst());
+          }
+        };
+
+    assertThatThrownBy(() -> cluster.createBackup(store.createView()))
+        .hasMessageContaining("lacks " + dataKeys.getFirst());
+    assertThat(cluster.checkBackups()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"start", "manifest", "start|manifest"})
+  void lossOfTheStartOrManifestIsDamage(String suffixPattern) {
+    var cluster = new BackupCluster(8, store);
+    cluster.insertPoints(DEFAULT, 100);
+    long olderId = cluster.createBackup().start().id();
+    cluster.changePoints(DEFAULT, 30);
+    long id = cluster.createBackup().start().id();
+    store
+        .objects
+        .keySet()
+        .removeIf(
+            key ->
+                key.matches("backups/%s\\.(%s)".formatted(BackupIds.formatId(id), suffixPattern)));
+    var keys = List.copyOf(store.objects.keySet());
+    var pruner = new BackupPruner(cluster.repository);
+
+    assertThatThrownBy(() -> BackupInfo.selectManifest(cluster.repository, BackupIds.NONE))
+        .hasMessageContainingAll(BackupIds.formatId(id), "is missing");
+    assertThatThrownBy(() -> pruner.keepNewest(1)).isInstanceOf(DamagedBackupException.class);
+    assertThat(store.objects.keySet()).containsExactlyElementsOf(keys);
+    if (suffixPattern.equals("start")) {
+      assertThat(cluster.readPoints(BackupInfo.selectManifest(cluster.repository, id)))
+          .isEqualTo(cluster.pointsByName);
+    }
+
+    pruner.deleteBackups(Set.of(id));
+    assertThat(BackupInfo.selectManifest(cluster.repository, BackupIds.NONE).start().id())
+        .isEqualTo(olderId);
   }
 
   @ParameterizedTest

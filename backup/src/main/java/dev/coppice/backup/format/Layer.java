@@ -9,7 +9,7 @@ public record Layer(List<Chunk> chunks) {
    * An object that has the vectors and payloads of its entries, and then their keys. A key is an
    * id, the point's hash, and the size of its vector and payload, or 0 for a deletion.
    *
-   * @param keyChecksum the CRC32C of the keys, which a later backup reads without the rest
+   * @param keyChecksum the CRC32C of the keys, which release 0.7.0 reads without the rest
    */
   public record Chunk(StoredObject object, int entryCount, int keyChecksum) {
     static final int KEY_BYTES = 2 * Long.BYTES + Integer.BYTES;

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
@@ -25,8 +26,29 @@ import org.jspecify.annotations.Nullable;
  * an object that it cannot trust. Thread-safe.
  */
 public final class Repository {
-  /** The ids that have a {@link BackupStart}, and those that have a {@link Manifest}. */
-  public record Listing(NavigableSet<Long> startedIds, NavigableSet<Long> manifestIds) {
+  /** The ids that have a {@link BackupStart}, a {@link Manifest} and a completion marker. */
+  public record Listing(
+      NavigableSet<Long> startedIds, NavigableSet<Long> manifestIds, NavigableSet<Long> markedIds) {
+    /** Returns the ids that have any of those objects. */
+    public NavigableSet<Long> getAllIds() {
+      var ids = new TreeSet<>(startedIds);
+      ids.addAll(manifestIds);
+      ids.addAll(markedIds);
+      return ids;
+    }
+
+    /**
+     * Returns the ids of the backups that exist, damaged ones included. A prune of release 0.7.0
+     * leaves the markers of its deleted backups, so an older one without other objects does not
+     * count.
+     */
+    public NavigableSet<Long> getExistingIds() {
+      long newestId = getCompleteIds().stream().findFirst().orElse(BackupIds.NONE);
+      var ids = new TreeSet<>(startedIds);
+      markedIds.stream().filter(id -> id > newestId || manifestIds.contains(id)).forEach(ids::add);
+      return ids;
+    }
+
     /** Returns the ids of the complete backups, the newest first. */
     public List<Long> getCompleteIds() {
       return startedIds.descendingSet().stream().filter(manifestIds::contains).toList();
@@ -41,7 +63,7 @@ public final class Repository {
   private static final String BACKUP_PREFIX = "backups/";
   private static final String DATA_PREFIX = "data/";
   private static final Pattern BACKUP_KEY =
-      Pattern.compile(BACKUP_PREFIX + "(" + BackupIds.PATTERN + ")\\.(start|manifest)");
+      Pattern.compile(BACKUP_PREFIX + "(" + BackupIds.PATTERN + ")\\.(start|manifest|complete)");
 
   /** The suffix is that of a file whose write was interrupted. */
   private static final Pattern DATA_KEY =
@@ -58,12 +80,17 @@ public final class Repository {
   }
 
   public Listing listBackups() {
-    var listing = new Listing(new TreeSet<>(), new TreeSet<>());
+    var listing = new Listing(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
     for (String key : store.listObjects(BACKUP_PREFIX).keySet()) {
       Matcher matcher = BACKUP_KEY.matcher(key);
       if (matcher.matches()) {
-        (matcher.group(2).equals("start") ? listing.startedIds() : listing.manifestIds())
-            .add(BackupIds.parseId(matcher.group(1)));
+        Set<Long> ids =
+            switch (matcher.group(2)) {
+              case "start" -> listing.startedIds();
+              case "manifest" -> listing.manifestIds();
+              default -> listing.markedIds();
+            };
+        ids.add(BackupIds.parseId(matcher.group(1)));
       }
     }
     return listing;
@@ -106,6 +133,20 @@ public final class Repository {
     store.deleteObject(getManifestKey(backupId));
   }
 
+  /** Records that the backup has a start and a manifest, so that the loss of either is damage. */
+  public void writeMarker(BackupStart start) {
+    byte[] bytes = encodeRecord(START_CODEC, start);
+    store.putObject(getMarkerKey(start.id()), bytes, bytes.length);
+  }
+
+  public boolean hasMarker(long backupId) {
+    return store.readObject(getMarkerKey(backupId), 0, MAX_START_BYTES) != null;
+  }
+
+  public void deleteMarker(long backupId) {
+    store.deleteObject(getMarkerKey(backupId));
+  }
+
   public StoredObject writeIndex(long backupId, long objectId, ShardIndex index) {
     byte[] bytes = encodeRecord(INDEX_CODEC, index);
     return writeData(backupId, objectId, bytes, bytes.length);
@@ -114,7 +155,7 @@ public final class Repository {
   public ShardIndex readIndex(@Nullable StoredObject index) {
     return index == null
         ? ShardIndex.EMPTY
-        : decodeRecord(INDEX_CODEC, getDataKey(index), readData(index, 0, index.checksum()));
+        : decodeRecord(INDEX_CODEC, getDataKey(index), readData(index));
   }
 
   /** Returns the size of each data object, by key. */
@@ -155,15 +196,14 @@ public final class Repository {
     return object;
   }
 
-  /** Returns the bytes from {@code offset} to the end, which must have {@code expectedChecksum}. */
-  byte[] readData(StoredObject object, int offset, int expectedChecksum) {
+  byte[] readData(StoredObject object) {
     String key = getDataKey(object);
-    int byteCount = object.byteCount() - offset;
-    byte[] bytes = store.readObject(key, offset, byteCount + 1);
+    int byteCount = object.byteCount();
+    byte[] bytes = store.readObject(key, 0, byteCount + 1);
     if (bytes == null) {
       throw new DamagedBackupException("object %s is missing".formatted(key));
     }
-    if (bytes.length != byteCount || computeChecksum(bytes, 0, byteCount) != expectedChecksum) {
+    if (bytes.length != byteCount || computeChecksum(bytes, 0, byteCount) != object.checksum()) {
       throw createChecksumError(key);
     }
     return bytes;
@@ -218,12 +258,16 @@ public final class Repository {
         "object %s is damaged: its size or checksum is wrong".formatted(key));
   }
 
-  private static String getStartKey(long backupId) {
+  public static String getStartKey(long backupId) {
     return BACKUP_PREFIX + BackupIds.formatId(backupId) + ".start";
   }
 
-  private static String getManifestKey(long backupId) {
+  public static String getManifestKey(long backupId) {
     return BACKUP_PREFIX + BackupIds.formatId(backupId) + ".manifest";
+  }
+
+  private static String getMarkerKey(long backupId) {
+    return BACKUP_PREFIX + BackupIds.formatId(backupId) + ".complete";
   }
 
   private static String getDataPrefix(long backupId) {

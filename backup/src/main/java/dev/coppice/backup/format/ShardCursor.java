@@ -59,7 +59,10 @@ public final class ShardCursor {
                   : Long.compareUnsigned(first.id, second.id));
   private @Nullable LayerCursor current;
 
-  /** Without {@code readsContent}, it downloads only the ids and hashes. */
+  /**
+   * Without {@code readsContent}, it keeps only the ids and hashes. It always verifies whole
+   * chunks, because a new backup must not build on a damaged one.
+   */
   public ShardCursor(Repository repository, List<Layer> layers, boolean readsContent) {
     this.repository = repository;
     this.readsContent = readsContent;
@@ -118,9 +121,9 @@ public final class ShardCursor {
   /** Returns a buffer that is positioned at the first key. */
   private ByteBuffer readChunk(Chunk chunk) {
     StoredObject object = chunk.object();
+    byte[] bytes = repository.readData(object);
     return readsContent
-        ? ByteBuffer.wrap(repository.readData(object, 0, object.checksum()))
-            .position(chunk.getKeyOffset())
-        : ByteBuffer.wrap(repository.readData(object, chunk.getKeyOffset(), chunk.keyChecksum()));
+        ? ByteBuffer.wrap(bytes).position(chunk.getKeyOffset())
+        : ByteBuffer.wrap(Arrays.copyOfRange(bytes, chunk.getKeyOffset(), bytes.length));
   }
 }

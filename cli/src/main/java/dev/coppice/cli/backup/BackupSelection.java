@@ -5,10 +5,15 @@ import dev.coppice.backup.format.BackupIds;
 import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Selects the backup to read. Use it as a picocli mixin. */
 final class BackupSelection {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
   @Option(
       names = "--backup",
       paramLabel = "ID",
@@ -16,7 +21,19 @@ final class BackupSelection {
   private @Nullable String backupId;
 
   Manifest readManifest(Repository repository) {
-    return BackupInfo.selectManifest(
-        repository, backupId == null ? BackupIds.NONE : BackupIds.parseId(backupId));
+    if (backupId != null) {
+      return BackupInfo.selectManifest(repository, BackupIds.parseId(backupId));
+    }
+    Manifest manifest = BackupInfo.selectManifest(repository, BackupIds.NONE);
+    // A backup of release 0.7.0 has no marker, so the loss of an object makes it look like these.
+    for (long newerId :
+        repository.listBackups().getAllIds().tailSet(manifest.start().id(), false)) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "Backup %s is newer than %s, but is unfinished or partly deleted.%n",
+              BackupIds.formatId(newerId), BackupIds.formatId(manifest.start().id()));
+    }
+    return manifest;
   }
 }
