@@ -73,7 +73,9 @@ def restore_disk(node: LocalCluster, copy_directory: Path) -> Iterator[None]:
         try:
             wait_until(lambda: "--trust-disks" in read_error(node))
             yield
-            subprocess.run(create_command(node, "recover", "--yes", "--trust-disks"), check=True)
+            report = json.loads(subprocess.check_output(create_command(node, "recover", "--json")))
+            options = ["--yes", "--plan", report["plan_digest"], "--trust-disks"]
+            subprocess.run(create_command(node, "recover", *options), check=True)
             process.wait(TIMEOUT_SECONDS)
         finally:
             process.kill()

@@ -11,12 +11,15 @@ import dev.coppice.formats.Table;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.status.PlanApproval;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.DataRisk;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +34,30 @@ import picocli.CommandLine.Spec;
     name = "recover",
     description = {
       "Make groups without a majority available again, while the others serve.",
-      "Prints the plan, which --yes carries out. If it is interrupted, run it again."
+      "Prints the plan, and the options that carry it out. If it is interrupted, start again."
     },
-    footer = {"  coppice recover --seeds db1:7400", "  coppice recover --seeds db1:7400 --yes"})
+    footer = {
+      "  coppice recover --seeds db1:7400",
+      "  coppice recover --seeds db1:7400 --yes --plan DIGEST --evict db2:7400,db3:7400"
+    })
 final class RecoverCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
 
-  @Option(
-      names = "--yes",
-      description = "Carry out the plan. The absent nodes must be stopped, not only cut off.")
+  @Option(names = "--yes", description = "Carry out the plan that --plan names.")
   private boolean isConfirmed;
+
+  @Option(
+      names = "--plan",
+      paramLabel = "DIGEST",
+      description = "The digest that the dry run has printed. Any other plan changes nothing.")
+  private String planDigest = "";
+
+  @Option(
+      names = "--evict",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Every node that the plan evicts. Each must be stopped, not only cut off.")
+  private List<String> evictedNodes = List.of();
 
   @Option(
       names = "--trust-disks",
@@ -68,7 +85,11 @@ final class RecoverCommand implements Callable<Integer> {
     try (CoppiceClient client = connection.connect()) {
       report =
           client.recover(
-              new RecoveryOptions(!isConfirmed, trustsDisks, acceptsDataLoss),
+              new RecoveryOptions(
+                  !isConfirmed,
+                  trustsDisks,
+                  acceptsDataLoss,
+                  isConfirmed ? new PlanApproval(planDigest, evictedNodes) : null),
               isJson ? _ -> {} : this::printProgress);
     }
     PrintWriter out = requireNonNull(spec).commandLine().getOut();
@@ -76,7 +97,10 @@ final class RecoverCommand implements Callable<Integer> {
       out.println(Json.MAPPER.writeValueAsString(report));
     }
     if (report.state() == State.FAILED) {
-      String advice = report.steps().isEmpty() ? "" : ". Run the command again to finish";
+      String advice =
+          report.steps().isEmpty()
+              ? ""
+              : ". To finish, run the command again without --yes, and carry out its plan";
       throw new CoppiceException(ErrorCode.UNAVAILABLE, report.error() + advice);
     }
     if (!isJson) {
@@ -91,8 +115,12 @@ final class RecoverCommand implements Callable<Integer> {
     }
     return isConfirmed
         ? "Recovered %s.".formatted(formatCount(report.groups().size(), "group"))
-        : "Nothing was changed. To carry out this plan, add --yes%s%s."
+        : "Nothing was changed. To carry out this plan, add --yes%s%s%s%s."
             .formatted(
+                report.planDigest().isEmpty() ? "" : " --plan " + report.planDigest(),
+                report.evictedNodes().isEmpty()
+                    ? ""
+                    : " --evict " + String.join(",", report.evictedNodes()),
                 hasAction(report, Action.TRUST_DISKS) ? " --trust-disks" : "",
                 report.isDataAtRisk() || report.mayBeEvicted() ? " --accept-data-loss" : "");
   }
@@ -119,8 +147,7 @@ final class RecoverCommand implements Callable<Integer> {
       table.addRow(Ids.formatGroup(group.groupId()), group.reason(), describeAction(group));
     }
     out.print(table);
-    if ((hasAction(report, Action.REBUILD) || hasAction(report, Action.TRUST_DISKS))
-        && !report.absentNodes().isEmpty()) {
+    if (!report.evictedNodes().isEmpty()) {
       out.printf(
           "This plan evicts the absent nodes: %s.%nThey must be stopped, not only cut off. One that"
               + " returns sets its data aside and rejoins empty.%n",
@@ -141,17 +168,30 @@ final class RecoverCommand implements Callable<Integer> {
     if (isRebuilt(report, Ids::isShard)) {
       out.println("A rebuilt ID shard refuses all writes for two minutes.");
     }
-    if (report.isDataAtRisk() && isRebuilt(report, Ids::isCell)) {
-      out.println(
+    report.dataRisks().forEach(risk -> out.println(describeRisk(risk)));
+  }
+
+  private static String describeRisk(DataRisk risk) {
+    return switch (risk) {
+      case CELL_AND_SHARD ->
           """
           DATA AT RISK: each point that belongs both to a lost cell and to a lost ID shard gets its
           newest version in the remaining replicas of these groups. Writes and deletes that none had
           received are undone; where neither group has a replica, the points are lost.\
-          """);
-    } else if (report.isDataAtRisk()) {
-      out.println(
-          "DATA AT RISK: where a halted ID shard differs from the cells, the cells' points stay.");
-    }
+          """;
+      case DIFFERING_SHARD ->
+          "DATA AT RISK: where a halted ID shard differs from the cells, the cells' points stay.";
+      case CATALOG ->
+          """
+          DATA AT RISK: changes of collections, aliases and fields that no present node has received
+          are undone. A collection that none knows is lost with its points.\
+          """;
+      case IMPORT ->
+          """
+          DATA AT RISK: a committed import keeps only those rows of a lost ID shard that the cells
+          have copied. Run the import again afterwards.\
+          """;
+    };
   }
 
   private static String describeAction(UnavailableGroup group) {

@@ -68,7 +68,7 @@ class ImportFaultIT {
     startAndPauseImport(3);
     importProcess.destroyForcibly().waitFor();
     cluster.killNodes(1, 2);
-    cluster.run("recover", "--yes", "--accept-data-loss").checkSuccess();
+    cluster.runRecovery("--accept-data-loss").checkSuccess();
 
     Launcher.Result result = cluster.run("import", input, "--checkpoint", checkpoint);
 

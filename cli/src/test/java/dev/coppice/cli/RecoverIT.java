@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
+import dev.coppice.client.RecoveryOptions;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import java.nio.file.Path;
@@ -64,7 +65,9 @@ class RecoverIT {
       assertThatThrownBy(() -> client.search(createQueryForAll()))
           .isInstanceOf(CoppiceException.class);
 
-      assertThat(cluster.run("recover", "--yes").checkSuccess())
+      assertThat(cluster.run("recover", "--yes").errorOutput()).contains("needs the --plan");
+
+      assertThat(cluster.runRecovery().checkSuccess())
           .contains("Copied 200 rows", "Recovered 1 group.");
       checkPoints(client, 0);
       upsertPoints(client, 1000);
@@ -79,6 +82,34 @@ class RecoverIT {
       List<String> seeds = List.of(node.get("address").asString());
       try (CoppiceClient client = CoppiceClient.connect(ClientOptions.create(seeds))) {
         checkPoints(client, 1000);
+      }
+    }
+  }
+
+  @Test
+  void evictsNoPausedNode() throws Exception {
+    try (CoppiceClient client = cluster.connect()) {
+      List<String> voters = client.getStatus().cells().getFirst().voters();
+      List<JsonNode> nodes = cluster.readNodes().valueStream().toList();
+      int[] indexes =
+          IntStream.range(0, CLUSTER_SIZE)
+              .filter(index -> voters.contains(nodes.get(index).get("address").asString()))
+              .limit(2)
+              .toArray();
+      String pausedAddress = nodes.get(indexes[0]).get("address").asString();
+      cluster.killNodes(indexes[1]);
+      cluster.pauseNode(indexes[0]);
+      try {
+        assertThat(
+                cluster
+                    .run("recover", "--yes", "--plan", "0", "--evict", pausedAddress)
+                    .errorOutput())
+            .contains("still accept connections", pausedAddress);
+        assertThat(client.recover(new RecoveryOptions(false, true, true), _ -> {}).error())
+            .contains("still accept connections", pausedAddress)
+            .doesNotContain(nodes.get(indexes[1]).get("address").asString());
+      } finally {
+        cluster.killNodes(indexes[0]);
       }
     }
   }

@@ -10,6 +10,8 @@ import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Json;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -52,6 +54,20 @@ final class TestCluster {
         concatenate(arguments, "--seeds", String.join(",", readOptions().getSeeds())));
   }
 
+  /**
+   * Runs {@code recover} with the {@code --plan} and {@code --evict} of a dry run, and {@code
+   * options}.
+   */
+  Launcher.Result runRecovery(Object... options) throws Exception {
+    Matcher approval =
+        Pattern.compile("--yes --plan \\w+( --evict \\S+\\d)?")
+            .matcher(run("recover").checkSuccess());
+    if (!approval.find()) {
+      throw new AssertionError("the dry run has printed no --plan");
+    }
+    return run(concatenate(("recover " + approval.group()).split(" "), options));
+  }
+
   CoppiceClient connect() throws IOException {
     return CoppiceClient.connect(ClientOptions.create(readOptions().getSeeds()));
   }
@@ -66,6 +82,12 @@ final class TestCluster {
       for (int index : indexes) {
         cluster.getNode(index).kill();
       }
+    }
+  }
+
+  void pauseNode(int index) throws Exception {
+    try (LocalCluster cluster = LocalCluster.openDetached(directory, readOptions())) {
+      cluster.getNode(index).pause();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.message.AdminMessage.ApprovedRecoverRequest;
 import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
@@ -9,8 +10,10 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.AddressProbe;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.status.PlanApproval;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import java.util.concurrent.CompletableFuture;
@@ -38,11 +41,22 @@ final class RepairPoller {
 
   CompletableFuture<RecoveryReport> start(RecoveryOptions options) {
     long runId = rpc.getScheduler().getRandom().nextLong();
-    sendRequest(
-        runId,
+    var request =
         new RecoverRequest(
-            runId, options.isDryRun(), options.trustsDisks(), options.acceptsDataLoss()));
-    return result;
+            runId, options.isDryRun(), options.trustsDisks(), options.acceptsDataLoss());
+    PlanApproval approval = options.approval();
+    if (approval == null) {
+      sendRequest(runId, request);
+      return result;
+    }
+    // A partition may hide a running node from the coordinator, but not from this process.
+    return AddressProbe.checkStopped(rpc, approval.evictedNodes(), /* allowsMembers= */ false)
+        .thenCompose(
+            _ -> {
+              deadlineNanos = rpc.getScheduler().nanoTime() + timeoutNanos;
+              sendRequest(runId, new ApprovedRecoverRequest(request, approval));
+              return result;
+            });
   }
 
   private void sendRequest(long runId, Message request) {

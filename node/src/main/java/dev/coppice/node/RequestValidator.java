@@ -4,6 +4,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.AdminMessage.ApprovedRecoverRequest;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
 import dev.coppice.protocol.message.AdminMessage.FailureReport;
 import dev.coppice.protocol.message.AdminMessage.InitRequest;
@@ -50,6 +51,7 @@ final class RequestValidator {
               PurgeRequest _,
               BackupRequest _,
               RecoverRequest _,
+              ApprovedRecoverRequest _,
               RecoverPoll _ ->
               Role.ADMIN;
           case CatalogRequest catalog when catalog.operation().isChange() -> Role.READ_WRITE;

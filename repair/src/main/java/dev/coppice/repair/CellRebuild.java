@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Fills new cells with the rows of the orphaned leaves, in an ordinary handoff whose donor is the
@@ -60,6 +61,7 @@ final class CellRebuild {
   private final Map<Long, Recipient> recipientsByLabel = new TreeMap<>();
   private final List<Watermark> watermarks = new ArrayList<>();
   private final List<Row> openMoves = new ArrayList<>();
+  private final Consumer<String> onStep;
   private long rowCount;
 
   CellRebuild(
@@ -67,7 +69,9 @@ final class CellRebuild {
       Survey survey,
       CollectionSpec collection,
       Ownership ownership,
-      OrphanAssignment assignment) {
+      OrphanAssignment assignment,
+      Consumer<String> onStep) {
+    this.onStep = onStep;
     this.collection = collection;
     this.ownership = ownership;
     this.caller = caller;
@@ -172,10 +176,13 @@ final class CellRebuild {
   private CompletableFuture<Void> mergeSurvivors(
       int[] shardIndexes, List<RowSource.Halted> survivors) {
     long firstRowCount = rowCount;
-    return new SurvivorMerge(
-            caller, collection, ownership, assignment, shardIndexes, this::stageMergedRows)
+    var merge =
+        new SurvivorMerge(
+            caller, collection, ownership, assignment, shardIndexes, this::stageMergedRows);
+    return merge
         .run(survivors, survey.getCompleteGroupIds())
         .thenAccept(watermarks::addAll)
+        .thenRun(() -> merge.reportDoubts(onStep))
         .exceptionallyCompose(
             failure -> {
               RowSource.Halted damaged =

@@ -37,14 +37,17 @@ final class CellUpdater {
   /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */
   static CompletableFuture<Void> removeRow(
       RepairCaller caller, CollectionSpec collection, Row row, Row newRow) {
-    var departure =
-        new Departure(
-            row.id(), newRow.version(), row.vector(), newRow.vector(), 0, newRow.payload());
-    return applyRemoval(caller, collection, row, departure);
+    return applyRemoval(caller, collection, row, createDeparture(row, newRow));
+  }
+
+  private static Departure createDeparture(Row row, Row newRow) {
+    return new Departure(
+        row.id(), newRow.version(), row.vector(), newRow.vector(), 0, newRow.payload());
   }
 
   /**
    * Removes {@code row} from its leaf in the new tree of a rebuild, although no route leads there.
+   * It moves to its old leaf, so it leaves a departure and no tombstone.
    */
   static CompletableFuture<Void> deleteFromNewLeaf(
       RepairCaller caller, CollectionSpec collection, Row row) {
@@ -54,7 +57,8 @@ final class CellUpdater {
         tree -> tree.findNewLeaf(collection.getRoutingVector(row.vector(), row.payload())),
         leafId ->
             new PointChanges(
-                List.of(), List.of(new Removal(row.id(), row.version(), leafId, null))));
+                List.of(),
+                List.of(new Removal(row.id(), row.version(), leafId, createDeparture(row, row)))));
   }
 
   /** The cell keeps the row if it knows {@code intentVersion} as completed. */

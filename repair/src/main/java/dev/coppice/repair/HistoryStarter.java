@@ -1,10 +1,11 @@
 package dev.coppice.repair;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.coppice.protocol.cluster.ClusterHistory;
+import dev.coppice.protocol.cluster.ClusterHistory.OpenSwitch;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.repair.eviction.SwitchResolver;
+import dev.coppice.server.message.RecoveryCall.CommitHistory;
 import dev.coppice.server.message.RecoveryCall.PrepareHistory;
 import dev.coppice.server.message.RecoveryCall.SwitchHistory;
 import java.util.ArrayList;
@@ -13,17 +14,19 @@ import java.util.concurrent.CompletableFuture;
 
 /** Evicts the absent nodes of a {@link Survey}, by moving all others to a new history. */
 final class HistoryStarter {
-  private static final long SWITCH_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private final RepairCaller caller;
   private final Survey survey;
   private final AbsenceMonitor absences;
+  private final SwitchResolver resolver;
   private final ClusterHistory history;
 
   /** The nodes that have stored {@link #history} as pending, or are asked to. */
   private final List<NodeRecord> members = new ArrayList<>();
 
-  HistoryStarter(RepairCaller caller, Survey survey, AbsenceMonitor absences) {
+  HistoryStarter(
+      RepairCaller caller, Survey survey, AbsenceMonitor absences, SwitchResolver resolver) {
+    this.resolver = resolver;
     this.caller = caller;
     this.survey = survey;
     this.absences = absences;
@@ -36,9 +39,11 @@ final class HistoryStarter {
   /** Yields the nodes of the new history, once all have switched durably. */
   CompletableFuture<List<NodeRecord>> run() {
     checkAbsentNodes();
+    resolver.beginSwitch(history.getId());
     return prepareNodes(List.copyOf(survey.getPresentNodes()))
         .thenRun(this::checkAbsentNodes)
         .thenCompose(_ -> switchNodes())
+        .whenComplete((_, _) -> resolver.endSwitch(history.getId()))
         .thenApply(_ -> members);
   }
 
@@ -48,8 +53,13 @@ final class HistoryStarter {
       return Futures.createCompleted();
     }
     members.addAll(nodes);
+    var open =
+        new OpenSwitch(
+            caller.context.nodeId(),
+            members.stream().mapToLong(NodeRecord::nodeId).toArray(),
+            /* isCommitted= */ false);
     return caller
-        .applyOnNodes(nodes, new PrepareHistory(history))
+        .applyOnNodes(nodes, new PrepareHistory(history.withOpenSwitch(open)))
         .thenCompose(_ -> survey.findJoinedNodes(members))
         .thenCompose(this::prepareNodes);
   }
@@ -63,17 +73,12 @@ final class HistoryStarter {
     }
   }
 
-  /**
-   * The coordinator switches after one attempt on each other node, whatever its result. No single
-   * crash then leaves the switch known only to a stopped node, while the others go on with the
-   * absent ones.
-   */
+  /** No node switches before the decision is durable, so the coordinator always knows it. */
   private CompletableFuture<Void> switchNodes() {
-    var call = new SwitchHistory(history.getId());
-    List<NodeRecord> otherNodes =
-        members.stream().filter(node -> node.nodeId() != caller.context.nodeId()).toList();
+    List<NodeRecord> coordinator =
+        members.stream().filter(node -> node.nodeId() == caller.context.nodeId()).toList();
     return caller
-        .forEach(otherNodes, node -> caller.callOnce(node.address(), 0, call, SWITCH_TIMEOUT_NANOS))
-        .thenCompose(_ -> caller.applyOnNodes(members, call));
+        .applyOnNodes(coordinator, new CommitHistory(history.getId()))
+        .thenCompose(_ -> caller.applyOnNodes(members, new SwitchHistory(history.getId())));
   }
 }

@@ -1,11 +1,8 @@
 package dev.coppice.repair;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.server.idshard.ShardRepair;
 import dev.coppice.server.message.RecoveryResult.OpenWrite;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.GroupReplacer;
@@ -45,38 +42,36 @@ final class IntentReplay {
                     groupId -> replayShard(groupId, survivors)));
   }
 
-  /** Replays every survivor, because the latest log need not know of the latest commit. */
+  /**
+   * Replays every survivor of the latest Raft group, because the latest log need not know of the
+   * latest commit. An earlier group's intents were replayed before its replacement, and no
+   * watermark need cover them.
+   */
   private CompletableFuture<?> replayShard(long groupId, List<RowSource.Halted> survivors) {
-    var watermarks = new ArrayList<Watermark>();
-    return Futures.forEach(
-        caller.scheduler,
+    List<RowSource.Halted> latestFirst =
         survivors.stream()
             .filter(survivor -> survivor.getGroupId() == groupId)
             .sorted(RowSource.Halted.LOG_ORDER.reversed())
+            .toList();
+    var watermarks = new ArrayList<Watermark>();
+    return Futures.forEach(
+        caller.scheduler,
+        latestFirst.stream()
+            .filter(
+                each ->
+                    !GroupReplacer.isReplaced(
+                        each.survivor().lastTerm(), latestFirst.getFirst().survivor().lastTerm()))
             .toList(),
         1,
         survivor -> replaySurvivor(survivor, watermarks));
   }
 
-  /**
-   * Returns a bound on the versions that the shard assigned before its last rebuild. No watermark
-   * need cover those.
-   */
-  private long getMinVersion(long groupId) {
-    long placementVersion = requireNonNull(caller.context.map().getPlacement(groupId)).version();
-    return ShardRepair.createFirstVersion(
-        Math.max(0, placementVersion - GroupReplacer.PLACEMENT_VERSION_GAP + 1));
-  }
-
   /** Adds to {@code watermarks}, and skips the intents that one of them shows as completed. */
   private CompletableFuture<Void> replaySurvivor(
       RowSource.Halted survivor, List<Watermark> watermarks) {
-    long minVersion = getMinVersion(survivor.getGroupId());
+
     Predicate<OpenWrite> isOpen =
-        write ->
-            write.version() >= minVersion
-                && watermarks.stream()
-                    .noneMatch(watermark -> watermark.isCompleted(write.version()));
+        write -> watermarks.stream().noneMatch(watermark -> watermark.isCompleted(write.version()));
     return RowReader.inspectCommittedState(caller, survivor.toSource())
         .thenCompose(
             state -> {

@@ -1,14 +1,13 @@
 package dev.coppice.repair;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
-import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.AddressProbe;
 import dev.coppice.protocol.rpc.NoReply;
 import dev.coppice.server.message.MembershipMessage.JoinReply;
 import dev.coppice.server.message.MembershipMessage.JoinRequest;
@@ -20,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 final class NodeFinder {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long START_TIMEOUT_NANOS = SECONDS.toNanos(5);
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
   private NodeFinder() {}
 
@@ -68,7 +66,7 @@ final class NodeFinder {
 
   /** Yields whether the node belongs to another cluster, or has no data of any. */
   private static CompletableFuture<Boolean> isNonMember(RepairCaller caller, String address) {
-    return pingAddress(caller, address, caller.context.nanoTime() + TIMEOUT_NANOS)
+    return AddressProbe.pingAddress(caller.context.rpc(), address)
         .thenCompose(
             reply -> {
               if (!(reply instanceof PingReply ping && ping.clusterId() == 0)) {
@@ -82,18 +80,6 @@ final class NodeFinder {
                               && map == null
                               && caller.context.map().getNode(node.nodeId()) == null);
             });
-  }
-
-  /** A foreign node's reply to any request ends the other calls to it, so one ping may not do. */
-  private static CompletableFuture<Message> pingAddress(
-      RepairCaller caller, String address, long deadlineNanos) {
-    return sendRequest(caller, address, new PingRequest())
-        .thenCompose(
-            reply ->
-                reply instanceof NoReply && caller.context.nanoTime() < deadlineNanos
-                    ? Futures.delay(caller.context.scheduler(), RETRY_DELAY_NANOS)
-                        .thenCompose(_ -> pingAddress(caller, address, deadlineNanos))
-                    : completedFuture(reply));
   }
 
   private static CompletableFuture<Message> sendRequest(

@@ -5,12 +5,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.geometry.routing.RoutingTree;
+import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.FieldDeclarations;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -65,6 +68,9 @@ final class Rebuild {
   /** Exceeds the map versions that a lost directory has published to clients alone. */
   private static final long MAP_VERSION_GAP = 1L << 32;
 
+  /** Exceeds the collections that a lost directory has created without any present node. */
+  private static final int COLLECTION_ID_GAP = 20_000;
+
   private static final int MAX_PARALLEL_COLLECTION_COUNT = 4;
 
   private final RepairCaller caller;
@@ -99,7 +105,7 @@ final class Rebuild {
     this.onStep = onStep;
     map = caller.context.map();
     nodes = new ArrayList<>(members);
-    voterSelector = new VoterSelector(survey.getPresentNodes(), map);
+    voterSelector = new VoterSelector(nodes, map);
     lostIds = survey.getGroupIds(Action.REBUILD);
     lostShardIds = Arrays.stream(lostIds).filter(Ids::isShard).toArray();
     readOnlyIds =
@@ -143,7 +149,8 @@ final class Rebuild {
         .streamRecords()
         .filter(record -> record.version() > CollectionRecord.IMPLICIT_VERSION)
         .forEach(facts::add);
-    facts.add(createRecoveryFact(lostIds));
+    // A plan that only evicts leaves the groups of an interrupted run to the next one.
+    facts.add(createRecoveryFact(lostIds.length == 0 ? survey.getRecovery().groupIds() : lostIds));
     return updateNodes(lostIds, facts)
         .thenRun(this::notifyAbsentNodes)
         .thenRun(() -> onStep.accept("Halted the lost groups and evicted the absent nodes"));
@@ -307,7 +314,7 @@ final class Rebuild {
             assignments.entrySet(),
             MAX_PARALLEL_COLLECTION_COUNT,
             entry ->
-                new CellRebuild(caller, survey, entry.getKey(), ownership, entry.getValue())
+                new CellRebuild(caller, survey, entry.getKey(), ownership, entry.getValue(), onStep)
                     .run()
                     .thenAccept(rowCount::addAndGet))
         .thenCompose(
@@ -346,14 +353,37 @@ final class Rebuild {
     if (!LongArrayList.wrap(lostIds).contains(Ids.DIRECTORY)) {
       return Futures.createCompleted();
     }
+    long mapVersion = map.getVersion() + MAP_VERSION_GAP;
+    var facts = new ArrayList<>(map.createDelta(0).facts());
+    if (map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
+      facts.add(createIdReservation(mapVersion));
+    }
     byte[] firstCommand =
         Directory.createFirstCommand(
-            map.createDelta(0).facts(),
-            map.getVersion() + MAP_VERSION_GAP,
-            findMaxCellNumber(RepairFence.DONOR_LABEL) + LABEL_GAP);
+            facts, mapVersion, findMaxCellNumber(RepairFence.DONOR_LABEL) + LABEL_GAP);
     return replaceGroup(Ids.DIRECTORY, firstCommand)
         .thenCompose(_ -> caller.waitForQuorum(Ids.DIRECTORY))
         .thenRun(() -> onStep.accept("Rebuilt the directory from the maps of the nodes"));
+  }
+
+  /**
+   * Returns the record of a deleted collection, whose id exceeds those that clients may have from
+   * the lost directory. Near the end of the ids, it leaves half of them to new collections.
+   */
+  private CollectionRecord createIdReservation(long version) {
+    int maxId =
+        map.getCollections().streamRecords().mapToInt(CollectionRecord::getId).max().orElseThrow();
+    int id = maxId + Math.clamp((Ids.MAX_COLLECTION_ID - maxId) / 2, 1, COLLECTION_ID_GAP);
+    return new CollectionRecord(
+        new CollectionSpec(id, 1, map.getSettings().getDefaultCollection().metric(), 1, null),
+        "",
+        version,
+        version,
+        version,
+        CollectionRecord.State.DELETED,
+        List.of(),
+        FieldDeclarations.create(Fields.NONE),
+        null);
   }
 
   /** The voters go last, so that no halted replica remains when their leader adds a member. */

@@ -1,5 +1,6 @@
 package dev.coppice.repair;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -11,11 +12,15 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.repair.eviction.HistoryTracker;
 import dev.coppice.repair.eviction.RepairFence;
+import dev.coppice.repair.eviction.SwitchResolver;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
+import dev.coppice.server.directory.Directory;
+import dev.coppice.server.directory.DirectoryRepair;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.ShardRepair;
 import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.RecoveryCall.CommitHistory;
 import dev.coppice.server.message.RecoveryCall.FindRows;
 import dev.coppice.server.message.RecoveryCall.InspectCell;
 import dev.coppice.server.message.RecoveryCall.InspectNode;
@@ -24,8 +29,10 @@ import dev.coppice.server.message.RecoveryCall.ListSurvivors;
 import dev.coppice.server.message.RecoveryCall.OpenRows;
 import dev.coppice.server.message.RecoveryCall.PrepareHistory;
 import dev.coppice.server.message.RecoveryCall.ReadRows;
+import dev.coppice.server.message.RecoveryCall.ReadTombstones;
 import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.RecoveryCall.ReplaceGroup;
+import dev.coppice.server.message.RecoveryCall.ResolveHistory;
 import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
 import dev.coppice.server.message.RecoveryCall.SwitchHistory;
 import dev.coppice.server.message.RecoveryCall.TrustDisks;
@@ -66,13 +73,16 @@ final class RepairParticipant {
   private final RowServer rowServer;
   private final SurvivorReader survivors;
   private final HistoryTracker historyTracker;
+  private final SwitchResolver switchResolver;
 
   RepairParticipant(
       NodeContext context,
       NodeStore store,
       NodeRecord self,
       ReplicaSet replicas,
-      HistoryTracker historyTracker) {
+      HistoryTracker historyTracker,
+      SwitchResolver switchResolver) {
+    this.switchResolver = switchResolver;
     this.context = context;
     this.store = store;
     this.self = self;
@@ -86,10 +96,10 @@ final class RepairParticipant {
   void handleRequest(RecoveryRequest message, Request request) {
     long groupId = message.groupId();
     switch (message.call()) {
-      // A coordinator of 0.6.0 would evict without a new history. The error ends its run before any
+      // An earlier coordinator would skip steps and risks. The error ends its run before any
       // change.
       case InspectNode inspect
-          when inspect.coordinatorLevel() < FeatureLevel.CLOCK_FREE
+          when inspect.coordinatorLevel() < FeatureLevel.VERSIONED_CATALOG
               && inspect.groupIds().length > 0 ->
           request.replyError(
               ErrorCode.INVALID_ARGUMENT,
@@ -98,6 +108,16 @@ final class RepairParticipant {
       case InspectNode inspect -> request.reply(new RecoveryReply(inspectNode(inspect)));
       case PrepareHistory prepare ->
           replyToHistoryCall(historyTracker.prepareHistory(prepare.history()), request);
+      case CommitHistory commit ->
+          replyToHistoryCall(switchResolver.commitHistory(commit.historyId()), request);
+      case ResolveHistory resolve when switchResolver.isDecided(resolve.historyId()) ->
+          store.whenAllDurable(
+              () -> {
+                switchResolver.applyDecision(resolve.historyId());
+                request.reply(new RecoveryReply(new Applied(context.nodeId())));
+              });
+      case ResolveHistory _ ->
+          request.replyError(ErrorCode.UNAVAILABLE, "the recovery is still running");
       case SwitchHistory change ->
           replyToHistoryCall(historyTracker.switchHistory(change.historyId()), request);
       case TrustDisks trust -> {
@@ -168,6 +188,14 @@ final class RepairParticipant {
                     () -> !replica.isClosed() && replica.getMachine().equals(machine),
                     request);
               });
+      case ReadTombstones read when read.memberId() != 0 ->
+          readSurvivor(
+              groupId,
+              read.memberId(),
+              request,
+              survivor -> sendTombstones(survivor.machine(), request));
+      case ReadTombstones _ ->
+          readGroup(groupId, request, replica -> sendTombstones(replica.getMachine(), request));
       case ReadRows read -> rowServer.readPage(read.cursorId(), request);
       case Refill refill ->
           runAsLeader(groupId, request, replica -> proposeRefill(replica, refill, request));
@@ -206,6 +234,10 @@ final class RepairParticipant {
     }
   }
 
+  private static void sendTombstones(StateMachine cell, Request request) {
+    request.reply(new RecoveryReply(((Cell) cell).getTombstones()));
+  }
+
   private void replyToHistoryCall(boolean isApplied, Request request) {
     if (isApplied) {
       replyWhenDurable(request);
@@ -236,6 +268,12 @@ final class RepairParticipant {
 
   private NodeInspection inspectNode(InspectNode inspect) {
     applyHaltedLogs(inspect.groupIds());
+    Replica directoryReplica = replicas.find(Ids.DIRECTORY);
+    if (directoryReplica != null) {
+      context
+          .map()
+          .learnFacts(DirectoryRepair.listFacts((Directory) directoryReplica.getMachine()));
+    }
     List<ReplicaState> states =
         streamReplicas(inspect.groupIds())
             .map(
@@ -251,7 +289,8 @@ final class RepairParticipant {
                             : GroupReplacer.getCommittedPlacement(replica),
                         replica.awaitsDemotedVoters(),
                         replica.getTerm(),
-                        GroupReplacer.getLastIndex(replica)))
+                        GroupReplacer.getLastIndex(replica),
+                        listUnappliedRecords(replica)))
             .toList();
     return new NodeInspection(
         self,
@@ -259,6 +298,12 @@ final class RepairParticipant {
         states,
         replicas.getMembershipLease().isHeld(),
         store.getPendingHistories());
+  }
+
+  private static List<CollectionRecord> listUnappliedRecords(Replica replica) {
+    return replica.getGroupId() == Ids.DIRECTORY
+        ? DirectoryRepair.listRecords(GroupReplacer.getHaltedState(replica).getUnappliedCommands())
+        : List.of();
   }
 
   private void updateNode(UpdateNode update) {

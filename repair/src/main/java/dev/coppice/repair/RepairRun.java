@@ -4,18 +4,22 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.rpc.AddressProbe;
+import dev.coppice.protocol.status.PlanApproval;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.DataRisk;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.repair.eviction.EvictionNotifier;
+import dev.coppice.repair.eviction.SwitchResolver;
 import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +35,9 @@ final class RepairRun {
   private final RepairCaller caller;
   private final AbsenceMonitor absences;
   private final EvictionNotifier notifier;
+  private final SwitchResolver switchResolver;
   private final RecoverRequest request;
+  private final @Nullable PlanApproval approval;
   private final List<String> steps = new ArrayList<>();
   private RecoveryReport.State state = RecoveryReport.State.PLANNING;
   private @Nullable Survey plan;
@@ -39,8 +45,15 @@ final class RepairRun {
   private int leaseWaitCount;
   private CompletableFuture<Void> nextPoll = Futures.createCompleted();
 
-  RepairRun(NodeContext context, EvictionNotifier notifier, RecoverRequest request) {
+  RepairRun(
+      NodeContext context,
+      EvictionNotifier notifier,
+      SwitchResolver switchResolver,
+      RecoverRequest request,
+      @Nullable PlanApproval approval) {
+    this.approval = approval;
     this.notifier = notifier;
+    this.switchResolver = switchResolver;
     caller = new RepairCaller(context);
     absences = new AbsenceMonitor(caller);
     this.request = request;
@@ -69,9 +82,13 @@ final class RepairRun {
           "the plan has changed: it now %s; review it without --yes. Nothing was changed"
               .formatted(extension));
     }
+    boolean isFirstPlan = plan == null;
     plan = survey;
     if (request.isDryRun()) {
       return CompletableFuture.completedFuture(survey);
+    }
+    if (isFirstPlan && approval != null) {
+      checkApproval(approval, getReport());
     }
     var poll = new CompletableFuture<Void>();
     nextPoll = poll;
@@ -83,6 +100,25 @@ final class RepairRun {
                     "the client has not polled the plan for %d s. Nothing was changed"
                         .formatted(POLL_TIMEOUT_SECONDS))));
     return poll.thenApply(_ -> survey);
+  }
+
+  private static void checkApproval(PlanApproval approval, RecoveryReport plan) {
+    if (plan.planDigest().isEmpty()) {
+      return;
+    }
+    if (!plan.planDigest().equals(approval.planDigest())) {
+      throw RepairCaller.createFailure(
+          (approval.planDigest().isEmpty()
+                  ? "--yes needs the --plan that a dry run has printed"
+                  : "the plan has changed since the dry run that printed --plan "
+                      + approval.planDigest())
+              + ". Nothing was changed");
+    }
+    if (!Set.copyOf(plan.evictedNodes()).equals(Set.copyOf(approval.evictedNodes()))) {
+      throw RepairCaller.createFailure(
+          "the plan evicts the nodes %s, but --evict names %s. Nothing was changed"
+              .formatted(plan.evictedNodes(), approval.evictedNodes()));
+    }
   }
 
   /** Describes an eviction, action or risk of {@code next} that {@code previous} lacks, if any. */
@@ -112,7 +148,7 @@ final class RepairRun {
         return "risks the data of " + Ids.formatGroup(groupId);
       }
     }
-    return previous.isDataAtRisk() ? null : "risks data";
+    return previous.getDataRisks().containsAll(next.getDataRisks()) ? null : "risks other data";
   }
 
   /** Consent to rebuild or release a group covers resuming it. */
@@ -127,23 +163,17 @@ final class RepairRun {
     if (plan == null) {
       return new RecoveryReport(state, List.of(), List.of(), false, List.of(), error);
     }
-    List<String> presentAddresses =
-        plan.getPresentNodes().stream().map(NodeRecord::address).toList();
-    List<String> absentAddresses =
-        plan.getAbsentNodes().stream()
-            .filter(node -> node.state() != NodeState.REPLACED)
-            .map(NodeRecord::address)
-            .filter(address -> !presentAddresses.contains(address))
-            .sorted()
-            .toList();
     return new RecoveryReport(
         state,
-        absentAddresses,
+        plan.getAbsentAddresses(),
         plan.getGroups(),
         plan.isDataAtRisk(),
         List.copyOf(steps),
         error,
-        plan.mayBeEvicted());
+        plan.mayBeEvicted(),
+        List.copyOf(plan.getDataRisks()),
+        PlanDigest.compute(plan),
+        plan.evictsNodes() ? plan.getAbsentAddresses() : List.of());
   }
 
   private CompletableFuture<Void> executeSteps(Survey survey) {
@@ -173,13 +203,6 @@ final class RepairRun {
           "%s waits for its absent voters; start them, or pass --trust-disks. Nothing was changed"
               .formatted(Ids.formatGroup(waitingIds[0])));
     }
-    if (survey.isDataAtRisk() && !request.acceptsDataLoss()) {
-      throw RepairCaller.createFailure(
-          (survey.areBothKindsLost()
-                  ? "a cell and an ID shard are both lost; start the absent nodes, or"
-                  : "a halted ID shard may have writes that the cells lack; to discard them,")
-              + " pass --accept-data-loss. Nothing was changed");
-    }
     if (survey.mayBeEvicted() && !request.acceptsDataLoss()) {
       throw RepairCaller.createFailure(
           "a recovery on an absent node may have evicted the present nodes; start the absent nodes,"
@@ -187,6 +210,31 @@ final class RepairRun {
               + " changed");
     }
 
+    if (survey.isDataAtRisk() && !request.acceptsDataLoss()) {
+      throw RepairCaller.createFailure(
+          describeRisk(survey.getDataRisks().iterator().next())
+              + " pass --accept-data-loss. Nothing was changed");
+    }
+    return AddressProbe.checkStopped(
+            caller.context.rpc(), getReport().evictedNodes(), /* allowsMembers= */ true)
+        .thenCompose(_ -> executeAfterLeases(survey));
+  }
+
+  private static String describeRisk(DataRisk risk) {
+    return switch (risk) {
+      case CELL_AND_SHARD -> "a cell and an ID shard are both lost; start the absent nodes, or";
+      case DIFFERING_SHARD ->
+          "a halted ID shard may have writes that the cells lack; to discard them,";
+      case CATALOG ->
+          "the lost directory may have changed collections, aliases or fields; start the absent"
+              + " nodes, or";
+      case IMPORT ->
+          "a lost ID shard has rows of a committed import that the cells lack; start the absent"
+              + " nodes, or";
+    };
+  }
+
+  private CompletableFuture<Void> executeAfterLeases(Survey survey) {
     if (survey.evictsNodes() && !absences.areLeasesExpired(survey.getAbsentNodes())) {
       if (++leaseWaitCount > MAX_LEASE_WAIT_COUNT) {
         throw RepairCaller.createFailure(
@@ -197,17 +245,22 @@ final class RepairRun {
       return absences.waitForLeases(survey.getAbsentNodes()).thenCompose(_ -> planAndExecute());
     }
     state = RecoveryReport.State.RUNNING;
+    if (survey.isBlockedByOpenSwitch()) {
+      return evictAndRebuild(survey).thenCompose(_ -> waitForGroups(survey));
+    }
     return resumeGroups(survey)
-        .thenCompose(
-            _ ->
-                caller.forEach(
-                    LongArrayList.wrap(survey.getGroupIds(Action.WAIT)), caller::waitForQuorum))
+        .thenCompose(_ -> waitForGroups(survey))
         .thenCompose(
             _ -> survey.evictsNodes() ? evictAndRebuild(survey) : Futures.createCompleted());
   }
 
+  private CompletableFuture<Void> waitForGroups(Survey survey) {
+    return caller.forEach(
+        LongArrayList.wrap(survey.getGroupIds(Action.WAIT)), caller::waitForQuorum);
+  }
+
   private CompletableFuture<Void> evictAndRebuild(Survey survey) {
-    return new HistoryStarter(caller, survey, absences)
+    return new HistoryStarter(caller, survey, absences, switchResolver)
         .run()
         .thenCompose(
             members -> new Rebuild(caller, survey, members, notifier, this::recordStep).run());

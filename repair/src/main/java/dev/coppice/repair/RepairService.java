@@ -1,18 +1,22 @@
 package dev.coppice.repair;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.message.AdminMessage.ApprovedRecoverRequest;
 import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.status.PlanApproval;
 import dev.coppice.repair.eviction.EvictionNotifier;
 import dev.coppice.repair.eviction.EvictionService;
+import dev.coppice.repair.eviction.SwitchResolver;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A node's part in repairs: it coordinates them on request, and obeys any coordinator. */
 public final class RepairService {
@@ -20,6 +24,7 @@ public final class RepairService {
 
   private final NodeContext context;
   private final EvictionNotifier evictionNotifier;
+  private final SwitchResolver switchResolver;
   private final RepairParticipant participant;
 
   /** The runs that this node has coordinated, oldest first. */
@@ -33,21 +38,22 @@ public final class RepairService {
       EvictionService eviction) {
     this.context = context;
     evictionNotifier = eviction.getNotifier();
+    switchResolver = new SwitchResolver(context, eviction.getHistoryTracker());
     participant =
-        new RepairParticipant(context, store, self, replicas, eviction.getHistoryTracker());
+        new RepairParticipant(
+            context, store, self, replicas, eviction.getHistoryTracker(), switchResolver);
   }
 
-  /** Returns true if {@code request} belongs to a repair. */
+  /** Returns true if {@code request} belongs to a repair, or must be dropped because of one. */
   public boolean interceptRequest(Request request) {
     switch (request.getMessage()) {
       case RecoveryRequest recovery -> participant.handleRequest(recovery, request);
-      case RecoverRequest recover -> {
-        startRun(recover);
-        sendReport(recover.runId(), request);
-      }
+      case RecoverRequest recover -> startRun(recover, null, request);
+      case ApprovedRecoverRequest(RecoverRequest recover, PlanApproval approval) ->
+          startRun(recover, approval, request);
       case RecoverPoll poll -> sendReport(poll.runId(), request);
       default -> {
-        return false;
+        return switchResolver.isFenced(request.getMessage());
       }
     }
     return true;
@@ -56,17 +62,19 @@ public final class RepairService {
   /** Call it at the start, and about twice a second. */
   public void tick() {
     participant.tick();
+    switchResolver.tick();
   }
 
-  private void startRun(RecoverRequest request) {
-    if (!runsById.containsKey(request.runId())) {
+  private void startRun(RecoverRequest recover, @Nullable PlanApproval approval, Request request) {
+    if (!runsById.containsKey(recover.runId())) {
       if (runsById.size() == MAX_RUN_COUNT) {
         runsById.pollFirstEntry();
       }
-      var run = new RepairRun(context, evictionNotifier, request);
-      runsById.put(request.runId(), run);
+      var run = new RepairRun(context, evictionNotifier, switchResolver, recover, approval);
+      runsById.put(recover.runId(), run);
       run.start();
     }
+    sendReport(recover.runId(), request);
   }
 
   private void sendReport(long runId, Request request) {

@@ -17,12 +17,14 @@ import dev.coppice.server.message.RecoveryCall.InspectSurvivor;
 import dev.coppice.server.message.RecoveryCall.ListSurvivors;
 import dev.coppice.server.message.RecoveryCall.OpenRows;
 import dev.coppice.server.message.RecoveryCall.ReadRows;
+import dev.coppice.server.message.RecoveryCall.ReadTombstones;
 import dev.coppice.server.message.RecoveryResult;
 import dev.coppice.server.message.RecoveryResult.DamagedRow;
 import dev.coppice.server.message.RecoveryResult.FoundRows;
 import dev.coppice.server.message.RecoveryResult.RowPage;
 import dev.coppice.server.message.RecoveryResult.ShardSurvivor;
 import dev.coppice.server.message.RecoveryResult.SurvivorList;
+import dev.coppice.server.message.RecoveryResult.Tombstones;
 import dev.coppice.server.message.RepairMessage.RecoveryReply;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,6 +124,12 @@ final class RowReader {
         .callIntactReplica(new InspectSurvivor(source.getMemberId(), /* isCommittedOnly= */ true))
         .thenApply(
             reply -> RepairCaller.getResult(reply, ShardSurvivor.class, source.formatName()));
+  }
+
+  static CompletableFuture<Tombstones> readTombstones(RepairCaller caller, RowSource cell) {
+    return new RowReader(caller, cell)
+        .callIntactReplica(new ReadTombstones(cell.getMemberId()))
+        .thenApply(reply -> RepairCaller.getResult(reply, Tombstones.class, cell.formatName()));
   }
 
   /** Returns how many ids one call of {@link #findRows} may have. */

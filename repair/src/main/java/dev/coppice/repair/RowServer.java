@@ -85,11 +85,11 @@ final class RowServer {
               && page.size() < maxRowCount
               && payloadBytes < context.tuning().chunkBytes();
           count++) {
-        while (!remainingCursors.element().next()) {
+        while (!remainingCursors.isEmpty() && !remainingCursors.element().next()) {
           remainingCursors.remove();
-          if (remainingCursors.isEmpty()) {
-            return false;
-          }
+        }
+        if (remainingCursors.isEmpty()) {
+          return false;
         }
         RowCursor rows = remainingCursors.element();
         // This verifies the row, whose id could otherwise be damaged and seem to be unselected.
@@ -174,8 +174,15 @@ final class RowServer {
         : new FoundRows(rows, List.of(), new long[0], ids.length - count);
   }
 
-  /** The points of a halted cell's open handoff may be their only copy. */
-  private static List<PointStore> getStores(StateMachine machine, boolean isHalted) {
+  /**
+   * The points of a halted cell's open handoff may be their only copy. So may the staged rows of a
+   * halted ID shard, which has not always applied the outcome of their import.
+   */
+  private List<PointStore> getStores(StateMachine machine, boolean isHalted) {
+    if (isHalted && machine instanceof IdShard shard) {
+      return ShardRepair.listCommittedStores(
+          shard, context.map().getCollections().getRecord(shard.getCollection().id()).getImport());
+    }
     return isHalted ? machine.getStores() : machine.getStores().subList(0, 1);
   }
 

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.ClusterHistory;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
@@ -15,6 +17,7 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.DataRisk;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.repair.RowReader.DamagedSourceException;
 import dev.coppice.repair.eviction.EvictionCheck;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -73,8 +77,8 @@ final class Survey {
   private Recovery recovery = Recovery.NONE;
   private List<NodeRecord> absentNodes = List.of();
   private List<UnavailableGroup> groups = List.of();
-  private boolean mayShardsDiffer;
-  private boolean mayBothKindsLackWrites;
+  private final Set<DataRisk> dataRisks = EnumSet.noneOf(DataRisk.class);
+  private final Set<String> differences = new TreeSet<>();
   private boolean hasLeaseHolder;
 
   private Survey(RepairCaller caller, AbsenceMonitor absences) {
@@ -126,12 +130,42 @@ final class Survey {
 
   /** Returns whether the plan evicts the absent nodes, as each rebuild and each release does. */
   boolean evictsNodes() {
-    return groups.stream().anyMatch(group -> group.action() != Action.WAIT);
+    return isBlockedByOpenSwitch()
+        || groups.stream().anyMatch(group -> group.action() != Action.WAIT);
+  }
+
+  /**
+   * Returns whether replicas have returned that an interrupted run may have evicted, and only its
+   * absent coordinator knows. A history that evicts the coordinator instead lets them take part.
+   */
+  boolean isBlockedByOpenSwitch() {
+    Set<Long> holderIds =
+        holdersByGroupId.values().stream()
+            .flatMap(List::stream)
+            .map(holder -> holder.node().nodeId())
+            .collect(Collectors.toSet());
+    return histories.stream()
+        .anyMatch(
+            history ->
+                history.openSwitch() != null
+                    && !presentNodesById.containsKey(history.openSwitch().coordinatorNodeId())
+                    && holderIds.stream().anyMatch(history::mayEvict));
   }
 
   /** Returns the nodes that are neither present nor evicted. */
   List<NodeRecord> getAbsentNodes() {
     return absentNodes;
+  }
+
+  /** Returns the addresses of the absent nodes at which no successor runs, sorted. */
+  List<String> getAbsentAddresses() {
+    List<String> presentAddresses = getPresentNodes().stream().map(NodeRecord::address).toList();
+    return absentNodes.stream()
+        .filter(node -> node.state() != NodeState.REPLACED)
+        .map(NodeRecord::address)
+        .filter(address -> !presentAddresses.contains(address))
+        .sorted()
+        .toList();
   }
 
   /** Returns the state of the previous repair, on which the plan builds. */
@@ -168,7 +202,16 @@ final class Survey {
   }
 
   boolean isDataAtRisk() {
-    return mayShardsDiffer || mayBothKindsLackWrites;
+    return !dataRisks.isEmpty();
+  }
+
+  Set<DataRisk> getDataRisks() {
+    return dataRisks;
+  }
+
+  /** Describes how the halted ID shards differ from the cells. */
+  Set<String> getDifferences() {
+    return differences;
   }
 
   /**
@@ -222,11 +265,6 @@ final class Survey {
                 ids -> 2 * Arrays.stream(ids).filter(nodeIds::contains).count() >= ids.length);
   }
 
-  /** Returns whether a cell and an ID shard of one collection are both lost. */
-  boolean areBothKindsLost() {
-    return !findCollectionsWithBothKinds(Arrays.stream(getGroupIds(Action.REBUILD))).isEmpty();
-  }
-
   /** Returns the collections that have both a cell and an ID shard among {@code groupIds}. */
   private static Set<Integer> findCollectionsWithBothKinds(LongStream groupIds) {
     var withCell = new HashSet<Integer>();
@@ -238,10 +276,10 @@ final class Survey {
     return withCell;
   }
 
-  /** Returns the addresses of the present nodes whose release has no history ids. */
+  /** Returns the addresses of the present nodes whose release lacks a step of the repair. */
   List<String> findOutdatedAddresses() {
     return getPresentNodes().stream()
-        .filter(node -> node.featureLevel() < FeatureLevel.CLOCK_FREE)
+        .filter(node -> node.featureLevel() < FeatureLevel.VERSIONED_CATALOG)
         .map(NodeRecord::address)
         .toList();
   }
@@ -406,6 +444,19 @@ final class Survey {
    * ever released: an ID shard on restored disks would assign its lost versions again.
    */
   private void classifyGroups() {
+    if (isBlockedByOpenSwitch()) {
+      groups =
+          unavailableGroupIds.stream()
+              .map(
+                  id ->
+                      new UnavailableGroup(
+                          id,
+                          Action.WAIT,
+                          "the absent coordinator of an earlier recovery may have evicted its"
+                              + " voters"))
+              .toList();
+      return;
+    }
     completeGroupIds =
         unavailableGroupIds.stream().filter(this::areAllCommitsPresent).collect(Collectors.toSet());
     Set<Integer> lossyCollectionIds =
@@ -429,16 +480,55 @@ final class Survey {
                         map.getCollections().formatPrefix(group.groupId()) + group.reason(),
                         group.isWaiting()))
             .toList();
+    findDataRisks(getGroupIds(Action.REBUILD));
+  }
+
+  private void findDataRisks(long[] lostIds) {
     // Every acknowledged write is in both kinds of group, so either suffices.
-    mayBothKindsLackWrites =
-        !findCollectionsWithBothKinds(
-                Arrays.stream(getGroupIds(Action.REBUILD))
-                    .filter(id -> !completeGroupIds.contains(id)))
-            .isEmpty();
+    if (!findCollectionsWithBothKinds(
+            Arrays.stream(lostIds).filter(id -> !completeGroupIds.contains(id)))
+        .isEmpty()) {
+      dataRisks.add(DataRisk.CELL_AND_SHARD);
+    }
+    for (long groupId : lostIds) {
+      if (groupId == Ids.DIRECTORY && !isCatalogComplete()) {
+        dataRisks.add(DataRisk.CATALOG);
+      } else if (Ids.isShard(groupId) && isImportFilling(groupId)) {
+        dataRisks.add(DataRisk.IMPORT);
+        extendReason(groupId, "has rows of a committed import that the cells may lack");
+      }
+    }
+  }
+
+  /** The new directory gets the maps, which have only what a present replica has applied. */
+  private boolean isCatalogComplete() {
+    return (completeGroupIds.contains(Ids.DIRECTORY) || areAllVotersPresent(Ids.DIRECTORY))
+        && getHolders(Ids.DIRECTORY).stream()
+            .flatMap(holder -> holder.replica().unappliedRecords().stream())
+            .noneMatch(map::isNewer);
+  }
+
+  /** The restart rule trusts their disks too. */
+  private boolean areAllVotersPresent(long groupId) {
+    return Stream.concat(
+            Stream.of(getPlacement(groupId)),
+            getHolders(groupId).stream()
+                .flatMap(holder -> Stream.ofNullable(holder.replica().latestPlacement())))
+        .filter(placement -> placement.version() >= getPlacement(groupId).version())
+        .map(this::countVoters)
+        .allMatch(voters -> voters.intactCount() == voters.totalCount());
+  }
+
+  private boolean isImportFilling(long groupId) {
+    CollectionRecord record = map.getCollections().findRecord(Ids.getCollectionId(groupId));
+    return record != null && record.getImport().stage() == BulkImport.Stage.FILLING;
   }
 
   /** A shard that a repair has halted was compared by that run, if it had to be. */
   private CompletableFuture<Void> compareHaltedShards() {
+    if (isBlockedByOpenSwitch()) {
+      return Futures.createCompleted();
+    }
     List<Long> haltedIds =
         unavailableGroupIds.stream()
             .filter(id -> Ids.isShard(id) && !recovery.isRebuilding(id) && isHalted(id))
@@ -510,14 +600,22 @@ final class Survey {
   }
 
   private void recordDifference(long groupId, String difference) {
-    mayShardsDiffer = true;
+    dataRisks.add(DataRisk.DIFFERING_SHARD);
+    differences.add(groupId + " " + difference);
+    extendReason(groupId, difference);
+  }
+
+  private void extendReason(long groupId, String clause) {
     groups =
         groups.stream()
             .map(
                 group ->
                     group.groupId() == groupId
                         ? new UnavailableGroup(
-                            groupId, group.action(), group.reason() + ", and " + difference)
+                            groupId,
+                            group.action(),
+                            group.reason() + ", and " + clause,
+                            group.isWaiting())
                         : group)
             .toList();
   }

@@ -7,6 +7,7 @@ import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.repair.DeletedRows.Tombstone;
 import dev.coppice.repair.RowHolder.Kind;
 import dev.coppice.repair.RowHolder.Observation;
 import dev.coppice.repair.RowHolder.Region;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +31,19 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the newest version of each point that belongs to a lost ID shard and to an orphaned leaf.
  * It reads the rows of every survivor, and looks each page up in the others that may know better,
- * so its memory does not grow with the number of rows.
+ * so its memory does not grow with the number of rows. It drops the rows that a tombstone of any
+ * present cell covers.
  */
 final class SurvivorMerge {
   private static final PointChanges NO_CHANGES = new PointChanges(List.of(), List.of());
@@ -56,6 +63,19 @@ final class SurvivorMerge {
   private final Map<Integer, List<RowHolder>> holdersByShardIndex = new TreeMap<>();
   private final Map<Integer, Watermark> shardWatermarks = new TreeMap<>();
   private final Map<Long, List<OpenWrite>> openWritesById = new TreeMap<>();
+
+  private final DeletedRows deletedRows = new DeletedRows();
+
+  /** The lost ID shards whose latest survivor may lack commits. */
+  private final Set<Integer> incompleteShardIndexes = new HashSet<>();
+
+  private final IdSample unconfirmedIds =
+      new IdSample(
+          "Points that no cell's replica confirms, and whose delete a cell may have forgotten");
+  private final IdSample uncommittedIds =
+      new IdSample(
+          "Writes and deletes that have taken effect, although their ID shard may never have"
+              + " committed them");
 
   /** {@code shardIndexes} are those of the lost ID shards, sorted. */
   SurvivorMerge(
@@ -83,6 +103,9 @@ final class SurvivorMerge {
    */
   CompletableFuture<List<Watermark>> run(
       List<RowSource.Halted> survivors, Set<Long> completeGroupIds) {
+    Arrays.stream(shardIndexes)
+        .filter(index -> !completeGroupIds.contains(Ids.getShardGroupId(index)))
+        .forEach(incompleteShardIndexes::add);
     Map<Long, List<RowSource.Halted>> survivorsByGroupId =
         survivors.stream()
             .filter(each -> collection.hasGroup(each.getGroupId()))
@@ -94,6 +117,7 @@ final class SurvivorMerge {
     return caller
         .forEach(
             survivorsByGroupId.values(), latestFirst -> addGroup(latestFirst, completeGroupIds))
+        .thenCompose(_ -> readTombstones())
         .thenCompose(
             _ ->
                 Futures.forEach(
@@ -103,6 +127,21 @@ final class SurvivorMerge {
                     this::readHolder))
         .thenCompose(_ -> forEachPage(List.copyOf(openWritesById.keySet()), this::mergeOpenWrites))
         .thenApply(_ -> mergeWatermarks());
+  }
+
+  /** Lists the ids whose state the survivors could not prove. Call it after {@link #run}. */
+  void reportDoubts(Consumer<String> onStep) {
+    Consumer<String> onLine =
+        line ->
+            onStep.accept(
+                caller
+                        .context
+                        .map()
+                        .getCollections()
+                        .formatPrefix(Ids.getShardGroupId(shardIndexes[0]))
+                    + line);
+    unconfirmedIds.report(onLine);
+    uncommittedIds.report(onLine);
   }
 
   /**
@@ -154,6 +193,68 @@ final class SurvivorMerge {
         .add(holder);
   }
 
+  /** An available cell may have deleted a point before it gave that space to a lost one. */
+  private CompletableFuture<Void> readTombstones() {
+    if (incompleteShardIndexes.isEmpty()) {
+      return Futures.createCompleted();
+    }
+    List<RowSource> sources =
+        Stream.concat(
+                cells.getAll().stream().map(holder -> holder.source),
+                listAvailableLabels().stream().map(RowSource::createAvailable))
+            .toList();
+    return deletedRows.read(caller, sources, this::selectNeededTombstones);
+  }
+
+  private CompletableFuture<List<Tombstone>> selectNeededTombstones(List<Tombstone> tombstones) {
+    var needed = new ArrayList<Tombstone>();
+    var knownByShardIndex = new TreeMap<Integer, List<Tombstone>>();
+    for (Tombstone tombstone : tombstones) {
+      int shardIndex = findShardIndex(tombstone.id());
+      Watermark watermark = shardWatermarks.get(shardIndex);
+      if (!incompleteShardIndexes.contains(shardIndex)) {
+        continue;
+      }
+      if (watermark == null
+          || !watermark.isCompleted(tombstone.version())
+          || openWritesById.containsKey(tombstone.id())) {
+        needed.add(tombstone);
+      } else {
+        knownByShardIndex.computeIfAbsent(shardIndex, _ -> new ArrayList<>()).add(tombstone);
+      }
+    }
+    // A shard's survivor that has seen a row, and lacks it, proves the delete by itself.
+    return caller
+        .forEach(
+            knownByShardIndex.entrySet(),
+            entry ->
+                forEachPage(
+                    entry.getValue(),
+                    page ->
+                        RowReader.findRows(
+                            caller,
+                            requireNonNull(holdersByShardIndex.get(entry.getKey()))
+                                .getLast()
+                                .source,
+                            page,
+                            Tombstone::id,
+                            (answered, found) -> {
+                              Set<Long> storedIds =
+                                  found.rows().stream().map(Row::id).collect(Collectors.toSet());
+                              answered.stream()
+                                  .filter(each -> storedIds.contains(each.id()))
+                                  .forEach(needed::add);
+                            })))
+        .thenApply(_ -> needed);
+  }
+
+  private List<Long> listAvailableLabels() {
+    return ownership.getLeafIdsByLabel(collection).entrySet().stream()
+        .filter(entry -> entry.getValue().length > 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private CompletableFuture<?> readHolder(RowHolder holder) {
     List<Row> unappliedRows =
         holder.getUnappliedRows().stream()
@@ -170,7 +271,9 @@ final class SurvivorMerge {
 
   private CompletableFuture<?> mergeRows(RowHolder holder, List<Row> pageRows) {
     List<Row> rows =
-        pageRows.stream().filter(row -> !openWritesById.containsKey(row.id())).toList();
+        pageRows.stream()
+            .filter(row -> !openWritesById.containsKey(row.id()) && !deletedRows.contains(row))
+            .toList();
     var idsByHolder = new LinkedHashMap<RowHolder, LongLinkedOpenHashSet>();
     for (Row row : rows) {
       var holders =
@@ -190,14 +293,21 @@ final class SurvivorMerge {
                 observeHolder(
                     entry.getKey(), new LongArrayList(entry.getValue()), observationsById))
         .thenCompose(
-            _ ->
-                onRows.apply(
-                    rows.stream()
-                        .filter(
-                            row ->
-                                isSelected(
-                                    holder, row, requireNonNull(observationsById.get(row.id()))))
-                        .toList()));
+            _ -> {
+              var selectedRows = new ArrayList<Row>();
+              for (Row row : rows) {
+                List<Observation> observations = requireNonNull(observationsById.get(row.id()));
+                if (isSelected(holder, row, observations)) {
+                  selectedRows.add(row);
+                  if (!deletedRows.isComplete()
+                      && incompleteShardIndexes.contains(findShardIndex(row.id()))
+                      && !isInCell(row, observations)) {
+                    unconfirmedIds.add(row.id());
+                  }
+                }
+              }
+              return onRows.apply(selectedRows);
+            });
   }
 
   private boolean isSelected(RowHolder holder, Row row, List<Observation> observations) {
@@ -216,30 +326,49 @@ final class SurvivorMerge {
         ranksByHolder.keySet().stream()
             .filter(holder -> !requireNonNull(holder.source.halted()).survivor().hasAllRows())
             .toList();
-    List<Long> availableLabels =
-        ownership.getLeafIdsByLabel(collection).entrySet().stream()
-            .filter(entry -> entry.getValue().length > 0)
-            .map(Map.Entry::getKey)
-            .toList();
+
     return caller
         .forEach(holders, holder -> observeHolder(holder, pageIds, observationsById))
         .thenCompose(
             _ ->
                 caller.forEach(
-                    availableLabels, label -> observeCell(label, pageIds, observationsById)))
+                    listAvailableLabels(), label -> observeCell(label, pageIds, observationsById)))
         .thenCompose(
             _ ->
                 onRows.apply(
                     pageIds.stream()
-                        .map(
-                            id ->
-                                RowSelection.selectRow(
-                                    requireNonNull(openWritesById.get(id)),
-                                    requireNonNull(shardWatermarks.get(findShardIndex(id))),
-                                    observationsById.getOrDefault(id, List.of())))
+                        .map(id -> selectOpenRow(id, observationsById.getOrDefault(id, List.of())))
                         .filter(Objects::nonNull)
                         .filter(this::isOrphan)
                         .toList()));
+  }
+
+  private @Nullable Row selectOpenRow(long id, List<Observation> observations) {
+    List<OpenWrite> writes = requireNonNull(openWritesById.get(id));
+    Row row =
+        RowSelection.selectRow(
+            writes, requireNonNull(shardWatermarks.get(findShardIndex(id))), observations);
+    if (row != null && deletedRows.contains(row)) {
+      return null;
+    }
+    Predicate<OpenWrite> isUnconfirmedResult =
+        write ->
+            row == null
+                ? write.newRow() == null
+                    && write.oldRow() != null
+                    && isOrphan(write.oldRow())
+                    && !deletedRows.contains(write.oldRow())
+                : write.version() == row.version() && isOrphan(row) && !isInCell(row, observations);
+    if (incompleteShardIndexes.contains(findShardIndex(id))
+        && writes.stream().filter(write -> !write.isCommitted()).anyMatch(isUnconfirmedResult)) {
+      uncommittedIds.add(id);
+    }
+    return row;
+  }
+
+  private static boolean isInCell(Row row, List<Observation> observations) {
+    return observations.stream()
+        .anyMatch(each -> Ids.isCell(each.holder().source.groupId()) && each.hasRow(row));
   }
 
   private CompletableFuture<?> observeHolder(

@@ -20,6 +20,7 @@ final class VoterSelector {
   private final ClusterMap map;
   private final Long2IntOpenHashMap voterCounts = new Long2IntOpenHashMap();
 
+  /** {@code nodes} is a view of all members that remain after the eviction. */
   VoterSelector(Collection<NodeRecord> nodes, ClusterMap map) {
     this.nodes = nodes;
     this.map = map;

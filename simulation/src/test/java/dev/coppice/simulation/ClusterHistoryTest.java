@@ -32,6 +32,7 @@ import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.DataRisk;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.message.RecoveryCall;
@@ -72,7 +73,7 @@ final class ClusterHistoryTest {
     RecoveryReport report = cluster.runRepair(SEEDS);
 
     assertThat(report.state()).isEqualTo(State.SUCCEEDED);
-    assertThat(report.isDataAtRisk()).isFalse();
+    assertThat(report.dataRisks()).containsExactly(DataRisk.CATALOG);
     assertThat(report.groups())
         .hasSize(3)
         .allMatch(
@@ -297,7 +298,8 @@ final class ClusterHistoryTest {
     Server rebooted = cluster.startCopies(founders.subList(0, 2), SEEDS).getFirst();
     String address = SEEDS.getLast();
     var replica =
-        new ReplicaState(Ids.FIRST_LABEL, index, false, false, null, null, false, term, index);
+        new ReplicaState(
+            Ids.FIRST_LABEL, index, false, false, null, null, false, term, index, List.of());
     var inspection =
         new NodeInspection(
             new NodeRecord(1, 1, address, "", "", NodeState.UP),
@@ -323,7 +325,8 @@ final class ClusterHistoryTest {
         .filteredOn(group -> Ids.isCell(group.groupId()))
         .map(UnavailableGroup::action)
         .containsExactly(expectedAction);
-    assertThat(plan.isDataAtRisk()).isEqualTo(expectedAction == Action.REBUILD);
+    assertThat(plan.dataRisks().contains(DataRisk.CELL_AND_SHARD))
+        .isEqualTo(expectedAction == Action.REBUILD);
   }
 
   /** That release sends its wall-clock time in place of a history id. */

@@ -13,6 +13,7 @@ import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.DataRisk;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.replica.Replica;
@@ -200,8 +201,10 @@ final class LiveMajorityTest {
     Server returned = restartServer(third);
     cluster.runSeconds(20);
 
-    RecoveryReport report = runRecovery(returned, /* acceptsDataLoss= */ false);
+    RecoveryReport report = runRecovery(returned, /* acceptsDataLoss= */ true);
 
+    assertThat(report.dataRisks()).containsExactly(DataRisk.CATALOG);
+    assertThat(report.mayBeEvicted()).isFalse();
     assertThat(report.groups()).anyMatch(UnavailableGroup::isWaiting);
     assertThat(report.state()).isEqualTo(State.SUCCEEDED);
     assertThat(cluster.await(() -> client.get(1))).isPresent();

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.planner.message.Operation.Reconfigure;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
@@ -19,6 +21,8 @@ import dev.coppice.protocol.message.LookupMessage.GetRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.DataRisk;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
@@ -68,6 +72,25 @@ final class RepairIntentTest {
   void deleteSurvives() {
     cluster.await(() -> client.upsert(IDS, new float[] {1}, null));
     checkWriteSurvives(() -> client.delete(IDS, null), new float[0]);
+  }
+
+  @Test
+  void insertionSurvivesInAShardWithManyMembershipChanges() {
+    sendUnfinishedWrite(() -> client.upsert(IDS, new float[] {2}, null));
+    haltShard();
+    Placement placement =
+        requireNonNull(servers.getFirst().node.getContext().map().getPlacement(SHARD));
+    var later =
+        new Placement(SHARD, placement.version() + 1000, placement.voterNodeIds(), new long[0]);
+    // A running repair keeps the halted replicas, whose logs lack those changes.
+    var update =
+        new UpdateNode(
+            new long[0], List.of(later, new Recovery(1, new long[] {SHARD}, new long[0])));
+    ADDRESSES.forEach(address -> call(address, new RecoveryRequest(0, 0, update)));
+
+    runRecovery(ADDRESSES.getFirst(), /* acceptsDataLoss= */ false);
+
+    assertThat(getVector()).containsExactly(2);
   }
 
   /** The leader has the longest log, and its unapplied entry needs the damaged row. */
@@ -276,7 +299,9 @@ final class RepairIntentTest {
 
   private void recoverFrom(List<Server> survivors) {
     servers.stream().filter(server -> !survivors.contains(server)).forEach(Server::kill);
-    runRecovery(survivors.getFirst().address, /* acceptsDataLoss= */ false);
+    RecoveryReport report = runRecovery(survivors.getFirst().address, /* acceptsDataLoss= */ true);
+    assertThat(report.dataRisks()).containsExactly(DataRisk.CATALOG);
+    assertThat(report.mayBeEvicted()).isFalse();
   }
 
   /** {@code expectedVector} is empty if the id is absent after the write. */
@@ -306,15 +331,16 @@ final class RepairIntentTest {
             error -> assertThat(error.message()).contains("has an unfinished write"));
   }
 
-  private void runRecovery(String address, boolean acceptsDataLoss) {
+  private RecoveryReport runRecovery(String address, boolean acceptsDataLoss) {
     cluster.runSeconds(5);
-    State state;
+    RecoveryReport report;
     do {
       cluster.runSeconds(1);
       var request = new RecoverRequest(1, false, false, acceptsDataLoss);
-      state = ((RecoverReply) call(address, request)).report().state();
-    } while (state != State.SUCCEEDED && state != State.FAILED);
-    assertThat(state).isEqualTo(State.SUCCEEDED);
+      report = ((RecoverReply) call(address, request)).report();
+    } while (report.state() != State.SUCCEEDED && report.state() != State.FAILED);
+    assertThat(report.state()).isEqualTo(State.SUCCEEDED);
+    return report;
   }
 
   private float[] getVector() {

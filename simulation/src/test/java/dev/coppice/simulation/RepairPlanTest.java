@@ -3,6 +3,8 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.RecoveryOptions;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
@@ -10,13 +12,16 @@ import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.status.PlanApproval;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +90,39 @@ final class RepairPlanTest {
     }
 
     checkRefusal("has not polled");
+  }
+
+  @Test
+  void planThatDiffersFromTheDryRunIsRefused() {
+    RecoveryReport plan = runRepair(null);
+    assertThat(plan.evictedNodes()).hasSize(2);
+    running.getLast().kill();
+    var evictedNodes = new ArrayList<>(plan.evictedNodes());
+    evictedNodes.add(running.getLast().address);
+
+    RecoveryReport report = runRepair(new PlanApproval(plan.planDigest(), evictedNodes));
+
+    assertThat(report.error()).contains("the plan has changed", "Nothing was changed");
+    assertThat(coordinator.node.getContext().map().getNodes()).noneMatch(NodeRecord::isEvicted);
+  }
+
+  @Test
+  void approvalMustNameEachEvictedNode() {
+    RecoveryReport plan = runRepair(null);
+
+    assertThat(
+            runRepair(new PlanApproval(plan.planDigest(), plan.evictedNodes().subList(0, 1)))
+                .error())
+        .contains("but --evict names", "Nothing was changed");
+    assertThat(runRepair(new PlanApproval(plan.planDigest(), plan.evictedNodes())).state())
+        .isEqualTo(State.SUCCEEDED);
+  }
+
+  /** Without {@code approval}, it is a dry run. */
+  private RecoveryReport runRepair(@Nullable PlanApproval approval) {
+    ClientCore client = cluster.connect(List.of(coordinator.address));
+    var options = new RecoveryOptions(approval == null, true, true, approval);
+    return cluster.await(() -> client.recoverGroups(options, _ -> {}));
   }
 
   private void checkRefusal(String expectedError) {

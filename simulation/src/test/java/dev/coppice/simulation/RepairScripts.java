@@ -15,6 +15,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.DataRisk;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
@@ -76,6 +77,7 @@ final class RepairScripts {
   private long extraAbsenceNanos;
   private boolean trustsDisks;
   private boolean isDataAtRisk;
+  private boolean isCatalogAtRisk;
   private boolean mayBeEvicted;
 
   private RepairScripts(Simulation simulation) {
@@ -444,7 +446,7 @@ final class RepairScripts {
     SimulatedMachine coordinator = events.chooseElement(candidates);
     long runId = random.nextLong();
     simulation.environment.writeTrace("recover address=" + coordinator.getAddress());
-    boolean acceptsDataLoss = isDataAtRisk || mayBeEvicted;
+    boolean acceptsDataLoss = isDataAtRisk || isCatalogAtRisk || mayBeEvicted;
     Message request = new RecoverRequest(runId, false, trustsDisks, acceptsDataLoss);
     long deadlineNanos = events.getNowNanos() + RUN_TIMEOUT_NANOS;
     long startNanos = events.getNowNanos();
@@ -460,7 +462,7 @@ final class RepairScripts {
         throw new AssertionError("a recovery risks data without consent: " + report);
       }
       // The refused run before the first such run has seen the disks before any change.
-      if (report.isDataAtRisk() && !areLossesRecorded) {
+      if (arePointsAtRisk(report) && !areLossesRecorded) {
         areLossesRecorded = true;
         recordLosses(report, startNanos);
       }
@@ -474,8 +476,14 @@ final class RepairScripts {
     throw new AssertionError("a recovery does not end");
   }
 
+  /** A risk to the catalog permits no loss of a point. */
+  private static boolean arePointsAtRisk(RecoveryReport report) {
+    return report.dataRisks().stream().anyMatch(risk -> risk != DataRisk.CATALOG);
+  }
+
   private void recordPlan(RecoveryReport report) {
-    isDataAtRisk |= report.isDataAtRisk();
+    isDataAtRisk |= arePointsAtRisk(report);
+    isCatalogAtRisk |= report.dataRisks().contains(DataRisk.CATALOG);
     mayBeEvicted |= report.mayBeEvicted();
     for (UnavailableGroup group : report.groups()) {
       boolean isRebuilt = group.action() == Action.REBUILD;
@@ -488,7 +496,7 @@ final class RepairScripts {
         coverage.increment(isRebuilt ? "recovered_" + kind : "recovery_groups_released");
       }
     }
-    if (report.state() == State.SUCCEEDED && report.isDataAtRisk()) {
+    if (report.state() == State.SUCCEEDED && arePointsAtRisk(report)) {
       coverage.increment("recoveries_with_data_at_risk");
     } else if (report.state() == State.SUCCEEDED
         && !mayBeEvicted

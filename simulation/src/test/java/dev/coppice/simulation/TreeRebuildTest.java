@@ -33,6 +33,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A rebuild moves the boundary between two cells from 0 to -20. No point lies between the two, so
@@ -131,6 +133,30 @@ final class TreeRebuildTest {
     servers.subList(0, 2).forEach(Server::kill);
 
     cluster.runRepair(ADDRESSES.subList(2, 5));
+
+    assertThat(searchAll()).containsExactlyInAnyOrder(OUTER_IDS);
+  }
+
+  /** The left cell applies the delete, and then gives the empty space to the right one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairKeepsADeleteThatPrecedesTheForwardingOfItsLeaf(boolean isLeftCellLost) {
+    dropMessages(servers, Set.of("OperationOrder"), servers, SECONDS.toNanos(60));
+    placeGroup(LEFT_LABEL, 2, 1, isLeftCellLost ? 0 : 3);
+    placeGroup(rightLabel, 0, 1, 4);
+    placeGroup(SHARD, 0, 1, 4);
+    cluster.await(() -> client.upsert(INNER_IDS, INNER_VECTOR, null));
+    cluster.runSeconds(2);
+    servers.getLast().kill();
+    cluster.await(() -> client.delete(INNER_IDS, null));
+    startRebuild();
+    drainLeftCell();
+    cluster.runSeconds(1);
+    servers.subList(0, 2).forEach(Server::kill);
+    cluster.start(ADDRESSES.getLast(), ADDRESSES, servers.getLast().disk);
+    cluster.runSeconds(5);
+
+    assertThat(cluster.runRepair(ADDRESSES.subList(2, 5)).error()).isEmpty();
 
     assertThat(searchAll()).containsExactlyInAnyOrder(OUTER_IDS);
   }

@@ -6,6 +6,7 @@ import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.CollectionStatus;
 import dev.coppice.protocol.status.FailureCount;
 import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.protocol.status.PlanApproval;
 import dev.coppice.protocol.status.RecoveryReport;
 import java.util.List;
 
@@ -88,6 +89,11 @@ public sealed interface AdminMessage extends ClientMessage {
       this(runId, isDryRun, trustsDisks, acceptsDataLoss, /* resumesGroups= */ true);
     }
   }
+
+  /** Like {@code request}, but the repair fails unless its plan matches {@code approval}. */
+  @Added
+  record ApprovedRecoverRequest(RecoverRequest request, PlanApproval approval)
+      implements AdminMessage {}
 
   /** Asks the coordinator of a repair for its report. */
   record RecoverPoll(long runId) implements AdminMessage {}

@@ -6,6 +6,7 @@ import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Role;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,11 @@ final class OutboundConnection implements Connection {
   @Override
   public long getUnsentBytes() {
     return session == null ? 0 : session.getUnsentBytes();
+  }
+
+  @Override
+  public void probeListener(Consumer<Boolean> onDone) {
+    ListenerProbe.start(address, loop, onDone);
   }
 
   @Override

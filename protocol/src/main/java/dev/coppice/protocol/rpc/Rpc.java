@@ -60,6 +60,11 @@ public final class Rpc implements Transport.Listener {
      * @param address the sender of a reply; null for a request
      */
     void onOtherHistory(long historyId, Message message, @Nullable String address);
+
+    /** Returns whether {@code reply} must count as lost, because its sender may be evicted. */
+    default boolean isFenced(String address, Message reply) {
+      return false;
+    }
   }
 
   /** What a node says of itself in a {@link PingReply}. */
@@ -224,6 +229,11 @@ public final class Rpc implements Transport.Listener {
     return isLocal(address) ? 0 : transport.getConnection(address).getUnsentBytes();
   }
 
+  /** See {@link Connection#probeListener}. */
+  void probeListener(String address, Consumer<Boolean> onDone) {
+    transport.getConnection(address).probeListener(onDone);
+  }
+
   /** Sends a message that has no reply. */
   public void send(String address, Message message) {
     if (isLocal(address)) {
@@ -381,7 +391,11 @@ public final class Rpc implements Transport.Listener {
         peer.lastTransferNanos = peer.lastReceiveNanos;
       }
 
-      completeCall(peer, envelope.requestId(), envelope.message());
+      Message reply = envelope.message();
+      completeCall(
+          peer,
+          envelope.requestId(),
+          historyListener.isFenced(peer.address, reply) ? new NoReply() : reply);
     }
   }
 

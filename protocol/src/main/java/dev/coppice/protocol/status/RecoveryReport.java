@@ -8,12 +8,13 @@ import java.util.List;
  *
  * @param absentNodes the addresses of the nodes that do not answer; a rebuild evicts them
  * @param groups the unavailable groups
- * @param isDataAtRisk both a lost cell and a lost ID shard may lack writes, or a halted ID shard
- *     differs from the cells
+ * @param isDataAtRisk the plan has {@code dataRisks}
  * @param steps what the repair has done so far
  * @param error why the state is {@code FAILED}; otherwise empty
  * @param mayBeEvicted a repair on an absent node may have evicted the present nodes, so the plan
  *     may start a second history. Like {@code isDataAtRisk}, it needs consent to data loss.
+ * @param planDigest identifies the plan in a {@link PlanApproval}; empty if it changes nothing
+ * @param evictedNodes {@code absentNodes} if the plan evicts them; otherwise empty
  */
 public record RecoveryReport(
     State state,
@@ -22,7 +23,31 @@ public record RecoveryReport(
     boolean isDataAtRisk,
     List<String> steps,
     String error,
-    @Added boolean mayBeEvicted) {
+    @Added boolean mayBeEvicted,
+    @Added List<DataRisk> dataRisks,
+    @Added String planDigest,
+    @Added List<String> evictedNodes) {
+  public RecoveryReport(
+      State state,
+      List<String> absentNodes,
+      List<UnavailableGroup> groups,
+      boolean isDataAtRisk,
+      List<String> steps,
+      String error,
+      boolean mayBeEvicted) {
+    this(
+        state,
+        absentNodes,
+        groups,
+        isDataAtRisk,
+        steps,
+        error,
+        mayBeEvicted,
+        List.of(),
+        "",
+        List.of());
+  }
+
   public RecoveryReport(
       State state,
       List<String> absentNodes,
@@ -31,6 +56,18 @@ public record RecoveryReport(
       List<String> steps,
       String error) {
     this(state, absentNodes, groups, isDataAtRisk, steps, error, false);
+  }
+
+  /** A reason why a plan may lose acknowledged changes. */
+  public enum DataRisk {
+    /** A lost cell and a lost ID shard of one collection may both lack writes. */
+    CELL_AND_SHARD,
+    /** A halted ID shard may have writes that the cells lack. */
+    DIFFERING_SHARD,
+    /** The lost directory may have changed collections, aliases or fields. */
+    CATALOG,
+    /** A lost ID shard may have the only copy of the rows of a committed import. */
+    IMPORT
   }
 
   /** The states of a repair. The plan is empty while it is {@code PLANNING}. */

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.coppice.protocol.cluster.ClusterHistory;
+import dev.coppice.protocol.cluster.ClusterHistory.OpenSwitch;
+import dev.coppice.protocol.message.ClientMessage.PingReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.HistoryResolver;
@@ -11,9 +14,11 @@ import dev.coppice.protocol.rpc.HistoryResolver.Relation;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.message.MembershipMessage.Announcement;
 import dev.coppice.server.message.MembershipMessage.EvictionNotice;
+import dev.coppice.server.message.RepairMessage.RecoveryReply;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,7 +66,7 @@ public final class HistoryTracker implements Rpc.HistoryListener {
         || !pendingHistories.stream().allMatch(pending -> history.includes(pending.getId()))) {
       return false;
     }
-    if (!history.equals(current) && !pendingHistories.contains(history)) {
+    if (history.getId() != current.getId() && findPendingHistory(history.getId()) == null) {
       pendingHistories.add(history);
       store.saveHistory(current, pendingHistories);
     }
@@ -78,10 +83,31 @@ public final class HistoryTracker implements Rpc.HistoryListener {
         && remainingHistories.getFirst().getId() == historyId) {
       LOGGER.info("A repair has evicted nodes, and started historyId={}", formatId(historyId));
       store.saveHistory(
-          remainingHistories.getFirst(), remainingHistories.stream().skip(1).toList());
+          remainingHistories.getFirst().withOpenSwitch(null),
+          remainingHistories.stream().skip(1).toList());
       onChange.run();
     }
     return historyId == context.map().getHistory().getId();
+  }
+
+  List<ClusterHistory> getPendingHistories() {
+    return store.getPendingHistories();
+  }
+
+  @Nullable ClusterHistory findPendingHistory(long historyId) {
+    return getPendingHistories().stream()
+        .filter(each -> each.getId() == historyId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Replaces the pending history with the id of {@code history}, if there is one. */
+  void updatePendingHistory(ClusterHistory history) {
+    store.saveHistory(
+        context.map().getHistory(),
+        getPendingHistories().stream()
+            .map(each -> each.getId() == history.getId() ? history : each)
+            .toList());
   }
 
   /** Returns facts of a descendant history in which this node has no part, if it has met one. */
@@ -120,6 +146,26 @@ public final class HistoryTracker implements Rpc.HistoryListener {
     if (message instanceof Announcement) {
       notifier.sendNotice(address);
     }
+  }
+
+  /**
+   * The map of such a node may have facts that the new history loses. A repair must still find it.
+   */
+  @Override
+  public boolean isFenced(String address, Message reply) {
+    for (ClusterHistory history : getPendingHistories()) {
+      OpenSwitch open = history.openSwitch();
+      if (open != null
+          && !(reply instanceof RecoveryReply
+              || reply instanceof PingReply
+              || reply instanceof RedirectReply)
+          && Arrays.stream(open.memberNodeIds())
+              .mapToObj(context.map()::getAddress)
+              .noneMatch(address::equals)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static @Nullable String findSenderAddress(Message request) {

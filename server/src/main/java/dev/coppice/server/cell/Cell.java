@@ -2,6 +2,7 @@ package dev.coppice.server.cell;
 
 import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.LeafSet;
@@ -13,6 +14,7 @@ import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.schema.Added;
@@ -37,6 +39,7 @@ import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.message.LeafTransfer;
 import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.RecoveryResult.Tombstones;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -74,7 +77,8 @@ public final class Cell implements StateMachine {
       boolean isRetired,
       @Added @Nullable CollectionRecord record,
       @Added long fillBeginIndex,
-      @Added long filledImportId) {}
+      @Added long filledImportId,
+      @Added @Nullable Tombstones tombstones) {}
 
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final Message ACCEPTED = new HandoffReply(HandoffStatus.ACCEPTED);
@@ -95,6 +99,7 @@ public final class Cell implements StateMachine {
   private final PointStore points;
   private final WatermarkTable watermarks = new WatermarkTable();
 
+  private final TombstoneLog tombstones;
   private final DepartureLog departures;
   private final ChangeChain changeChain = new ChangeChain();
   private final CellLoad load;
@@ -150,7 +155,8 @@ public final class Cell implements StateMachine {
                 false,
                 null,
                 0,
-                0)
+                0,
+                null)
             : METADATA_CODEC.decode(encodedMetadata);
     points = stores.isEmpty() ? context.createStore(collection, true) : stores.get(0);
     handoffs =
@@ -161,6 +167,12 @@ public final class Cell implements StateMachine {
             metadata);
     regions = metadata.regions().compactPaths();
     watermarks.merge(metadata.watermarks());
+    // Each removal has come with a watermark.
+    tombstones =
+        new TombstoneLog(
+            requireNonNullElse(
+                metadata.tombstones(),
+                new Tombstones(new long[0], new long[0], metadata.watermarks().isEmpty())));
     isRetired = metadata.isRetired();
     record = metadata.record();
     fillBeginIndex = metadata.fillBeginIndex();
@@ -226,6 +238,10 @@ public final class Cell implements StateMachine {
 
   public List<Watermark> getWatermarks() {
     return watermarks.toList();
+  }
+
+  public Tombstones getTombstones() {
+    return tombstones.save();
   }
 
   public DepartureLog getDepartures() {
@@ -355,7 +371,10 @@ public final class Cell implements StateMachine {
             isRetired,
             record,
             fillBeginIndex,
-            filledImportId));
+            filledImportId,
+            context.map().getFeatureLevel() >= FeatureLevel.VERSIONED_CATALOG
+                ? tombstones.save()
+                : null));
   }
 
   @Override
@@ -439,6 +458,7 @@ public final class Cell implements StateMachine {
     }
     changeChain.addChanges(index, accepted, collection.dimension());
     accepted.applyTo(points);
+    tombstones.addDeletes(accepted);
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);
     return new CellWriteReply(

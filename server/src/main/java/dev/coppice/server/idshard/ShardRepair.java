@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.message.PointChanges;
@@ -52,6 +53,23 @@ public final class ShardRepair {
   /** Returns a counter of the writes that have changed a point. */
   public static long getWriteCount(IdShard shard) {
     return shard.getLastVersion() & ((1L << FIRST_VERSION_SHIFT) - 1);
+  }
+
+  /**
+   * Returns the stores of a halted shard, without the rows of an import that {@code lastImport}
+   * does not show as committed.
+   */
+  public static List<PointStore> listCommittedStores(IdShard shard, BulkImport lastImport) {
+    ShardImport fence = shard.getImport();
+    if (fence == null) {
+      return shard.getStores();
+    }
+    // The shard was empty at the fence, and has accepted no write since.
+    boolean isCommitted =
+        fence.getImportId() == lastImport.id()
+            ? !lastImport.canAbort() && !lastImport.isAborted()
+            : fence.isCommitted();
+    return isCommitted ? shard.getStores() : List.of();
   }
 
   public static boolean isRefill(byte[] command) {

@@ -22,9 +22,23 @@ public sealed interface RecoveryCall {
     }
   }
 
-  /** Makes a node durably store {@code history} as pending. That changes nothing else. */
+  /**
+   * Makes a node durably store {@code history} as pending. Until it knows the outcome, it takes no
+   * Raft message from a node that the history would evict.
+   */
   @Added
   record PrepareHistory(ClusterHistory history) implements RecoveryCall {}
+
+  /** Makes the coordinator durably decide that the nodes switch to a pending history. */
+  @Added
+  record CommitHistory(long historyId) implements RecoveryCall {}
+
+  /**
+   * Asks the coordinator of a pending history for its outcome. The reply is an error while that is
+   * undecided, and comes from that history if it was committed.
+   */
+  @Added
+  record ResolveHistory(long historyId) implements RecoveryCall {}
 
   /** Makes a node durably switch to a pending history, which evicts the nodes that lack it. */
   @Added
@@ -87,6 +101,13 @@ public sealed interface RecoveryCall {
   /** Looks {@code ids} up in the halted replica {@code memberId}, or linearizably if that is 0. */
   @Added
   record FindRows(long memberId, long[] ids) implements RecoveryCall {}
+
+  /**
+   * Asks the halted replica {@code memberId} of a cell, or the available cell if that is 0, for its
+   * tombstones.
+   */
+  @Added
+  record ReadTombstones(long memberId) implements RecoveryCall {}
 
   /**
    * An entry for the log of an ID shard that is being rebuilt. The removals apply first; an

@@ -2,6 +2,7 @@ package dev.coppice.server.message;
 
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.ClusterHistory;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
@@ -33,6 +34,7 @@ public sealed interface RecoveryResult {
    *     recovered since its start and is not halted
    * @param awaitsDemotedVoters it has a quorum, and waits only to rule out its eviction
    * @param lastIndex the end of its log
+   * @param unappliedRecords those in the entries of the directory whose commit it has not seen
    */
   record ReplicaState(
       long groupId,
@@ -43,7 +45,8 @@ public sealed interface RecoveryResult {
       @Added @Nullable Placement committedPlacement,
       @Added boolean awaitsDemotedVoters,
       @Added long term,
-      @Added long lastIndex) {}
+      @Added long lastIndex,
+      @Added List<CollectionRecord> unappliedRecords) {}
 
   /**
    * The reply to {@link RecoveryCall.InspectCell}.
@@ -119,6 +122,14 @@ public sealed interface RecoveryResult {
   record FoundRows(
       List<Row> rows, List<Watermark> watermarks, long[] leafIds, @Added int omittedIdCount)
       implements RecoveryResult {}
+
+  /**
+   * The ids that a cell has deleted, each with the version of its removed row, oldest first.
+   *
+   * @param isComplete the cell has applied no earlier delete
+   */
+  @Added
+  record Tombstones(long[] ids, long[] versions, boolean isComplete) implements RecoveryResult {}
 
   /** The stored rows that kept insertions of a {@link RecoveryCall.Refill} from applying. */
   record RefillConflicts(List<Row> storedRows) implements RecoveryResult {}

@@ -83,6 +83,11 @@ public final class GroupReplacer {
     return Math.max(0, (term >>> FIRST_TERM_SHIFT) - PLACEMENT_VERSION_GAP + 1);
   }
 
+  /** Returns whether {@code term} is of a group that precedes the one of {@code laterTerm}. */
+  public static boolean isReplaced(long term, long laterTerm) {
+    return term >>> FIRST_TERM_SHIFT < getMinReplacementVersion(laterTerm);
+  }
+
   public static HaltedReplica getHaltedState(Replica replica) {
     RaftNode raft = replica.getRaft();
     return new HaltedReplica(

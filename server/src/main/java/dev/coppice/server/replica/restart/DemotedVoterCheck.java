@@ -37,6 +37,7 @@ public final class DemotedVoterCheck {
 
   private final NodeContext context;
   private final MembershipLease lease;
+
   private final LongSet answeredNodeIds = new LongOpenHashSet();
   private final LongSet pendingNodeIds = new LongOpenHashSet();
   private boolean hasLeaseHolderAnswered;
@@ -92,7 +93,7 @@ public final class DemotedVoterCheck {
             reply -> {
               pendingNodeIds.remove(nodeId);
               if (reply instanceof RecoveryReply(NodeInspection inspection)
-                  && mergeMap(inspection.map())
+                  && mergeMap(inspection)
                   && inspection.node().nodeId() == nodeId) {
                 answeredNodeIds.add(nodeId);
               }
@@ -121,11 +122,16 @@ public final class DemotedVoterCheck {
     hasLeaseHolderAnswered |=
         reply instanceof RecoveryReply(NodeInspection inspection)
             && inspection.hasMembershipLease()
-            && mergeMap(inspection.map());
+            && mergeMap(inspection);
   }
 
-  private boolean mergeMap(MapDelta delta) {
-    if (!context.map().canMerge(delta)) {
+  /** Returns false if either node has a pending history that may have evicted the other. */
+  private boolean mergeMap(NodeInspection inspection) {
+    MapDelta delta = inspection.map();
+    if (!context.map().canMerge(delta)
+        || lease.excludesNode(inspection.node().nodeId())
+        || inspection.pendingHistories().stream()
+            .anyMatch(history -> history.mayEvict(context.nodeId()))) {
       return false;
     }
     context.map().merge(delta);

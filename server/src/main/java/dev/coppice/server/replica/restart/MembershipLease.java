@@ -23,6 +23,7 @@ public final class MembershipLease {
       ClockDrift.computeMaxNanos(DURATION_NANOS) + 2 * MIN_UPTIME_NANOS;
 
   private final Scheduler scheduler;
+  private final NodeStore store;
   private final CommitPositions positions;
   private final long minUptimeNanos;
   private long firstRenewalNanos = Long.MAX_VALUE;
@@ -31,6 +32,7 @@ public final class MembershipLease {
   private boolean isHeld;
 
   public MembershipLease(Scheduler scheduler, NodeStore store) {
+    this.store = store;
     this.scheduler = scheduler;
     positions = store.getCommitPositions();
     // No repair has probed a node before its first run.
@@ -40,6 +42,11 @@ public final class MembershipLease {
   /** Takes over the lease of the previous run. Call it once the node answers a repair. */
   public void start() {
     resumeLease(minUptimeNanos);
+  }
+
+  /** Returns whether a pending history of this node may have evicted {@code nodeId}. */
+  boolean excludesNode(long nodeId) {
+    return store.getPendingHistories().stream().anyMatch(history -> history.mayEvict(nodeId));
   }
 
   private void resumeLease(long renewalDelayNanos) {

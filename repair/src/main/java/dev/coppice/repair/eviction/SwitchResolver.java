@@ -1,0 +1,131 @@
+package dev.coppice.repair.eviction;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.ClusterHistory;
+import dev.coppice.protocol.cluster.ClusterHistory.OpenSwitch;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.message.MembershipMessage.NodeReport;
+import dev.coppice.server.message.RecoveryCall.ResolveHistory;
+import dev.coppice.server.message.RecoveryResult.Applied;
+import dev.coppice.server.message.RepairMessage.RecoveryReply;
+import dev.coppice.server.message.RepairMessage.RecoveryRequest;
+import dev.coppice.server.message.ReplicationMessage.RaftBatch;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * A node's part in the two-phase commit of a history. While it does not know the outcome, a stopped
+ * node may have switched. It therefore commits nothing with the nodes that the history would evict.
+ */
+public final class SwitchResolver {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private final NodeContext context;
+  private final HistoryTracker tracker;
+
+  /** The histories that a run on this node may still commit. */
+  private final Set<Long> coordinatedIds = new HashSet<>();
+
+  private final Set<Long> askedIds = new HashSet<>();
+
+  public SwitchResolver(NodeContext context, HistoryTracker tracker) {
+    this.context = context;
+    this.tracker = tracker;
+  }
+
+  /** The coordinator calls it before it prepares the history on any node. */
+  public void beginSwitch(long historyId) {
+    coordinatedIds.add(historyId);
+  }
+
+  /** Aborts the history, unless it is committed. */
+  public void endSwitch(long historyId) {
+    coordinatedIds.remove(historyId);
+  }
+
+  /**
+   * Stores the decision to switch. Returns false if this node no longer coordinates the history.
+   */
+  public boolean commitHistory(long historyId) {
+    ClusterHistory history = tracker.findPendingHistory(historyId);
+    OpenSwitch open = history == null ? null : history.openSwitch();
+    if (history == null || open == null || isDecided(historyId)) {
+      return false;
+    }
+    tracker.updatePendingHistory(
+        history.withOpenSwitch(
+            new OpenSwitch(open.coordinatorNodeId(), open.memberNodeIds(), true)));
+    return true;
+  }
+
+  /** Returns whether the outcome of a history of this coordinator can no longer change. */
+  public boolean isDecided(long historyId) {
+    return !coordinatedIds.contains(historyId);
+  }
+
+  /** Switches to the history if this node has committed it. That decision must be durable. */
+  public void applyDecision(long historyId) {
+    ClusterHistory history = tracker.findPendingHistory(historyId);
+    if (history != null && history.openSwitch() != null && history.openSwitch().isCommitted()) {
+      tracker.switchHistory(historyId);
+    }
+  }
+
+  /**
+   * Returns whether {@code request} has entries or facts of a node that a pending history may have
+   * evicted.
+   */
+  public boolean isFenced(Message request) {
+    return !tracker.getPendingHistories().isEmpty()
+        && switch (request) {
+          case RaftBatch batch ->
+              !batch.packets().isEmpty()
+                  && mayBeEvicted(Ids.getNodeId(batch.packets().getFirst().fromMemberId()));
+          case NodeReport report -> mayBeEvicted(report.node().nodeId());
+          default -> false;
+        };
+  }
+
+  private boolean mayBeEvicted(long nodeId) {
+    return tracker.getPendingHistories().stream().anyMatch(history -> history.mayEvict(nodeId));
+  }
+
+  /** Asks the coordinators, this node included, for the outcomes. Call it about twice a second. */
+  public void tick() {
+    for (ClusterHistory history : tracker.getPendingHistories()) {
+      OpenSwitch open = history.openSwitch();
+      if (open != null) {
+        askCoordinator(history, open.coordinatorNodeId());
+      }
+    }
+  }
+
+  /** A reply from the new history makes {@link HistoryTracker} switch before it gets here. */
+  private void askCoordinator(ClusterHistory history, long nodeId) {
+    String address =
+        nodeId == context.nodeId()
+            ? context.rpc().getLocalAddress()
+            : context.map().getAddress(nodeId);
+    if (address == null || !askedIds.add(history.getId())) {
+      return;
+    }
+    context
+        .rpc()
+        .call(
+            address,
+            new RecoveryRequest(0, 0, new ResolveHistory(history.getId())),
+            TIMEOUT_NANOS,
+            reply -> {
+              askedIds.remove(history.getId());
+              if (reply instanceof RecoveryReply(Applied applied)
+                  && applied.nodeId() == nodeId
+                  && tracker.findPendingHistory(history.getId()) != null) {
+                // It stays pending, because the coordinator's disk may be an old copy.
+                tracker.updatePendingHistory(history.withOpenSwitch(null));
+              }
+            });
+  }
+}
