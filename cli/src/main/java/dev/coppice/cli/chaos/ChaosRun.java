@@ -65,17 +65,22 @@ public final class ChaosRun {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnShutdown(proxied)));
       LocalCluster cluster = proxied.cluster();
       cluster.start();
-      try (var load = new RecordedLoad(cluster.createClientOptions(), options.load(), history)) {
+      try (var load = new RecordedLoad(cluster.createClientOptions(), options.load(), history);
+          CoppiceClient catalogClient = CoppiceClient.connect(cluster.createClientOptions())) {
         load.insertPoints();
         var run = new ChaosRun(proxied, options, history, output);
         var isDone = new AtomicBoolean();
         Thread sender = Thread.ofPlatform().start(() -> load.sendRequestsUntil(isDone::get));
+        var catalogLoad = new CatalogLoad(catalogClient, history, options.load().seed());
+        Thread catalogSender =
+            Thread.ofPlatform().start(() -> catalogLoad.sendChangesUntil(isDone::get));
         boolean hasRecovered;
         try {
           hasRecovered = run.runRounds(options.duration());
         } finally {
           isDone.set(true);
           sender.join();
+          catalogSender.join();
         }
         if (hasRecovered) {
           load.readFinalState();
