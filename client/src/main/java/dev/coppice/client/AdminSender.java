@@ -9,7 +9,6 @@ import dev.coppice.client.ingest.ImportSession;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
-import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -125,14 +124,7 @@ final class AdminSender {
     var future = new CompletableFuture<PurgeReply>();
     rpc.call(
         address,
-        new PurgeRequest(
-            purgeId,
-            map.getCollections()
-                .streamRecords()
-                .filter(CollectionRecord::isDeleted)
-                .mapToLong(CollectionRecord::version)
-                .max()
-                .orElse(0)),
+        new PurgeRequest(purgeId, map.getCollections().getLastDeletionVersion()),
         timeoutNanos,
         2,
         reply -> Replies.complete(future, reply, PurgeReply.class, progress -> progress));

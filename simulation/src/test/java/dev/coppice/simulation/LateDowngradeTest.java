@@ -128,7 +128,8 @@ final class LateDowngradeTest {
             List.of(),
             map.getRecovery().version(),
             /* legacyFeatureLevel= */ NEW_LEVEL,
-            /* enforcedFeatureLevel= */ 0);
+            /* enforcedFeatureLevel= */ 0,
+            /* heapBytes= */ 0);
     assertThat(cluster.await(() -> cluster.call(oldNode.rpc, leader.address, report)))
         .isInstanceOf(ReportReply.class);
     cluster.runSeconds(10);

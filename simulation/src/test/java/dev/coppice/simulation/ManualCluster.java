@@ -16,6 +16,7 @@ import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.net.NodeMemory;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
@@ -42,6 +43,8 @@ final class ManualCluster {
 
   NodeTuning tuning = NodeTuning.createDefault();
   PlannerOptions plannerOptions = PlannerOptions.createDefault();
+
+  long heapBytes = Runtime.getRuntime().maxMemory();
 
   /** How long the nodes that start from now on take to verify their files. */
   long verificationNanos;
@@ -170,7 +173,14 @@ final class ManualCluster {
         () ->
             server.node =
                 new Node(
-                    config, server.process, transport, workers, disk, server::evict, queryLoops));
+                    config,
+                    server.process,
+                    transport,
+                    workers,
+                    disk,
+                    server::evict,
+                    queryLoops,
+                    new NodeMemory(heapBytes)));
     waitUntil(() -> server.node != null);
     return server;
   }

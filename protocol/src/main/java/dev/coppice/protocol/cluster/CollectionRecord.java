@@ -1,5 +1,8 @@
 package dev.coppice.protocol.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.coppice.payload.Field;
 import dev.coppice.payload.Fields;
 import dev.coppice.protocol.schema.Added;
 import java.util.List;
@@ -33,12 +36,20 @@ public record CollectionRecord(
     ACTIVE,
     /** It has lost its name, and its groups are committing that. */
     DELETING,
-    /** The nodes remove the replicas. The record stays, so that no old map can revive them. */
+    /**
+     * The nodes remove the replicas. The record, and later {@link ForgottenCollections}, keeps old
+     * maps from reviving them.
+     */
     DELETED
   }
 
   /** The version of the default collection's record until its first change. No map sends it. */
   public static final long IMPLICIT_VERSION = 1;
+
+  private static final long BASE_BYTES = 384;
+
+  /** The objects of a field or a binding, without its text. */
+  private static final long ELEMENT_BYTES = 64;
 
   public static CollectionRecord createDefault(ClusterSettings settings) {
     return create(
@@ -75,6 +86,26 @@ public record CollectionRecord(
 
   public boolean isDeleted() {
     return state == State.DELETED;
+  }
+
+  /** Returns about the size on the heap, which exceeds the encoded size. */
+  public long estimateBytes() {
+    long byteCount = BASE_BYTES + name.length();
+    for (NameBinding binding : names) {
+      byteCount += ELEMENT_BYTES + binding.name().length();
+    }
+    for (Fields each : List.of(fields.initial(), fields.getEnforced())) {
+      for (Field field : each.list()) {
+        byteCount += ELEMENT_BYTES + field.key().getBytes(UTF_8).length;
+      }
+    }
+    return byteCount;
+  }
+
+  /** Returns the last record of a collection whose own records of its deletion are forgotten. */
+  public CollectionRecord createTombstone(long newVersion) {
+    return withBinding(new NameBinding(name, version + 1, NameBinding.NO_COLLECTION))
+        .settle(newVersion, newVersion);
   }
 
   /** Returns whether a request that was routed by {@code routeVersion} must be routed again. */

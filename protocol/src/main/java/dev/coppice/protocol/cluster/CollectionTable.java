@@ -38,6 +38,7 @@ public final class CollectionTable {
   private final Int2ObjectMap<Entry> formerEntriesById = new Int2ObjectLinkedOpenHashMap<>();
 
   private final CollectionRecord firstRecord;
+  private volatile ForgottenCollections forgotten = ForgottenCollections.NONE;
   private long changeCount;
 
   public CollectionTable(ClusterSettings settings, RemovalListener removalListener) {
@@ -49,7 +50,28 @@ public final class CollectionTable {
   /** Returns the record, which may be that of a deleted collection, or null if it is unknown. */
   public @Nullable CollectionRecord findRecord(int collectionId) {
     Entry entry = entriesById.get(collectionId);
-    return entry == null ? null : entry.record;
+    if (entry != null) {
+      return entry.record;
+    }
+    return forgotten.contains(collectionId) ? forgotten.createPlaceholder(collectionId) : null;
+  }
+
+  /** Thread-safe. */
+  public ForgottenCollections getForgotten() {
+    return forgotten;
+  }
+
+  /** Returns an id above those of all collections that this table has had. */
+  public int getIdLimit() {
+    return Math.max(forgotten.idLimit(), entriesById.keySet().intStream().max().orElse(0) + 1);
+  }
+
+  /** Returns a version of the directory's map that has all deletions that this table has. */
+  public long getLastDeletionVersion() {
+    return streamRecords()
+        .filter(CollectionRecord::isDeleted)
+        .mapToLong(CollectionRecord::version)
+        .reduce(forgotten.version(), Math::max);
   }
 
   /** Returns the record of a collection that this table has had. */
@@ -63,7 +85,7 @@ public final class CollectionTable {
     return record.version() > CollectionRecord.IMPLICIT_VERSION ? record : null;
   }
 
-  /** Returns all records, those of deleted collections included. */
+  /** Returns all records, those of deleted collections included until they are forgotten. */
   public Stream<CollectionRecord> streamRecords() {
     return entriesById.values().stream().map(entry -> entry.record);
   }
@@ -88,7 +110,13 @@ public final class CollectionTable {
 
   public NameBinding getBinding(String name) {
     NameBinding binding = bindingsByName.get(name);
-    return binding == null ? NameBinding.createUnused(name) : binding;
+    if (binding == null) {
+      return NameBinding.createUnused(name);
+    }
+    // The later binding may have been in the record of the deleted collection alone.
+    return isDeleted(binding.collectionId())
+        ? new NameBinding(name, binding.version(), NameBinding.NO_COLLECTION)
+        : binding;
   }
 
   /** Returns the collection that {@code name} stands for, or null if it or its record is absent. */
@@ -113,7 +141,7 @@ public final class CollectionTable {
     if (tree == null) {
       tree = new RoutingTree(entry.record.spec().getRoutingDimension());
       tree.setRemovalListener(nodeId -> removalListener.onNodeRemoved(collectionId, nodeId));
-      entry.tree = tree;
+      entry.tree = entry.record.isDeleted() ? null : tree;
     }
     return tree;
   }
@@ -132,16 +160,25 @@ public final class CollectionTable {
   public void putRecord(CollectionRecord record) {
     Entry entry = entriesById.computeIfAbsent(record.getId(), (int _) -> new Entry(record));
     entry.record = record;
-    for (NameBinding binding : record.names()) {
-      if (binding.version() > getBinding(binding.name()).version()) {
-        bindingsByName.put(binding.name(), binding);
-      }
-    }
+    addBindings(record);
     RoutingTree tree = entry.tree;
     if (record.isDeleted() && tree != null) {
       tree.getNodes().forEach(node -> removalListener.onNodeRemoved(record.getId(), node.id()));
       dropTree(entry);
     }
+  }
+
+  /**
+   * Drops the records that {@code newForgotten} replaces, and their names. A record that is not yet
+   * deleted stays, for the caller to delete it. Only the map that owns the table calls it.
+   */
+  public void forgetCollections(ForgottenCollections newForgotten) {
+    forgotten = newForgotten;
+    entriesById
+        .values()
+        .removeIf(entry -> entry.record.isDeleted() && forgotten.contains(entry.record.getId()));
+    bindingsByName.clear();
+    streamRecords().forEach(this::addBindings);
   }
 
   /**
@@ -166,7 +203,15 @@ public final class CollectionTable {
     formerEntriesById.putAll(entriesById);
     entriesById.clear();
     bindingsByName.clear();
+    forgotten = ForgottenCollections.NONE;
     putRecord(firstRecord);
+  }
+
+  private void addBindings(CollectionRecord record) {
+    for (NameBinding binding : record.names()) {
+      bindingsByName.merge(
+          binding.name(), binding, (old, _) -> binding.version() > old.version() ? binding : old);
+    }
   }
 
   private void dropTree(Entry entry) {
@@ -178,6 +223,9 @@ public final class CollectionTable {
     Entry entry = entriesById.get(collectionId);
     if (entry == null) {
       entry = formerEntriesById.get(collectionId);
+    }
+    if (entry == null && forgotten.contains(collectionId)) {
+      entry = new Entry(forgotten.createPlaceholder(collectionId));
     }
     if (entry == null) {
       throw new IllegalStateException("the map has no record of collectionId=" + collectionId);

@@ -19,7 +19,8 @@ public sealed interface Fact
         Fact.TreeFact,
         Fact.Recovery,
         Fact.CacheSet,
-        CollectionRecord {
+        CollectionRecord,
+        ForgottenCollections {
   /**
    * A node. The directory writes its state, and the node itself the rest; see {@code
    * NodeAnnouncer}.

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.geometry.Division;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.TreeFact;
+import dev.coppice.protocol.cluster.ForgottenCollections;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.MapMessage.MapCursor;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
@@ -23,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +142,7 @@ public final class MapServer {
             scheduler.getRandom().nextLong(1, Long.MAX_VALUE),
             map.getHistory().getId(),
             nowNanos,
-            splitMap(map));
+            splitMap(map, /* pagesCatalog= */ true));
     if (snapshot.pages().size() > 1) {
       snapshots.add(snapshot);
       if (snapshots.size() > MAX_SNAPSHOT_COUNT) {
@@ -158,32 +161,46 @@ public final class MapServer {
   }
 
   /**
-   * Returns the present facts in pages. The first has all that requests need: the nodes, the
-   * collections, the ID shards and the first root. Each access builds its page, so that no call
-   * takes long in a large map.
+   * Returns the present facts in pages, for a checkpoint. The first has all collections, which the
+   * replay of any later record may need.
    */
   public static List<MapDelta> splitMap(ClusterMap map) {
-    var facts = new ArrayList<Fact>(map.getNodes());
-    map.getPlacements().stream().filter(group -> !Ids.isCell(group.groupId())).forEach(facts::add);
-    if (map.getRecovery().version() > 0) {
-      facts.add(map.getRecovery());
-    }
-    map.getCollections()
-        .streamRecords()
-        .filter(record -> record.version() > CollectionRecord.IMPLICIT_VERSION)
-        .forEach(facts::add);
-    int rootIndex = facts.size();
-    for (CollectionSpec collection : map.getCollections().getSpecs()) {
+    return splitMap(map, /* pagesCatalog= */ false);
+  }
+
+  /**
+   * The first page has all that requests for the default collection need: the nodes, its record,
+   * its ID shards and its root. Each other record follows its ID shards. Each access builds its
+   * page, so that no call takes long in a large map.
+   */
+  private static List<MapDelta> splitMap(ClusterMap map, boolean pagesCatalog) {
+    CollectionTable collections = map.getCollections();
+    var regions = new ArrayList<Fact>();
+    for (CollectionSpec collection : collections.getSpecs()) {
       map.getTree(collection.id())
           .getNodes()
-          .forEach(node -> facts.add(TreeFact.create(collection.id(), node)));
+          .forEach(node -> regions.add(TreeFact.create(collection.id(), node)));
     }
+    var facts = new ArrayList<Fact>(map.getNodes());
+    Stream.ofNullable(map.getPlacement(Ids.DIRECTORY)).forEach(facts::add);
+    Stream.<Fact>of(map.getRecovery(), collections.getForgotten())
+        .filter(fact -> ClusterMap.getFactVersion(fact) > 0)
+        .forEach(facts::add);
+    addCollection(map, collections.getRecord(CollectionSpec.DEFAULT_ID), facts);
+    regions.stream().limit(1).forEach(facts::add);
+    int catalogIndex = facts.size();
+    collections
+        .streamRecords()
+        .filter(record -> record.getId() != CollectionSpec.DEFAULT_ID)
+        .forEach(record -> addCollection(map, record, facts));
+    int firstPagedIndex = pagesCatalog ? catalogIndex : facts.size();
+    regions.stream().skip(1).forEach(facts::add);
     map.getPlacements().stream().filter(group -> Ids.isCell(group.groupId())).forEach(facts::add);
     facts.addAll(map.getRetiredCells());
     facts.addAll(map.getCacheSets());
     var boundaries = IntArrayList.of(0);
     long byteCount = 0;
-    for (int index = rootIndex; index < facts.size() - 1; index++) {
+    for (int index = firstPagedIndex; index < facts.size() - 1; index++) {
       byteCount += estimateBytes(facts.get(index));
       if (byteCount >= PAGE_BYTES) {
         boundaries.add(index + 1);
@@ -207,7 +224,27 @@ public final class MapServer {
     };
   }
 
+  private static void addCollection(ClusterMap map, CollectionRecord record, List<Fact> facts) {
+    if (!record.isDeleted()) {
+      record
+          .spec()
+          .streamShardIndexes()
+          .mapToObj(shardIndex -> map.getPlacement(Ids.getShardGroupId(shardIndex)))
+          .filter(Objects::nonNull)
+          .forEach(facts::add);
+    }
+    if (record.version() > CollectionRecord.IMPLICIT_VERSION) {
+      facts.add(record);
+    }
+  }
+
   private static long estimateBytes(Fact fact) {
+    if (fact instanceof CollectionRecord record) {
+      return record.estimateBytes();
+    }
+    if (fact instanceof ForgottenCollections forgotten) {
+      return Integer.BYTES * (long) forgotten.keptIds().length;
+    }
     Division division = fact instanceof TreeFact region ? region.node().division() : null;
     return TYPICAL_FACT_BYTES
         + (division == null ? 0 : Float.BYTES * (long) division.centers().length);

@@ -40,7 +40,12 @@ public sealed interface AdminMessage extends ClientMessage {
       @Added List<CollectionStatus> collections,
       @Added int collectionCount,
       @Added List<FailureCount> failures)
-      implements AdminMessage {}
+      implements AdminMessage {
+    @Override
+    public boolean allowsFragments() {
+      return true;
+    }
+  }
 
   /**
    * Reports searches and writes that failed for their callers, on average {@code ageMillis} ago.
@@ -99,7 +104,12 @@ public sealed interface AdminMessage extends ClientMessage {
   record RecoverPoll(long runId) implements AdminMessage {}
 
   /** The state of a repair. */
-  record RecoverReply(RecoveryReport report) implements AdminMessage {}
+  record RecoverReply(RecoveryReport report) implements AdminMessage {
+    @Override
+    public boolean allowsFragments() {
+      return true;
+    }
+  }
 
   /** Divides an empty cluster into the cells of a bulk import, before the points arrive. */
   record PartitionRequest(long label, List<TreeNode> nodes, List<long[]> leafGroups)

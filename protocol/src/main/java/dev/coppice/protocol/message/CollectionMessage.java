@@ -59,5 +59,10 @@ public sealed interface CollectionMessage extends ClientMessage {
     public CatalogReply(boolean isDone, long startVersion, List<Fact> facts) {
       this(isDone, startVersion, facts, /* isStale= */ false);
     }
+
+    @Override
+    public boolean allowsFragments() {
+      return true;
+    }
   }
 }

@@ -15,7 +15,12 @@ public sealed interface MapMessage extends ClientMessage {
   }
 
   /** A page of the cluster map. {@code nextRequest} is null in the last one. */
-  record MapPage(MapDelta delta, @Nullable MapPageRequest nextRequest) implements MapMessage {}
+  record MapPage(MapDelta delta, @Nullable MapPageRequest nextRequest) implements MapMessage {
+    @Override
+    public boolean allowsFragments() {
+      return true;
+    }
+  }
 
   /** A point in the history of one process's map. No process has {@code sourceId} 0. */
   record MapCursor(long sourceId, long mergeCount) {

@@ -17,6 +17,7 @@ import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Fact.RetiredCells;
 import dev.coppice.protocol.cluster.Fact.TreeFact;
 import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.ForgottenCollections;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.cluster.Stripes;
@@ -64,7 +65,8 @@ public final class ClusterMap {
     REGION,
     RECOVERY,
     RETIRED_CELLS,
-    CACHE_SET
+    CACHE_SET,
+    FORGOTTEN_COLLECTIONS
   }
 
   /** Identifies the subject of a fact. Only a region has a {@code collectionId} other than 0. */
@@ -512,27 +514,58 @@ public final class ClusterMap {
       case TreeFact region -> region.collectionId();
       case CollectionRecord record -> record.getId();
       case CacheSet caches -> Ids.getCollectionId(caches.label());
-      case NodeRecord _, Recovery _ -> CollectionSpec.DEFAULT_ID;
+      case NodeRecord _, Recovery _, ForgottenCollections _ -> CollectionSpec.DEFAULT_ID;
     };
   }
 
-  private void addCollection(CollectionRecord record) {
+  /** Returns the record that the map then holds. */
+  private CollectionRecord addCollection(CollectionRecord received) {
+    CollectionRecord previous = collections.findRecord(received.getId());
+    // Running work needs the settings, which the placeholder of a forgotten collection lacks.
+    CollectionRecord record =
+        previous != null && received.names().isEmpty()
+            ? previous.createTombstone(received.version())
+            : received;
     collections.putRecord(record);
-    if (record.isDeleted()) {
-      List<Fact> obsoleteFacts =
-          Stream.of(placements, retiredCellsByBlockIndex, cacheSets)
-              .<Fact>flatMap(facts -> facts.values().stream())
-              .filter(fact -> getCollectionId(fact) == record.getId())
-              .toList();
-      for (Fact fact : obsoleteFacts) {
-        Key key = getKey(fact);
-        (fact instanceof Placement
-                ? placements
-                : fact instanceof CacheSet ? cacheSets : retiredCellsByBlockIndex)
-            .remove(key.id());
-        removeKey(key);
+    return record;
+  }
+
+  /** Returns the new records of the collections of whose deletion this map had not heard. */
+  private List<CollectionRecord> forgetCollections(ForgottenCollections forgotten) {
+    List<CollectionRecord> records =
+        collections.streamRecords().filter(record -> forgotten.contains(record.getId())).toList();
+    records.forEach(record -> removeKey(getKey(record)));
+    collections.forgetCollections(forgotten);
+    List<CollectionRecord> tombstones =
+        records.stream()
+            .filter(record -> !record.isDeleted())
+            .map(record -> record.createTombstone(forgotten.version()))
+            .toList();
+    tombstones.forEach(collections::putRecord);
+    return tombstones;
+  }
+
+  /** Removes the placements, retired cells and cache sets of all deleted collections. */
+  private void removeDeletedGroups() {
+    List<Fact> obsoleteFacts =
+        Stream.of(placements, retiredCellsByBlockIndex, cacheSets)
+            .<Fact>flatMap(facts -> facts.values().stream())
+            .filter(fact -> collections.isDeleted(getCollectionId(fact)))
+            .toList();
+    for (Fact fact : obsoleteFacts) {
+      Key key = getKey(fact);
+      switch (fact) {
+        case Placement _ -> removePlacement(key.id());
+        case CacheSet _ -> cacheSets.remove(key.id());
+        default -> retiredCellsByBlockIndex.remove(key.id());
       }
+      removeKey(key);
     }
+  }
+
+  private void removePlacement(long groupId) {
+    stripes.replacePlacement(placements.remove(groupId), null);
+    removeKey(new Key(Kind.PLACEMENT, groupId));
   }
 
   private Fact uniteWithCurrent(Fact fact) {
@@ -543,13 +576,12 @@ public final class ClusterMap {
 
   private void addRetiredCells(RetiredCells block) {
     retiredCellsByBlockIndex.put(block.blockIndex(), block);
-    block.streamLabels().forEach(label -> stripes.replacePlacement(placements.remove(label), null));
-    block.streamLabels().forEach(label -> removeKey(new Key(Kind.PLACEMENT, label)));
+    block.streamLabels().forEach(this::removePlacement);
     block.streamLabels().forEach(this::removeCacheSet);
   }
 
-  private boolean isRetired(long label) {
-    Placement placement = getPlacement(label);
+  boolean isRetired(long groupId) {
+    Placement placement = getPlacement(groupId);
     return placement != null && placement.isRetired();
   }
 
@@ -561,6 +593,7 @@ public final class ClusterMap {
   private void mergeFacts(List<? extends Fact> facts, IntToLongFunction getPublishedVersion) {
     mergeCount++;
     var changedFacts = new ArrayList<Fact>();
+    boolean hasDeletion = false;
     var nodesByCollectionId = new LinkedHashMap<Integer, List<TreeNode>>();
     for (Fact fact : facts) {
       if (fact instanceof TreeFact region) {
@@ -579,13 +612,20 @@ public final class ClusterMap {
         } else if (uniteWithCurrent(fact) instanceof RetiredCells block) {
           addRetiredCells(block);
         } else if (fact instanceof CollectionRecord record) {
-          addCollection(record);
+          changedFacts.set(changedFacts.size() - 1, addCollection(record));
+          hasDeletion |= record.isDeleted();
+        } else if (fact instanceof ForgottenCollections forgotten) {
+          changedFacts.addAll(forgetCollections(forgotten));
+          hasDeletion = true;
         } else if (fact instanceof Recovery newRecovery) {
           recovery = newRecovery;
         } else if (fact instanceof NodeRecord node && nodes.put(node.nodeId(), node) == null) {
           nodeIds.add(node.nodeId());
         }
       }
+    }
+    if (hasDeletion) {
+      removeDeletedGroups();
     }
     nodesByCollectionId.forEach(
         (collectionId, treeNodes) ->
@@ -607,7 +647,8 @@ public final class ClusterMap {
     Fact current = getFact(key);
     if (current == null
         || getFactVersion(current) != getFactVersion(fact)
-        || (key.kind() == Kind.PLACEMENT && !placements.containsKey(key.id()))) {
+        || (key.kind() == Kind.PLACEMENT && !placements.containsKey(key.id()))
+        || collections.getForgotten().contains(getCollectionId(fact))) {
       return;
     }
     Long previous = publishedVersions.get(key);
@@ -638,11 +679,13 @@ public final class ClusterMap {
       case PLACEMENT -> getPlacement(key.id());
       case RETIRED_CELLS -> retiredCellsByBlockIndex.get(key.id());
       case RECOVERY -> recovery;
+      case FORGOTTEN_COLLECTIONS -> collections.getForgotten();
       case CACHE_SET -> cacheSets.get(key.id());
       case COLLECTION -> collections.findRecord((int) key.id());
       case REGION -> {
         TreeNode node =
             collections.findRecord(key.collectionId()) == null
+                    || collections.isDeleted(key.collectionId())
                 ? null
                 : getTree(key.collectionId()).getNode(key.id());
         yield node == null ? null : TreeFact.create(key.collectionId(), node);
@@ -657,6 +700,7 @@ public final class ClusterMap {
       case TreeFact region -> new Key(Kind.REGION, region.node().id(), region.collectionId());
       case CollectionRecord record -> new Key(Kind.COLLECTION, record.getId());
       case Recovery _ -> new Key(Kind.RECOVERY, 0);
+      case ForgottenCollections _ -> new Key(Kind.FORGOTTEN_COLLECTIONS, 0);
       case CacheSet cacheSet -> new Key(Kind.CACHE_SET, cacheSet.label());
       case RetiredCells block -> new Key(Kind.RETIRED_CELLS, block.blockIndex());
     };
@@ -669,6 +713,7 @@ public final class ClusterMap {
       case TreeFact region -> region.node().version();
       case CollectionRecord record -> record.version();
       case Recovery state -> state.version();
+      case ForgottenCollections forgotten -> forgotten.version();
       case CacheSet cacheSet -> cacheSet.version();
       case RetiredCells block -> block.getCount();
     };

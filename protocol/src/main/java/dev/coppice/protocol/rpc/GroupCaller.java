@@ -62,6 +62,7 @@ public final class GroupCaller {
   private BiFunction<Long, Message, @Nullable Message> relayWrapper = (_, _) -> null;
   private final Map<ReadQueue.Key, ReadQueue> queuesByKey = new HashMap<>();
   private long nextCleanupNanos;
+  private int keptHintCount;
 
   /** Until when new caches of any cell may be serving a backlog. */
   long cacheWaitEndNanos = Long.MIN_VALUE;
@@ -213,6 +214,15 @@ public final class GroupCaller {
   /** Returns the error for a group that seems to lack a majority. */
   public static ErrorReply createUnavailableError(long groupId) {
     return new ErrorReply(ErrorCode.UNAVAILABLE, Outages.describeMissingMajority(groupId));
+  }
+
+  /** Drops the hints of retired groups whenever the number of hints has doubled. */
+  void recordLeaderHint(long groupId, long nodeId) {
+    leaderHints.put(groupId, nodeId);
+    if (leaderHints.size() > 2 * keptHintCount) {
+      leaderHints.keySet().removeIf(map::isRetired);
+      keptHintCount = leaderHints.size();
+    }
   }
 
   ReadQueue getReadQueue(ReadQueue.Key key, long nowNanos) {

@@ -241,7 +241,7 @@ final class LeaderCall {
         forgetHint(nodeId);
         if (redirect.leaderNodeId() != 0) {
           hintSourceAddress = caller.rpc.isLocal(address) ? null : address;
-          caller.leaderHints.put(groupId, redirect.leaderNodeId());
+          caller.recordLeaderHint(groupId, redirect.leaderNodeId());
         }
         retryAfterBackoff();
       }
@@ -263,7 +263,7 @@ final class LeaderCall {
             0);
       }
       default -> {
-        caller.leaderHints.put(groupId, nodeId);
+        caller.recordLeaderHint(groupId, nodeId);
         finishCall(reply, address);
       }
     }

@@ -11,10 +11,13 @@ import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.ForgottenCollections;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.protocol.message.CatalogOperation.ReadCollections;
+import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.CollectionMessage.CatalogReply;
@@ -24,15 +27,18 @@ import dev.coppice.protocol.message.ImportMessage.ImportControl;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.collection.CatalogCapacity.NodeSize;
 import dev.coppice.server.collection.RecordBroadcast.Scope;
 import dev.coppice.server.message.CatalogMessage.FieldConflict;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
@@ -59,6 +65,9 @@ public final class CatalogLeader {
   /** A request that waits is answered after this time, well within its caller's timeout. */
   private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(800);
 
+  /** The records of at least this many deletions stay, and of fewer than twice as many. */
+  private static final int KEPT_DELETION_COUNT = 1024;
+
   private record HeldRequest(CatalogRequest message, Request request, long expiryNanos) {}
 
   private final NodeContext context;
@@ -66,6 +75,7 @@ public final class CatalogLeader {
   private final CollectionTable collections;
   private final Log log;
   private final LateChangeRule lateChangeRule;
+  private final CatalogCapacity capacity;
   private final CollectionFounder founder;
   private final ImportCoordinator imports;
   private final List<HeldRequest> heldRequests = new ArrayList<>();
@@ -75,6 +85,7 @@ public final class CatalogLeader {
   /** The results of broadcasts. Each turns a new version into its collection's next record. */
   private final Deque<LongFunction<@Nullable CollectionRecord>> results = new ArrayDeque<>();
 
+  private boolean mayForgetCollections = true;
   private boolean isChanging;
   private boolean isClosed;
 
@@ -86,6 +97,10 @@ public final class CatalogLeader {
     this.log = log;
     collections = map.getCollections();
     lateChangeRule = new LateChangeRule(collections, changeVersions);
+    capacity =
+        new CatalogCapacity(
+            map,
+            new NodeSize(context.getMemory().getHeapBytes(), context.workers().getCoreCount()));
     founder = new CollectionFounder(context, map);
     imports = new ImportCoordinator(context, map, this::tryCommitImport);
     collections.streamRecords().forEach(this::startBroadcasts);
@@ -120,6 +135,10 @@ public final class CatalogLeader {
     advanceAll();
   }
 
+  public void recordNodeSize(long nodeId, NodeSize size) {
+    capacity.recordSize(nodeId, size);
+  }
+
   public void close() {
     isClosed = true;
     imports.close();
@@ -136,13 +155,41 @@ public final class CatalogLeader {
     while (canChange() && !results.isEmpty()) {
       CollectionRecord record = results.remove().apply(getNextVersion());
       if (record != null) {
+        mayForgetCollections |= record.isDeleted();
         commitRecords(List.of(record), /* keyHashes= */ null);
       }
+    }
+    if (mayForgetCollections && canChange() && hasChangeVersions()) {
+      mayForgetCollections = false;
+      forgetOldDeletions();
     }
     imports.advanceAll();
     List<HeldRequest> requests = List.copyOf(heldRequests);
     heldRequests.clear();
     requests.stream().filter(held -> !advanceRequest(held)).forEach(heldRequests::add);
+  }
+
+  private void forgetOldDeletions() {
+    List<CollectionRecord> deleted =
+        collections.streamRecords().filter(CollectionRecord::isDeleted).toList();
+    if (deleted.size() < 2 * KEPT_DELETION_COUNT) {
+      return;
+    }
+    Set<Integer> oldIds =
+        deleted.stream()
+            .sorted(Comparator.comparingLong(CollectionRecord::version))
+            .limit(deleted.size() - KEPT_DELETION_COUNT)
+            .map(CollectionRecord::getId)
+            .collect(Collectors.toSet());
+    int[] keptIds =
+        collections
+            .streamRecords()
+            .mapToInt(CollectionRecord::getId)
+            .filter(id -> !oldIds.contains(id) && !collections.getForgotten().contains(id))
+            .sorted()
+            .toArray();
+    var forgotten = new ForgottenCollections(getNextVersion(), collections.getIdLimit(), keptIds);
+    commitFacts(List.of(forgotten), /* keyHashes= */ null, () -> {});
   }
 
   /** A repair relies on the set of groups, and on the records that it has read. */
@@ -193,16 +240,31 @@ public final class CatalogLeader {
       return new CatalogRules.Wait();
     }
     CatalogRules.Step step = CatalogRules.chooseStep(collections, message, getNextVersion());
-    if (step instanceof CatalogRules.Found && founder.getNextId() > Ids.MAX_COLLECTION_ID) {
-      step =
-          new CatalogRules.Refuse(
-              ErrorCode.CONFLICT,
-              "the cluster has created %d collections, which is the limit"
-                  .formatted(Ids.MAX_COLLECTION_ID));
+    String excess = canChange() ? findExcess(message.operation(), step) : null;
+    if (excess != null) {
+      step = new CatalogRules.Refuse(ErrorCode.CONFLICT, excess);
     }
     return message.operation().isChange() && hasChangeVersions()
         ? lateChangeRule.restrictStep(step, message, getNextVersion() - 1)
         : step;
+  }
+
+  /** Returns why the cluster cannot hold the result of {@code step}, or null. */
+  private @Nullable String findExcess(CatalogOperation operation, CatalogRules.Step step) {
+    if (step instanceof CatalogRules.Found found) {
+      return collections.getIdLimit() > Ids.MAX_COLLECTION_ID
+          ? "the cluster has created %d collections, which is the limit"
+              .formatted(Ids.MAX_COLLECTION_ID)
+          : capacity.findExcess(founder.createRecord(found.operation(), getNextVersion()));
+    }
+    // An operator must be able to switch aliases away from a collection, in order to delete it.
+    boolean isAddition =
+        operation instanceof DeclareField
+            || (operation instanceof SetAlias
+                && !collections.getBinding(operation.name()).isBound());
+    return isAddition && step instanceof CatalogRules.Commit commit
+        ? capacity.findExcess(commit.records().getFirst())
+        : null;
   }
 
   private boolean hasChangeVersions() {
@@ -222,6 +284,9 @@ public final class CatalogLeader {
             .streamRecords()
             .filter(record -> isList || record.names().contains(binding))
             .collect(Collectors.toCollection(ArrayList::new));
+    if (collections.getForgotten().version() > 0 && (isList || !binding.isBound())) {
+      facts.add(collections.getForgotten());
+    }
     if (!isList && binding.isBound() && binding.collectionId() != CollectionSpec.DEFAULT_ID) {
       CollectionSpec spec = collections.getRecord(binding.collectionId()).spec();
       TreeNode root = requireNonNull(map.getTree(spec.id()).getNode(TreeNode.ROOT_ID));

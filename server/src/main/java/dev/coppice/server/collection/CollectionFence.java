@@ -1,6 +1,8 @@
 package dev.coppice.server.collection;
 
 import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.CollectionTable;
+import dev.coppice.protocol.cluster.ForgottenCollections;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.RoutedMessage;
@@ -20,19 +22,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CollectionFence {
   private final Map<Integer, CollectionRecord> recordsById = new ConcurrentHashMap<>();
+  private final CollectionTable collections;
+  private long prunedVersion;
 
   /** The owner of {@code map} must pass each later record to {@link #updateRecord} at once. */
   public CollectionFence(ClusterMap map) {
-    map.getCollections().streamRecords().forEach(this::updateRecord);
+    collections = map.getCollections();
+    collections.streamRecords().forEach(this::updateRecord);
   }
 
   public void updateRecord(CollectionRecord record) {
+    ForgottenCollections forgotten = collections.getForgotten();
+    if (forgotten.version() > prunedVersion) {
+      prunedVersion = forgotten.version();
+      recordsById.keySet().removeIf(forgotten::contains);
+    }
     recordsById.put(record.getId(), record);
   }
 
   /** Returns the reply that refuses a request with this route, or null. */
   public @Nullable CollectionChanged findRefusal(int collectionId, long routeVersion) {
     CollectionRecord record = recordsById.get(collectionId);
+    if (record == null && collections.getForgotten().contains(collectionId)) {
+      record = collections.getForgotten().createPlaceholder(collectionId);
+    }
     return record != null && record.fences(routeVersion) ? new CollectionChanged(record) : null;
   }
 

@@ -39,10 +39,25 @@ final class CollectionFounder {
     this.map = map;
   }
 
-  /** Returns the id of the next collection. */
-  int getNextId() {
-    return map.getCollections().streamRecords().mapToInt(CollectionRecord::getId).max().orElse(0)
-        + 1;
+  /** Returns the first record of the next collection. */
+  CollectionRecord createRecord(CreateCollection create, long version) {
+    CollectionOptions options = create.options();
+    long upCount = map.getNodes().stream().filter(node -> node.state() == NodeState.UP).count();
+    int shardCount =
+        options.shardCount() > 0
+            ? options.shardCount()
+            : Math.clamp(
+                Math.ceilDiv(upCount, 2),
+                1,
+                Math.min(map.getSettings().shardCount(), Ids.MAX_SHARD_COUNT));
+    var spec =
+        new CollectionSpec(
+            map.getCollections().getIdLimit(),
+            options.dimension(),
+            options.metric(),
+            shardCount,
+            options.findPartitionField());
+    return CollectionRecord.create(spec, create.name(), options.fields(), version);
   }
 
   /**
@@ -63,24 +78,11 @@ final class CollectionFounder {
       onDone.accept(List.of());
       return;
     }
-    CollectionOptions options = create.options();
-    int shardCount =
-        options.shardCount() > 0
-            ? options.shardCount()
-            : Math.min(
-                Math.ceilDiv(nodes.size(), 2),
-                Math.min(map.getSettings().shardCount(), Ids.MAX_SHARD_COUNT));
-    var spec =
-        new CollectionSpec(
-            getNextId(),
-            options.dimension(),
-            options.metric(),
-            shardCount,
-            options.findPartitionField());
+    CollectionRecord record = createRecord(create, version);
     Collections.shuffle(nodes, context.scheduler().getRandom());
     var facts = new ArrayList<Fact>();
-    facts.add(CollectionRecord.create(spec, create.name(), options.fields(), version));
-    facts.addAll(Genesis.createGroups(spec, nodes));
+    facts.add(record);
+    facts.addAll(Genesis.createGroups(record.spec(), nodes));
     List<Placement> placements = selectPlacements(facts);
     var remainingCount = new AtomicInteger(placements.size());
     for (Placement placement : placements) {

@@ -28,6 +28,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.server.collection.CatalogCapacity.NodeSize;
 import dev.coppice.server.collection.CatalogLeader;
 import dev.coppice.server.directory.TicketTable.Ticket;
 import dev.coppice.server.health.DirectoryStatus;
@@ -177,6 +178,9 @@ public final class DirectoryLeader implements LeaderRole {
     }
     registerNode(report.node());
     durableLevelsByNodeId.put(nodeId, report.enforcedFeatureLevel());
+    if (report.heapBytes() > 0) {
+      catalog.recordNodeSize(nodeId, new NodeSize(report.heapBytes(), report.load().coreCount()));
+    }
     failureDetector.recordReport(nodeId);
     status.recordReport(nodeId, report.load(), report.health());
     long nowNanos = context.nanoTime();

@@ -188,7 +188,8 @@ public final class LoadReporter {
             isLarge && !isMapCurrent ? List.of() : facts,
             map.getRecovery().version(),
             /* legacyFeatureLevel= */ 0,
-            store.getDurableFeatureLevel());
+            store.getDurableFeatureLevel(),
+            context.getMemory().getHeapBytes());
 
     sampler.onReportSent();
     long confirmedMachineNanos = directoryProbe.getConfirmedMachineNanos();

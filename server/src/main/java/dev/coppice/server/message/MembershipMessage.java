@@ -68,6 +68,7 @@ public sealed interface MembershipMessage extends NodeMessage {
    *     report and enable a level that it does not support itself.
    * @param enforcedFeatureLevel the committed level below which no release starts on the node's
    *     disk, or 0
+   * @param heapBytes the node's maximum heap; 0 from release 0.7.0
    */
   record NodeReport(
       NodeRecord node,
@@ -79,7 +80,8 @@ public sealed interface MembershipMessage extends NodeMessage {
       List<Fact> facts,
       @Added long recoveryVersion,
       @Added int legacyFeatureLevel,
-      @Added int enforcedFeatureLevel)
+      @Added int enforcedFeatureLevel,
+      @Added long heapBytes)
       implements MembershipMessage, LeaderRequest {
     @Override
     public long groupId() {

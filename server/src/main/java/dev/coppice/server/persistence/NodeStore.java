@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.ClusterHistory;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
@@ -178,6 +179,11 @@ public final class NodeStore {
 
   public void saveMapChange(List<Fact> facts) {
     wal.appendLazily(CODEC.encode(new MapChange(facts)));
+    if (facts.stream()
+        .anyMatch(fact -> fact instanceof CollectionRecord record && record.isDeleted())) {
+      state.removedMemberIds.keySet().removeIf(this::isOfDeletedCollection);
+      commitPositions.releaseSlots(this::isOfDeletedCollection);
+    }
   }
 
   /**
@@ -237,13 +243,19 @@ public final class NodeStore {
   }
 
   public void removeReplica(long groupId, long memberId) {
-    state.removedMemberIds.put(groupId, memberId);
+    if (!isOfDeletedCollection(groupId)) {
+      state.removedMemberIds.put(groupId, memberId);
+    }
     checkpoints.remove(groupId, wal.append(CODEC.encode(new ReplicaRemoval(groupId, memberId))));
   }
 
   /** Returns whether the node has forgotten {@code memberId} or a later member of the group. */
   public boolean isRemoved(long groupId, long memberId) {
-    return memberId <= state.removedMemberIds.get(groupId);
+    return memberId <= state.removedMemberIds.get(groupId) || isOfDeletedCollection(groupId);
+  }
+
+  private boolean isOfDeletedCollection(long groupId) {
+    return state.map != null && state.map.getCollections().isDeleted(Ids.getCollectionId(groupId));
   }
 
   /** Returns the files of the group's last checkpoint. */

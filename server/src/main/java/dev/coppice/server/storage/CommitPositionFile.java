@@ -197,7 +197,8 @@ final class CommitPositionFile implements AutoCloseable {
   private static List<Slot> decodeSlots(ByteBuffer bytes) {
     var slots = new ArrayList<Slot>();
     for (int offset = BLOCK_BYTES; offset + BLOCK_BYTES <= bytes.limit(); offset += BLOCK_BYTES) {
-      if (!isBlockIntact(bytes, offset)) {
+      // No member has the id 0, which the unused blocks have.
+      if (!isBlockIntact(bytes, offset) || bytes.getLong(offset + Long.BYTES) == 0) {
         continue;
       }
       bytes.position(offset);
@@ -254,24 +255,32 @@ final class CommitPositionFile implements AutoCloseable {
       return;
     }
     long offset = (long) blockIndex * BLOCK_BYTES;
-    if (offset < mapping.byteSize()) {
-      // The checksum goes first, because a block of release 0.6.0 is valid with any values.
-      mapping.set(LONG, offset + VALUE_COUNT * Long.BYTES, computeChecksum(values));
-      VarHandle.storeStoreFence();
-      for (int index = 0; index < VALUE_COUNT; index++) {
-        mapping.set(LONG, offset + (long) index * Long.BYTES, values[index]);
+    if (offset >= mapping.byteSize()) {
+      try {
+        growMapping(channel, offset + BLOCK_BYTES);
+      } catch (IOException e) {
+        disable(e);
+        deleteFile();
+        return;
       }
-      return;
     }
-    ByteBuffer bytes = ByteBuffer.allocate(BLOCK_BYTES);
-    bytes.asLongBuffer().put(values).put(computeChecksum(values));
-    try {
-      channel.write(bytes, offset);
-      mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size(), Arena.ofAuto());
-    } catch (IOException e) {
-      disable(e);
-      deleteFile();
+    // The checksum goes first, because a block of release 0.6.0 is valid with any values.
+    mapping.set(LONG, offset + VALUE_COUNT * Long.BYTES, computeChecksum(values));
+    VarHandle.storeStoreFence();
+    for (int index = 0; index < VALUE_COUNT; index++) {
+      mapping.set(LONG, offset + (long) index * Long.BYTES, values[index]);
     }
+  }
+
+  /** Only garbage collection releases a mapping, so each has twice the size of the previous one. */
+  private void growMapping(FileChannel file, long minBytes) throws IOException {
+    long fileBytes = file.size();
+    long byteCount = Math.max(fileBytes, Math.max(minBytes, 2 * mapping.byteSize()));
+    ByteBuffer zeros = ByteBuffer.allocate(Math.toIntExact(byteCount - fileBytes));
+    while (zeros.hasRemaining()) {
+      file.write(zeros, fileBytes + zeros.position());
+    }
+    mapping = file.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
   }
 
   /** A sync position that no longer advances would vouch for a restored disk. */

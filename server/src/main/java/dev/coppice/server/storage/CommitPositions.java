@@ -1,12 +1,17 @@
 package dev.coppice.server.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.raft.state.LogPosition;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +43,14 @@ public final class CommitPositions {
   private static final Comparator<LogPosition> POSITION_ORDER =
       Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
 
+  /** Two restored disks could bring back a collection, so the latest deletions keep their slots. */
+  static final int MAX_RELEASED_SLOT_COUNT = 4096;
+
   private final Map<SlotKey, Slot> slotsByKey = new HashMap<>();
+
+  /** The slots that may be reused, oldest first. */
+  private final SequencedSet<SlotKey> releasedKeys = new LinkedHashSet<>();
+
   private final Consumer<Header> writeHeader;
   private final Consumer<Slot> writeSlot;
   private @Nullable Header header;
@@ -92,7 +104,7 @@ public final class CommitPositions {
     }
     Slot previous = findSlot(groupId, memberId);
     if (!position.equals(getPosition(previous)) || intactIndex != getIntactIndex(previous)) {
-      int index = previous == null ? slotCount++ : previous.index();
+      int index = previous == null ? allocateIndex() : previous.index();
       var slot =
           header == null
               ? new Slot(index, groupId, memberId, position, 0, 0)
@@ -100,6 +112,22 @@ public final class CommitPositions {
       slotsByKey.put(new SlotKey(groupId, memberId), slot);
       writeSlot.accept(slot);
     }
+  }
+
+  /** Lets new replicas reuse the slots of the groups that are deleted for good. */
+  public void releaseSlots(LongPredicate isDeletedGroup) {
+    slotsByKey.keySet().stream()
+        .filter(key -> isDeletedGroup.test(key.groupId()))
+        .forEach(releasedKeys::add);
+    if (addressPositions != null) {
+      addressPositions.releaseSlots(isDeletedGroup);
+    }
+  }
+
+  private int allocateIndex() {
+    return releasedKeys.size() > MAX_RELEASED_SLOT_COUNT
+        ? requireNonNull(slotsByKey.remove(releasedKeys.removeFirst())).index()
+        : slotCount++;
   }
 
   /**

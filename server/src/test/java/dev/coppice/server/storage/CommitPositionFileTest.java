@@ -56,6 +56,29 @@ final class CommitPositionFileTest {
   }
 
   @Test
+  void deletedGroupsLeaveNeitherSlotsNorMappings() throws IOException {
+    int roundSize = 1000;
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {
+      for (int groupId = 1; groupId <= 50 * roundSize; groupId++) {
+        file.getPositions().storePosition(groupId, 7, POSITION, 0);
+        if (groupId % roundSize == 0) {
+          file.getPositions().releaseSlots(deletedId -> deletedId != 1);
+        }
+      }
+      assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+          .filteredOn(line -> line.contains(memoryDirectory.toString()))
+          .hasSizeLessThan(20);
+    }
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID);
+        var paths = Files.list(memoryDirectory)) {
+      assertThat(Files.size(paths.findFirst().orElseThrow())).isLessThanOrEqualTo(512 << 10);
+      assertThat(file.getPositions().findPosition(1, 7)).isEqualTo(POSITION);
+      assertThat(file.getPositions().findPosition(2, 7)).isEqualTo(LogPosition.NONE);
+      assertThat(file.getPositions().findPosition(49L * roundSize, 7)).isEqualTo(POSITION);
+    }
+  }
+
+  @Test
   void laterMemberOfAGroupKeepsThePositionOfAnEarlierOne() {
     storePosition(1, POSITION);
     try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {

@@ -1,6 +1,10 @@
 package dev.coppice.server.replica.restart;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.CollectionTable;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.raft.state.Configuration;
 import dev.coppice.raft.state.Entry;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
@@ -13,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * Starts the replicas that the WAL held. Their files are verified in parallel, and no replica
@@ -21,17 +26,33 @@ import java.util.Objects;
 public final class ReplicaLoader {
   private final ReplicaSet replicas;
   private final List<ReplicaCheckpoint> checkpoints;
+
+  /** Those of deleted collections, whose settings the map may have forgotten. */
+  private final List<ReplicaCheckpoint> deletedCheckpoints;
+
   private final Runnable onDone;
   private final Map<Long, List<PointStore>> storesByGroupId = new HashMap<>();
   private int completedCount;
 
   public ReplicaLoader(ReplicaSet replicas, List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
     this.replicas = replicas;
-    this.checkpoints = checkpoints;
+    CollectionTable collections = replicas.context.map().getCollections();
+    Map<Boolean, List<ReplicaCheckpoint>> checkpointsByDeletion =
+        checkpoints.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    checkpoint ->
+                        collections.isDeleted(Ids.getCollectionId(checkpoint.groupId()))));
+    this.checkpoints = requireNonNull(checkpointsByDeletion.get(false));
+    deletedCheckpoints = requireNonNull(checkpointsByDeletion.get(true));
     this.onDone = onDone;
   }
 
   public void start() {
+    for (ReplicaCheckpoint checkpoint : deletedCheckpoints) {
+      Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::releaseFile);
+      replicas.store.removeReplica(checkpoint.groupId(), checkpoint.memberId());
+    }
     for (ReplicaCheckpoint checkpoint : checkpoints) {
       replicas.openStores(
           checkpoint.groupId(),
