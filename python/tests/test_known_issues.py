@@ -79,21 +79,3 @@ def test_purge_erases_a_center_that_equals_a_deleted_vector(tmp_path: Path) -> N
         run_command("purge", "--seeds", cluster.get_nodes()[0]["address"])
     paths = [path for pattern in ("wal-*", "segment-*") for path in tmp_path.rglob(pattern)]
     assert [path.name for path in paths if vectors[0].tobytes() in path.read_bytes()] == []
-
-
-def test_node_replays_its_wal_with_a_smaller_heap(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Upserts of unchanged points write 80 MiB to the WAL, for a state of 1 MiB."""
-    vectors = np.random.default_rng(1).random((32, 4096), np.float32)
-    monkeypatch.setenv("COPPICE_JAVA_OPTIONS", "-Xmx512m")
-    with run_cluster(tmp_path, 1, "--dimension", 4096, "--id-shards", 1) as cluster:
-        with coppice.Client(cluster.get_url()) as client:
-            for _ in range(160):
-                client.upsert(np.arange(32), vectors)
-        os.kill(cluster.get_nodes()[0]["pid"], signal.SIGKILL)
-        cluster.stop_nodes()
-        monkeypatch.setenv("COPPICE_JAVA_OPTIONS", "-Xms80m -Xmx80m")
-        try:
-            cluster.start_nodes()
-        except CalledProcessError:
-            assert not list(tmp_path.rglob("fatal-error.log"))
-            raise

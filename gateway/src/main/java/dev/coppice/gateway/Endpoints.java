@@ -224,10 +224,15 @@ final class Endpoints {
             request.getCollectionName(),
             cluster -> {
               checkSearches(searches, cluster.getDimension());
-              searches.forEach(search -> cluster.prepareFilter(search.options().filter()));
+              long maxFilterBytes =
+                  searches.stream()
+                      .mapToLong(search -> cluster.prepareFilter(search.options().filter()))
+                      .max()
+                      .orElse(0);
               return SearchBatch.runSearches(
                   search -> cluster.search(search).thenApply(memory::reservePayloads),
                   searches,
+                  maxFilterBytes,
                   request::isCancelled,
                   System::nanoTime);
             })

@@ -27,6 +27,9 @@ final class SearchBatch {
   private static final int MIN_WINDOW_SIZE = 4;
   private static final Duration TARGET_LATENCY = Duration.ofMillis(25);
 
+  /** The filters of the searches in flight, which event loops may encode in one turn. */
+  private static final long FILTER_WINDOW_BYTES = 8 << 20;
+
   /** A result that takes this long has waited for a credit. */
   private static final long CONGESTED_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -45,6 +48,7 @@ final class SearchBatch {
   private final long startNanos;
   private final CompletableFuture<List<SearchOutcome>> completion = new CompletableFuture<>();
   private final SearchWindow window = new SearchWindow(MIN_WINDOW_SIZE, TARGET_LATENCY);
+  private final int maxWindowSize;
   private int outageAllowance;
   private int startedCount;
   private int finishedCount;
@@ -52,8 +56,11 @@ final class SearchBatch {
   private SearchBatch(
       Function<Search, CompletableFuture<SearchResult>> runSearch,
       List<Search> searches,
+      long maxFilterBytes,
       BooleanSupplier isCancelled,
       LongSupplier clock) {
+    maxWindowSize =
+        Math.clamp(FILTER_WINDOW_BYTES / Math.max(1, maxFilterBytes), 1, Integer.MAX_VALUE);
     this.runSearch = runSearch;
     this.searches = searches;
     this.isCancelled = isCancelled;
@@ -66,12 +73,13 @@ final class SearchBatch {
   static CompletableFuture<List<SearchOutcome>> runSearches(
       Function<Search, CompletableFuture<SearchResult>> runSearch,
       List<Search> searches,
+      long maxFilterBytes,
       BooleanSupplier isCancelled,
       LongSupplier clock) {
     if (searches.isEmpty()) {
       return CompletableFuture.completedFuture(new ArrayList<>());
     }
-    var batch = new SearchBatch(runSearch, searches, isCancelled, clock);
+    var batch = new SearchBatch(runSearch, searches, maxFilterBytes, isCancelled, clock);
     batch.startSearches();
     return batch.completion;
   }
@@ -98,7 +106,8 @@ final class SearchBatch {
   /** Returns the index of the search to start now, or -1. */
   private synchronized int takeNextIndex() {
     if (startedCount == searches.size()
-        || startedCount - finishedCount >= window.getSize() + outageAllowance) {
+        || startedCount - finishedCount
+            >= Math.min(maxWindowSize, window.getSize()) + outageAllowance) {
       return -1;
     }
     window.recordStart();

@@ -296,7 +296,7 @@ class HttpApiTest {
     var clock = new AtomicLong();
     var batch =
         SearchBatch.runSearches(
-            cluster::search, Collections.nCopies(2200, search), () -> false, clock::get);
+            cluster::search, Collections.nCopies(2200, search), 0, () -> false, clock::get);
 
     // Each round answers all searches in flight, the latest first; the first six are fast.
     List<Integer> windowSizes = new ArrayList<>();
@@ -311,6 +311,26 @@ class HttpApiTest {
     for (int index = 0; index < results.size(); index++) {
       assertThat(batch.join().get(index)).isEqualTo(new SearchOutcome.Success(createResult(index)));
     }
+  }
+
+  @Test
+  void runsSearchesWithALargeFilterOneAtATime() {
+    var results = new ArrayList<CompletableFuture<SearchResult>>();
+    cluster.searchHandler =
+        _ -> {
+          results.add(new CompletableFuture<>());
+          return results.getLast();
+        };
+    var search = new Search(null, 1, 1, false, null, Double.POSITIVE_INFINITY, QueryOptions.NONE);
+    var batch =
+        SearchBatch.runSearches(
+            cluster::search, Collections.nCopies(20, search), 7 << 20, () -> false, () -> 0);
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(results).hasSize(index + 1);
+      results.get(index).complete(createResult(index));
+    }
+    assertThat(batch).isDone();
   }
 
   /** Each search of the lost cell fails after 3 s, and each other one takes 30 ms. */
@@ -338,7 +358,7 @@ class HttpApiTest {
 
     var batch =
         SearchBatch.runSearches(
-            cluster::search, Collections.nCopies(10_000, search), () -> false, clock::get);
+            cluster::search, Collections.nCopies(10_000, search), 0, () -> false, clock::get);
     for (Completion next; (next = completions.poll()) != null; ) {
       clock.set(next.nanos());
       next.action().run();

@@ -2,6 +2,7 @@ package dev.coppice.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.coppice.backup.store.Targets;
 import dev.coppice.client.ClientOptions;
 import dev.coppice.gateway.HttpServer;
@@ -41,6 +42,7 @@ import dev.coppice.server.storage.DivergedStores;
 import dev.coppice.server.storage.FileDisk;
 import dev.coppice.server.write.order.HttpTokenIssuer;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -187,7 +189,7 @@ public final class NodeProcess implements AutoCloseable {
             options.zone(),
             options.seeds(),
             options.settings(),
-            options.isChurnEnabled() ? NodeTuning.createAccelerated() : NodeTuning.createDefault(),
+            createTuning(),
             plannerOptions,
             options.cpuCapacity(),
             MachineId.read(),
@@ -205,6 +207,15 @@ public final class NodeProcess implements AutoCloseable {
       Node.resetDisk(disk);
       return new Node(config, loop, transport, workers, disk, onEvicted, queryLoops, memory);
     }
+  }
+
+  private NodeTuning createTuning() {
+    // In a container, the JVM reports the limit of its control group.
+    long totalBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    NodeTuning tuning =
+        options.isChurnEnabled() ? NodeTuning.createAccelerated() : NodeTuning.createDefault();
+    return tuning.withMemoryLimit(totalBytes, memory.getHeapBytes());
   }
 
   private synchronized void restartWithEmptyDisk(EventLoop failedLoop) {

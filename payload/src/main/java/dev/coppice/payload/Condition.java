@@ -51,7 +51,7 @@ public sealed interface Condition {
   record InKeywords(Field field, List<String> keywords) implements OnField {
     public InKeywords {
       checkType(field, field.type() == FieldType.KEYWORD);
-      keywords = keywords.stream().sorted().toList();
+      keywords = PackedStrings.packIfLarge(keywords.stream().sorted().toList());
     }
   }
 
@@ -86,8 +86,7 @@ public sealed interface Condition {
           case Not not -> not.condition().estimateBytes();
           case HasId hasId -> (long) Long.BYTES * hasId.ids().length;
           case InKeys set -> (long) Long.BYTES * set.keys().length;
-          case InKeywords set ->
-              set.keywords().stream().mapToLong(keyword -> 48L + keyword.length()).sum();
+          case InKeywords set -> PackedStrings.estimateBytes(set.keywords());
           case IsEmpty _, InRange _, InCircle _, InBox _ -> 0;
         };
   }

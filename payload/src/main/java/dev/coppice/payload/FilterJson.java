@@ -84,7 +84,7 @@ final class FilterJson {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
           elements.add(readValue(depth + 1));
         }
-        yield elements;
+        yield PackedStrings.<@Nullable Object>packIfLarge(elements);
       }
       case VALUE_STRING -> parser.getString();
       case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parser.getDecimalValue();

@@ -305,6 +305,11 @@ public final class RaftNode {
     replica.log.compact(replica.appliedIndex, 0, maxBytes);
   }
 
+  /** Returns the metadata of a state machine that has applied {@code state} up to {@code index}. */
+  public static SnapshotMetadata getSnapshotAt(PersistentState state, long index) {
+    return new RaftLog(state.snapshot(), state.entries()).getSnapshotAt(index);
+  }
+
   /** Starts a linearizable read and returns its id for {@link RaftHost#onReadReady}. */
   public long requestRead() {
     return roles.reads.requestRead();

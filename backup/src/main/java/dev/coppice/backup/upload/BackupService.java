@@ -62,6 +62,7 @@ public final class BackupService {
   public BackupService(
       NodeContext context, ReplicaSet replicas, ShardReader reader, ObjectStore.Opener opener) {
     this.context = context;
+    context.getMemory().addGauge(() -> HEAP_BYTES_PER_ROW * runningRowCount);
     this.replicas = replicas;
     this.reader = reader;
     this.opener = opener;

@@ -37,13 +37,14 @@ public interface Cluster extends AutoCloseable {
 
   /**
    * Binds a filter on the calling thread, so that the I/O thread, which all requests share, need
-   * not.
+   * not. Returns the size of its condition.
    */
-  default void prepareFilter(@Nullable Filter filter) {
+  default long prepareFilter(@Nullable Filter filter) {
     try {
-      var _ = filter == null ? null : filter.bind(getFields());
+      return filter == null ? 0 : filter.bind(getFields()).estimateBytes();
     } catch (IllegalArgumentException _) {
       // The request itself reports this, unless later fields accept the filter.
+      return 0;
     }
   }
 

@@ -13,6 +13,9 @@ import java.util.LongSummaryStatistics;
  * its <em>summary</em> is within the bounds: its key, its keyword's hash or its latitude.
  */
 public record BufferCondition(ValuePredicate predicate, long minSummary, long maxSummary) {
+  /** The hashes of more keywords span nearly all values. */
+  private static final int MAX_SUMMARIZED_KEYWORD_COUNT = 64;
+
   public static BufferCondition compile(Condition.OnField condition) {
     ValuePredicate predicate = ValuePredicate.compile(condition);
     return switch (condition) {
@@ -20,6 +23,8 @@ public record BufferCondition(ValuePredicate predicate, long minSummary, long ma
       case Condition.InRange range ->
           new BufferCondition(predicate, range.minKey(), range.maxKey());
       case Condition.InKeys set -> create(predicate, Arrays.stream(set.keys()).summaryStatistics());
+      case Condition.InKeywords set when set.keywords().size() > MAX_SUMMARIZED_KEYWORD_COUNT ->
+          new BufferCondition(predicate, Long.MIN_VALUE, Long.MAX_VALUE);
       case Condition.InKeywords set ->
           create(
               predicate, set.keywords().stream().mapToLong(String::hashCode).summaryStatistics());

@@ -67,6 +67,10 @@ public final class WorkMeter {
 
   /** Charges the parsing of payloads that have {@code byteCount} bytes together. */
   public void chargeParsing(int payloadCount, long byteCount) {
-    charge((long) PAYLOAD_NANOS * payloadCount + PAYLOAD_BYTE_NANOS * byteCount);
+    charge(estimateParsingNanos(payloadCount, byteCount));
+  }
+
+  public static long estimateParsingNanos(int payloadCount, long byteCount) {
+    return (long) PAYLOAD_NANOS * payloadCount + PAYLOAD_BYTE_NANOS * byteCount;
   }
 }

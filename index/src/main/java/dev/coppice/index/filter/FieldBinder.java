@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Finds the matcher of a condition on one field. What it derives from the condition is kept. */
 final class FieldBinder implements FilterPlan.Binder {
   private static final int LOOKUP_NANOS = 300;
-  private static final int SUMMARY_NANOS = 30;
+  private static final int SUMMARY_NANOS = 3;
+
+  /** More are encoded again for each segment, because no budget would count them. */
+  private static final int MAX_RETAINED_KEYWORD_COUNT = 1024;
 
   private final Condition.OnField condition;
   private @Nullable BufferCondition bufferCondition;
@@ -80,7 +83,7 @@ final class FieldBinder implements FilterPlan.Binder {
   }
 
   private Matcher bindRanges(MatchContext context, SortedColumn column) {
-    context.buffers().meter.charge((long) LOOKUP_NANOS * countValues());
+    context.buffers().meter.charge(estimateLookupNanos());
     var builder = new RangeMatcher.Builder(context, column);
     switch (condition) {
       case Condition.InRange range -> builder.addKeys(range.minKey(), range.maxKey());
@@ -100,11 +103,13 @@ final class FieldBinder implements FilterPlan.Binder {
   }
 
   private long[] findKeys(Condition.InKeywords set, SortedColumn column, FilterBuffers buffers) {
-    if (keywords == null) {
+    if (keywords == null && set.keywords().size() <= MAX_RETAINED_KEYWORD_COUNT) {
       keywords = set.keywords().stream().map(Keyword::encode).toList();
     }
     var keys = new LongArrayList();
-    for (Keyword keyword : keywords) {
+    for (int index = 0; index < set.keywords().size(); index++) {
+      Keyword keyword =
+          keywords == null ? Keyword.encode(set.keywords().get(index)) : keywords.get(index);
       column.findKey(keyword, buffers.highWords, buffers.lowWords).ifPresent(keys::add);
     }
     keys.unstableSort(null);
@@ -129,6 +134,11 @@ final class FieldBinder implements FilterPlan.Binder {
       payloadFilter = new PayloadFilter(condition, 1);
     }
     return payloadFilter;
+  }
+
+  /** Returns the time to find the values of the condition in one column. */
+  long estimateLookupNanos() {
+    return (long) LOOKUP_NANOS * countValues();
   }
 
   private int countValues() {

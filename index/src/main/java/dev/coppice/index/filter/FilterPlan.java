@@ -24,6 +24,7 @@ public final class FilterPlan {
 
   private static final int CONDITION_NANOS = 200;
   private static final int ID_TEST_NANOS = 20;
+  private static final int MIN_AVOIDED_LOOKUP_NANOS = 1_000_000;
 
   /** Creates the matcher of a condition for one view. */
   interface Binder {
@@ -32,10 +33,15 @@ public final class FilterPlan {
 
   /** One of the conditions that must all hold. */
   private record Conjunct(
-      Condition condition, Binder binder, List<Field> fields, int conditionCount) {}
+      Condition condition,
+      Binder binder,
+      List<Field> fields,
+      int conditionCount,
+      long lookupNanos) {}
 
   private final List<Conjunct> conjuncts = new ArrayList<>();
   private int conditionCount;
+  private long lookupNanos;
 
   // The conjuncts that lacked a column in the latest such segment. Most segments lack the same.
   private BitSet parsedIndexes = new BitSet(0);
@@ -51,12 +57,15 @@ public final class FilterPlan {
       return;
     }
     int earlierCount = conditionCount;
+    long earlierNanos = lookupNanos;
     Binder binder = compile(condition);
     List<Field> fields =
         condition instanceof Condition.OnField onField
             ? List.of(onField.field())
             : condition.listFields();
-    conjuncts.add(new Conjunct(condition, binder, fields, conditionCount - earlierCount));
+    conjuncts.add(
+        new Conjunct(
+            condition, binder, fields, conditionCount - earlierCount, lookupNanos - earlierNanos));
   }
 
   /**
@@ -105,9 +114,17 @@ public final class FilterPlan {
     return Matchers.intersect(new ArrayList<>(List.of(matcher, payloadMatcher)));
   }
 
-  /** Returns whether the binder of {@code conjunct} has all columns that it needs. */
+  /**
+   * Returns false if {@code conjunct} lacks a column, or has far more values than the segment rows.
+   */
   private static boolean prepareColumns(Conjunct conjunct, MatchContext context) {
     if (context.view().source() instanceof Segment segment && segment.getPayloadBytes() > 0) {
+      long parseNanos =
+          PayloadFilter.estimateNanos(
+              conjunct.conditionCount(), segment.getRowCount(), segment.getPayloadBytes());
+      if (conjunct.lookupNanos() > Math.max(MIN_AVOIDED_LOOKUP_NANOS, parseNanos)) {
+        return false;
+      }
       for (Field field : conjunct.fields()) {
         if (!segment
             .getColumns()
@@ -152,7 +169,9 @@ public final class FilterPlan {
       }
       case Condition.OnField onField -> {
         conditionCount++;
-        yield new FieldBinder(onField);
+        var binder = new FieldBinder(onField);
+        lookupNanos += binder.estimateLookupNanos();
+        yield binder;
       }
     };
   }

@@ -20,13 +20,17 @@ final class PayloadFilter {
     this.conditionCount = conditionCount;
   }
 
+  static long estimateNanos(int conditionCount, int payloadCount, long byteCount) {
+    return WorkMeter.estimateParsingNanos(payloadCount, byteCount)
+        + conditionCount * ((long) CONDITION_NANOS * payloadCount + byteCount / 2);
+  }
+
   IntPredicate createPredicate(MatchContext context, SegmentColumns columns) {
     WorkMeter meter = context.buffers().meter;
     return row -> {
       // Reading a payload verifies the id of its row too.
       byte[] payload = columns.readPayload(row);
-      meter.chargeParsing(1, payload.length);
-      meter.charge((long) conditionCount * (CONDITION_NANOS + payload.length / 2));
+      meter.charge(estimateNanos(conditionCount, 1, payload.length));
       if (evaluator == null) {
         evaluator = new ConditionEvaluator(condition);
       }

@@ -92,6 +92,24 @@ final class FilterLimitsTest {
     assertThat(sixteenMeter.getChargedNanos()).isLessThan(3 * singleMeter.getChargedNanos());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {50, ROW_COUNT})
+  void longKeywordListMatchesInBuffersAndInSegmentsOfAnySize(int rowCount) {
+    createStore(0);
+    store.setFields(FIELDS);
+    for (int id = 0; id < rowCount; id++) {
+      String json = "{\"names\":\"é%d\",\"text\":\"%s\"}".formatted(id, "x".repeat(500));
+      store.insert(id, 1, new float[] {id}, 0, Payloads.normalize(json));
+    }
+    List<String> names = IntStream.range(0, 4000).mapToObj(index -> "é" + 2 * index).toList();
+    Filter filter = Filter.parse(Filter.in("names", names).toJson());
+    assertThat(countMatches(store.acquireSnapshot(), filter)).isEqualTo(rowCount / 2);
+
+    StoreFixtures.runMaintenance(store, true);
+
+    assertThat(countMatches(store.acquireSnapshot(), filter)).isEqualTo(rowCount / 2);
+  }
+
   @Test
   void pageParsesOnlyThePayloadsUpToItsEnd() {
     Snapshot snapshot = createSegmentWithoutColumns();

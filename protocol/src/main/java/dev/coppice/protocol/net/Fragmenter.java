@@ -23,9 +23,6 @@ final class Fragmenter {
   private static final int MAX_SOCKET_BACKLOG_BYTES = 2 << 20;
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
-  /** The heap of all envelopes that this process is sending or receiving in fragments. */
-  private static final MemoryBudget BUDGET = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
-
   private final Session session;
   private final Deque<byte[]> outgoingEnvelopes = new ArrayDeque<>(0);
   private int sendOffset;
@@ -37,13 +34,18 @@ final class Fragmenter {
     this.session = session;
   }
 
+  /** Returns the account of all envelopes that the node is sending or receiving in fragments. */
+  private MemoryBudget getBudget() {
+    return session.transport.getBudgets().fragments();
+  }
+
   long getUnsentBytes() {
     return unsentBytes;
   }
 
   /** Queues a copy of the encoded envelope, or returns false if it exceeds the budget. */
   boolean trySend(ByteBuf encodedEnvelope) {
-    if (!BUDGET.tryAcquire(encodedEnvelope.readableBytes())) {
+    if (!getBudget().tryAcquire(encodedEnvelope.readableBytes())) {
       return false;
     }
     if (outgoingEnvelopes.isEmpty()) {
@@ -62,7 +64,7 @@ final class Fragmenter {
       unsentBytes -= endOffset - startOffset;
       sendOffset = endOffset % envelope.length;
       if (sendOffset == 0) {
-        BUDGET.release(outgoingEnvelopes.removeFirst().length);
+        getBudget().release(outgoingEnvelopes.removeFirst().length);
       }
       byte[] bytes = Arrays.copyOfRange(envelope, startOffset, endOffset);
       session.enqueueEnvelope(
@@ -77,7 +79,7 @@ final class Fragmenter {
   byte @Nullable [] addFragment(Fragment fragment) {
     if (fragment.offset() == 0) {
       discardIncoming();
-      if (fragment.totalBytes() > 0 && BUDGET.tryAcquire(fragment.totalBytes())) {
+      if (fragment.totalBytes() > 0 && getBudget().tryAcquire(fragment.totalBytes())) {
         incomingEnvelope = new byte[fragment.totalBytes()];
       } else {
         LOGGER.error(
@@ -105,14 +107,14 @@ final class Fragmenter {
 
   void close() {
     discardIncoming();
-    outgoingEnvelopes.forEach(envelope -> BUDGET.release(envelope.length));
+    outgoingEnvelopes.forEach(envelope -> getBudget().release(envelope.length));
     outgoingEnvelopes.clear();
     unsentBytes = 0;
   }
 
   private void discardIncoming() {
     if (incomingEnvelope != null) {
-      BUDGET.release(incomingEnvelope.length);
+      getBudget().release(incomingEnvelope.length);
       incomingEnvelope = null;
     }
     receiveOffset = 0;

@@ -2,7 +2,9 @@ package dev.coppice.protocol.net;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The one budget of a node's heap. Each holder charges an account, and may grow only while the
@@ -35,10 +37,16 @@ public final class NodeMemory {
 
   private record Account(Priority priority, MemoryBudget budget) {}
 
+  /** Under pressure, state that only saves work shrinks to this fraction of its limit. */
+  public static final int PRESSURE_DIVISOR = 4;
+
   private final long heapBytes;
   private final AtomicLong usedBytes = new AtomicLong();
-  private final AtomicLong refusalCount = new AtomicLong();
+
   private final List<Account> accounts = new CopyOnWriteArrayList<>();
+  private final List<Runnable> gauges = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean hasNewRefusal = new AtomicBoolean();
+  private volatile boolean hasRecentRefusal;
 
   public NodeMemory(long heapBytes) {
     this.heapBytes = heapBytes;
@@ -59,12 +67,41 @@ public final class NodeMemory {
     return budget;
   }
 
+  /**
+   * Charges state that cannot be refused, and that is cheaper to measure than to track. {@code
+   * measureBytes} runs in {@link #updateGauges}, and should first shrink what it can if the node
+   * {@link #isUnderPressure}.
+   */
+  public void addGauge(LongSupplier measureBytes) {
+    MemoryBudget budget = openAccount(Priority.STATE, heapBytes);
+    gauges.add(() -> budget.setUsedBytes(measureBytes.getAsLong()));
+  }
+
+  /** Call it about twice a second, on the owner thread. */
+  public void updateGauges() {
+    hasRecentRefusal = hasNewRefusal.getAndSet(false);
+    gauges.forEach(Runnable::run);
+  }
+
+  /** Returns whether the total has lately refused a request, or leaves none any room. */
+  public boolean isUnderPressure() {
+    return hasRecentRefusal || getFreeBytes(Priority.REQUEST) < 0;
+  }
+
+  /**
+   * Returns the limit of state that only saves work, given its {@code limitBytes} without pressure.
+   */
+  public long adjustLimit(long limitBytes) {
+    return isUnderPressure() ? limitBytes / PRESSURE_DIVISOR : limitBytes;
+  }
+
   /** Closes all accounts but those of the HTTP server, which outlives a node that rejoins. */
   public void closeNodeAccounts() {
     List<Account> closed =
         accounts.stream().filter(account -> account.priority() != Priority.HTTP_REQUEST).toList();
     closed.forEach(account -> account.budget().setUsedBytes(0));
     accounts.removeAll(closed);
+    gauges.clear();
   }
 
   public long getHeapBytes() {
@@ -84,11 +121,6 @@ public final class NodeMemory {
     return getCeilingBytes(priority) - usedBytes.get();
   }
 
-  /** Returns how often the total has refused memory to anything but a cache. */
-  public long getRefusalCount() {
-    return refusalCount.get();
-  }
-
   boolean tryAddBytes(long byteCount, Priority priority) {
     long maxUsedBytes = getCeilingBytes(priority) - byteCount;
     if (usedBytes.getAndUpdate(bytes -> bytes <= maxUsedBytes ? bytes + byteCount : bytes)
@@ -96,7 +128,7 @@ public final class NodeMemory {
       return true;
     }
     if (priority != Priority.CACHE) {
-      refusalCount.incrementAndGet();
+      hasNewRefusal.set(true);
     }
     return false;
   }

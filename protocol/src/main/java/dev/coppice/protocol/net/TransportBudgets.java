@@ -10,6 +10,7 @@ import dev.coppice.protocol.runtime.Role;
 record TransportBudgets(
     MemoryBudget nodeFrames,
     MemoryBudget clientFrames,
+    MemoryBudget fragments,
     OutputBudget nodeOutput,
     OutputBudget clientOutput,
     WriteBudget writes,
@@ -26,6 +27,7 @@ record TransportBudgets(
     return new TransportBudgets(
         memory.openAccount(Priority.REPLICATION, limits.partialFrameBytes()),
         memory.openAccount(Priority.STATE, limits.partialFrameBytes()),
+        memory.openAccount(Priority.REPLICATION, heapBytes / 4),
         new OutputBudget(heapBytes / 8),
         new OutputBudget(heapBytes / 8),
         new WriteBudget(memory),

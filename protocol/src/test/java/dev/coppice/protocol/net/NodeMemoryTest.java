@@ -39,11 +39,26 @@ final class NodeMemoryTest {
     assertThat(requests.getFreeBytes()).isEqualTo(100);
     assertThat(requests.tryAcquire(100)).isTrue();
     assertThat(requests.tryAcquire(1)).isFalse();
-    assertThat(memory.getRefusalCount()).isEqualTo(1);
 
     state.setUsedBytes(0);
     assertThat(requests.tryAcquire(1500)).isTrue();
     assertThat(memory.getUsedBytes()).isEqualTo(1600);
+  }
+
+  @Test
+  void refusalShrinksTheGaugesSoThatARetrySucceeds() {
+    long cacheLimitBytes = HEAP_BYTES / 2;
+    memory.addGauge(() -> memory.adjustLimit(cacheLimitBytes));
+    memory.updateGauges();
+    MemoryBudget requests = memory.openAccount(Priority.HTTP_REQUEST, HEAP_BYTES / 2);
+    assertThat(requests.tryAcquire(HEAP_BYTES / 4)).isFalse();
+
+    memory.updateGauges();
+    assertThat(requests.tryAcquire(HEAP_BYTES / 4)).isTrue();
+    requests.release(HEAP_BYTES / 4);
+
+    memory.updateGauges();
+    assertThat(memory.adjustLimit(cacheLimitBytes)).isEqualTo(cacheLimitBytes);
   }
 
   @Test

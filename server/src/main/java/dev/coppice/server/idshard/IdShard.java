@@ -133,6 +133,11 @@ public final class IdShard implements StateMachine {
     return collection;
   }
 
+  @Override
+  public long getSessionBytes() {
+    return sessions.getHeapBytes();
+  }
+
   /** Counts, scrolls and deletes by filter read these columns. */
   @Override
   public Fields getColumnFields() {

@@ -60,6 +60,10 @@ final class BuildSlots {
     maxSlotBytes = (long) (MAX_SLOT_SHARE * limitBytes);
   }
 
+  long getReservedBytes() {
+    return reservedBytes;
+  }
+
   /** Queues a claim. {@code onGranted} never runs from within this method. */
   Slot claimSlot(long expectedBytes, Runnable onGranted) {
     var slot = new Slot(Math.min(expectedBytes, maxSlotBytes), onGranted);

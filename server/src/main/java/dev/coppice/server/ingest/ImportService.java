@@ -46,6 +46,7 @@ public final class ImportService {
             context.scheduler(),
             context.workers().getCoreCount(),
             context.tuning().writeMemoryBytes());
+    context.getMemory().addGauge(slots::getReservedBytes);
   }
 
   public void handleChunk(ImportChunk chunk, Request request) {

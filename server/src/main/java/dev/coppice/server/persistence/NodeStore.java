@@ -62,7 +62,7 @@ public final class NodeStore {
   private final SpaceReserve reserve;
   private final CommitPositions commitPositions;
   private final StopTicketFile stopTicketFile;
-  private final ReplayedState state = new ReplayedState();
+  private final ReplayedState state;
   private final boolean isFirstRun;
 
   private List<ReplicaCheckpoint> storedReplicas;
@@ -85,6 +85,7 @@ public final class NodeStore {
    */
   public NodeStore(Disk disk, Scheduler scheduler, Workers workers, NodeTuning tuning) {
     this.scheduler = scheduler;
+    state = new ReplayedState(tuning.writeMemoryBytes());
     wal =
         WriteAheadLog.open(
             disk,
@@ -153,7 +154,11 @@ public final class NodeStore {
     return segments;
   }
 
-  /** Returns the replicas that the WAL held, once. */
+  public SpilledCommands getSpilledCommands() {
+    return state.spilledCommands;
+  }
+
+  /** Returns the replicas that the WAL held, once. Their logs may have {@link SpilledCommands}. */
   public List<ReplicaCheckpoint> takeStoredReplicas() {
     List<ReplicaCheckpoint> replicas = storedReplicas;
     storedReplicas = List.of();

@@ -2,6 +2,7 @@ package dev.coppice.server.persistence;
 
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.raft.state.Entry;
 import dev.coppice.raft.state.PersistentState;
 import dev.coppice.server.persistence.WalRecord.HistoryChange;
 import dev.coppice.server.persistence.WalRecord.MapChange;
@@ -25,7 +26,12 @@ public final class ReplayedState {
       long sequence,
       int byteCount,
       ReplicaCheckpoint checkpoint,
-      PersistentState.Replayer replayer) {}
+      PersistentState.Replayer replayer,
+      ByteCounter heapBytes) {}
+
+  private static final class ByteCounter {
+    long count;
+  }
 
   /** A replica's last checkpoint, brought up to date, and its WAL sequence and stored size. */
   public record StoredReplica(long sequence, int byteCount, ReplicaCheckpoint checkpoint) {}
@@ -33,9 +39,17 @@ public final class ReplayedState {
   private final Long2ObjectMap<ReplayedReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
   final Long2LongMap removedMemberIds = new Long2LongLinkedOpenHashMap();
 
+  final SpilledCommands spilledCommands = new SpilledCommands();
+  private final long maxCommandBytes;
+  private long commandBytes;
   long nodeId;
   @Nullable ClusterMap map;
   List<ClusterHistory> pendingHistories = List.of();
+
+  /** Appended commands take up to {@code maxCommandBytes} of heap. Further ones are spilled. */
+  ReplayedState(long maxCommandBytes) {
+    this.maxCommandBytes = maxCommandBytes;
+  }
 
   /**
    * Applies one record. One whose checkpoint was deleted is skipped: a later checkpoint covers it.
@@ -74,24 +88,43 @@ public final class ReplayedState {
       }
       case WitnessChange _ -> {}
       case ReplicaCheckpoint checkpoint ->
-          replicas.put(
-              checkpoint.groupId(),
-              new ReplayedReplica(
-                  sequence,
-                  byteCount,
-                  checkpoint,
-                  new PersistentState.Replayer(checkpoint.raft())));
+          releaseCommands(
+              replicas.put(
+                  checkpoint.groupId(),
+                  new ReplayedReplica(
+                      sequence,
+                      byteCount,
+                      checkpoint,
+                      new PersistentState.Replayer(checkpoint.raft()),
+                      new ByteCounter())));
       case ReplicaAppend append -> {
         ReplayedReplica replica = replicas.get(append.groupId());
         if (replica != null) {
-          replica.replayer().replayRecord(append.hardState(), append.entries());
+          replica
+              .replayer()
+              .replayRecord(
+                  append.hardState(),
+                  append.entries().stream().map(entry -> chargeCommand(replica, entry)).toList());
         }
       }
       case ReplicaRemoval removal -> {
-        replicas.remove(removal.groupId());
+        releaseCommands(replicas.remove(removal.groupId()));
         removedMemberIds.put(removal.groupId(), removal.memberId());
       }
     }
+  }
+
+  private Entry chargeCommand(ReplayedReplica replica, Entry entry) {
+    if (commandBytes + entry.command().length > maxCommandBytes) {
+      return spilledCommands.spillCommand(entry);
+    }
+    commandBytes += entry.command().length;
+    replica.heapBytes().count += entry.command().length;
+    return entry;
+  }
+
+  private void releaseCommands(@Nullable ReplayedReplica superseded) {
+    commandBytes -= superseded == null ? 0 : superseded.heapBytes().count;
   }
 
   /** Returns the replicas and forgets them, so that their logs can be collected later. */

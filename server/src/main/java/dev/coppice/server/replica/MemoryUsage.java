@@ -1,6 +1,10 @@
 package dev.coppice.server.replica;
 
 import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.net.MemoryBudget;
+import dev.coppice.protocol.net.NodeMemory;
+import dev.coppice.protocol.net.NodeMemory.Priority;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,7 +15,7 @@ import java.util.Set;
 
 /**
  * The heap that a node's state machines hold for recent writes, and its limits, which are fractions
- * of {@code NodeTuning.writeMemoryBytes}.
+ * of {@code NodeTuning.writeMemoryBytes}. They shrink while the node's budget is exhausted.
  */
 public final class MemoryUsage {
   private static final int REPLICA_LIMIT_DIVISOR = 16;
@@ -19,12 +23,24 @@ public final class MemoryUsage {
   /** The ID shards use the part beyond the limit only for the leaves that keep up. */
   private static final int INTENT_LIMIT_FACTOR = 2;
 
+  /** A buffer also has an index of its ids, codes and columns. */
+  private static final int BUFFER_HEAP_FACTOR = 2;
+
+  /** An idle replica without rows. */
+  private static final int REPLICA_BYTES = 48 << 10;
+
+  /** The checksums, bounds and byte codes of a cell's segments; see docs/scan-kernel.md. */
+  private static final int CELL_ROW_BYTES = 24;
+
   private static final class Usage {
     long bufferedBytes;
     long intentBytes;
   }
 
   private final long limitBytes;
+  private final NodeMemory node;
+  private final MemoryBudget writeAccount;
+  private final MemoryBudget replicaAccount;
   private final Map<GroupCopy, Usage> usageByCopy = new LinkedHashMap<>();
 
   /** The copies whose buffers exceed half of the limit of one replica. */
@@ -34,12 +50,44 @@ public final class MemoryUsage {
   private long totalIntentBytes;
   private boolean refusesUpserts;
 
+  /** Creates a usage that counts in no node's budget. */
   public MemoryUsage(long limitBytes) {
+    this(limitBytes, NodeMemory.createDefault());
+  }
+
+  public MemoryUsage(long limitBytes, NodeMemory node) {
     this.limitBytes = limitBytes;
+    this.node = node;
+    writeAccount = node.openAccount(Priority.STATE, node.getHeapBytes());
+    replicaAccount = node.openAccount(Priority.STATE, node.getHeapBytes());
+  }
+
+  /** Returns the heap of a replica apart from its buffers and intents, which change faster. */
+  static long estimateReplicaBytes(Replica replica) {
+    long rowCount = 0;
+    if (Ids.isCell(replica.getGroupId())) {
+      for (PointStore store : replica.getMachine().getStores()) {
+        rowCount += store.getRowCount();
+      }
+    }
+    return REPLICA_BYTES
+        + CELL_ROW_BYTES * rowCount
+        + replica.getRaft().getLogBytes()
+        + replica.getMachine().getSessionBytes();
+  }
+
+  /** Charges the sum of {@link #estimateReplicaBytes} to the node's budget. */
+  void setReplicaBytes(long byteCount) {
+    replicaAccount.setUsedBytes(byteCount);
   }
 
   /** Measures {@code copy} again. Call it whenever its state machine has changed or closed. */
   public void updateCopy(GroupCopy copy) {
+    measureCopy(copy);
+    writeAccount.setUsedBytes(BUFFER_HEAP_FACTOR * totalBufferedBytes + totalIntentBytes);
+  }
+
+  private void measureCopy(GroupCopy copy) {
     Usage usage = usageByCopy.computeIfAbsent(copy, _ -> new Usage());
     totalBufferedBytes -= usage.bufferedBytes;
     totalIntentBytes -= usage.intentBytes;
@@ -91,7 +139,7 @@ public final class MemoryUsage {
    */
   OptionalLong computeMaxLogBytes(long[] logBytes) {
     Arrays.sort(logBytes);
-    long remainingBytes = limitBytes;
+    long remainingBytes = node.adjustLimit(limitBytes);
     for (int index = 0; index < logBytes.length; index++) {
       long shareBytes = remainingBytes / (logBytes.length - index);
       if (logBytes[index] > shareBytes) {
@@ -103,7 +151,7 @@ public final class MemoryUsage {
   }
 
   private boolean isAboveFlushThreshold() {
-    return 2 * totalBufferedBytes > limitBytes;
+    return 2 * totalBufferedBytes > node.adjustLimit(limitBytes);
   }
 
   public List<Replica> getReplicas() {
@@ -123,8 +171,14 @@ public final class MemoryUsage {
     return areAllBuffersFull() || hasOversizedBuffer(copy);
   }
 
+  /** Only the state itself can pass the ceiling of replication, so clients stop no follower. */
   private boolean areAllBuffersFull() {
-    return totalBufferedBytes > limitBytes;
+    return totalBufferedBytes > getLimitBytes(Priority.REPLICATION);
+  }
+
+  /** A part of the limit always remains, so that a node with much other state still writes. */
+  private long getLimitBytes(Priority priority) {
+    return node.getFreeBytes(priority) < 0 ? limitBytes / NodeMemory.PRESSURE_DIVISOR : limitBytes;
   }
 
   /** Returns the size of all buffers as a fraction of their limit, which it can exceed. */
@@ -157,7 +211,8 @@ public final class MemoryUsage {
 
   /** Returns whether the node must start no client write until flushes or open writes end. */
   public boolean isFull() {
-    return totalIntentBytes > INTENT_LIMIT_FACTOR * limitBytes
-        || (areAllBuffersFull() && !refusesUpserts);
+    long maxBytes = getLimitBytes(Priority.STATE);
+    return totalIntentBytes > INTENT_LIMIT_FACTOR * maxBytes
+        || (totalBufferedBytes > maxBytes && !refusesUpserts);
   }
 }

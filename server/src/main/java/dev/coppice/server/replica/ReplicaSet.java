@@ -44,6 +44,7 @@ import dev.coppice.server.replica.restart.MembershipLease;
 import dev.coppice.server.replica.restart.PeerLinks;
 import dev.coppice.server.replica.restart.ReplicaLoader;
 import dev.coppice.server.replica.restart.SoleVoterCheck;
+import dev.coppice.server.replica.restart.SpilledLogReplay;
 import dev.coppice.server.replica.restart.StopTicket;
 import dev.coppice.server.replica.restart.StoppedNodes;
 import dev.coppice.server.replica.snapshot.LogSpools;
@@ -61,6 +62,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -140,7 +142,8 @@ public final class ReplicaSet {
         new SnapshotBudget(
             context.scheduler(),
             context.tuning().writeMemoryBytes(),
-            context.tuning().chunkBytes());
+            context.tuning().chunkBytes(),
+            context.getMemory());
     backpressure =
         new LogBackpressure(
             store.getWal(), context.tuning().getMaxPendingWalBytes(), store::isDiskFull);
@@ -160,7 +163,9 @@ public final class ReplicaSet {
     leaderMonitor = new LeaderMonitor(this);
     leaseHorizon = new LegacyLeaseHorizon(context.scheduler(), context.map()::getFeatureLevel);
     scrubber = new Scrubber(this);
-    memory = new MemoryUsage(context.tuning().writeMemoryBytes());
+    memory = new MemoryUsage(context.tuning().writeMemoryBytes(), context.getMemory());
+    context.getMemory().addGauge(store.getWal()::getPendingBytes);
+    context.getMemory().addGauge(context.caches().recentWrites()::getHeapBytes);
     reserveMonitor = new ReserveMonitor(store, memory);
     maintainer = new StoreMaintainer(context, scrubber, memory);
     prefetcher =
@@ -198,7 +203,15 @@ public final class ReplicaSet {
         checkpoints.stream().filter(each -> !RetainedReplicas.isCopy(each)).toList();
     retained.openCopies(
         checkpoints.stream().filter(RetainedReplicas::isCopy).toList(),
-        () -> new ReplicaLoader(this, originals, onDone).start());
+        () ->
+            new ReplicaLoader(
+                    this,
+                    originals,
+                    () -> {
+                      store.getSpilledCommands().close();
+                      onDone.run();
+                    })
+                .start());
   }
 
   public List<Replica> getAll() {
@@ -539,7 +552,9 @@ public final class ReplicaSet {
       return;
     }
     isTickRunning = true;
+    context.getMemory().updateGauges();
     var logSizes = new LongArrayList();
+    var replicaSizes = new LongSummaryStatistics();
     TimeSlices.forEach(
         context.scheduler(),
         getAll(),
@@ -547,10 +562,12 @@ public final class ReplicaSet {
           if (!replica.isClosed()) {
             tickReplica(replica);
             logSizes.add(replica.getRaft().getLogBytes());
+            replicaSizes.accept(MemoryUsage.estimateReplicaBytes(replica));
           }
         },
         () -> {
           isTickRunning = false;
+          memory.setReplicaBytes(replicaSizes.getSum());
           memory
               .computeMaxLogBytes(logSizes.toLongArray())
               .ifPresent(maxBytes -> updateAllRafts(raft -> raft.trimLog(maxBytes)));
@@ -833,18 +850,23 @@ public final class ReplicaSet {
       List<PointStore> stores,
       Attachments.Stores attachments) {
     cacheRegistry.dropCopyState(groupId);
-    var replica =
-        new Replica(
-            this,
-            groupId,
+    StateMachine machine = factory.createMachine(groupId, metadata, stores);
+    SpilledLogReplay.Result replayed =
+        SpilledLogReplay.replayLog(
+            store.getSpilledCommands(),
             memberId,
             state,
-            factory.createMachine(groupId, metadata, stores),
-            attachments);
+            machine,
+            context.tuning().writeMemoryBytes());
+    var replica = new Replica(this, groupId, memberId, replayed.state(), machine, attachments);
     replicas.put(groupId, replica);
     unsettledReplicas.add(replica);
     if (Ids.isShard(groupId)) {
       shardReplicas.add(replica);
+    }
+    if (replayed.corruption() != null) {
+      replica.dropAsCorrupt(replayed.corruption());
+      return replica;
     }
     replica.updateRaft(_ -> {});
     onStoresChanged(replica);

@@ -72,6 +72,11 @@ public interface StateMachine {
     return 0;
   }
 
+  /** Returns the heap that the sessions of clients take. */
+  default long getSessionBytes() {
+    return 0;
+  }
+
   /** Releases the stores. */
   default void close() {
     getStores().forEach(PointStore::close);

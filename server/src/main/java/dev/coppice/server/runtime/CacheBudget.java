@@ -1,5 +1,6 @@
 package dev.coppice.server.runtime;
 
+import dev.coppice.protocol.net.NodeMemory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,31 @@ public final class CacheBudget {
 
   private record Charge(long bytes, Runnable evictEntry) {}
 
-  private final long limitBytes;
+  private final long maxBytes;
   private final Deque<Charge> charges = new ArrayDeque<>();
+  private long limitBytes;
   private long chargedBytes;
 
-  public CacheBudget(long limitBytes) {
-    this.limitBytes = limitBytes;
+  public CacheBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+    limitBytes = maxBytes;
+  }
+
+  /** Returns a budget that is charged to {@code memory}, and shrinks under its pressure. */
+  public static CacheBudget create(long maxBytes, NodeMemory memory) {
+    var budget = new CacheBudget(maxBytes);
+    memory.addGauge(() -> budget.adjustSize(memory));
+    return budget;
+  }
+
+  private long adjustSize(NodeMemory memory) {
+    synchronized (this) {
+      limitBytes = memory.adjustLimit(maxBytes);
+    }
+    evictExcess();
+    synchronized (this) {
+      return chargedBytes;
+    }
   }
 
   /**
@@ -32,6 +52,10 @@ public final class CacheBudget {
       charges.add(new Charge(payloadBytes + ENTRY_OVERHEAD_BYTES, evictEntry));
       chargedBytes += charges.getLast().bytes();
     }
+    evictExcess();
+  }
+
+  private void evictExcess() {
     for (Charge charge; (charge = takeExcessCharge()) != null; ) {
       charge.evictEntry().run();
     }

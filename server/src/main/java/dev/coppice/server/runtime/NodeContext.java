@@ -71,8 +71,8 @@ public record NodeContext(
         counters,
         new Caches(
             new DepartureCounter(scheduler),
-            new CacheBudget(tuning.writeMemoryBytes() / 2),
-            new CacheBudget(tuning.writeMemoryBytes() / 2),
+            CacheBudget.create(tuning.writeMemoryBytes() / 2, memory),
+            CacheBudget.create(tuning.writeMemoryBytes() / 2, memory),
             new RecentWrites(scheduler, tuning.writeMemoryBytes(), map.getSettings().shardCount()),
             new PayloadBudget(memory),
             new PayloadBudget(memory),

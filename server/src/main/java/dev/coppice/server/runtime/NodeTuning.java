@@ -19,6 +19,7 @@ import dev.coppice.raft.RaftOptions;
  * @param cacheFanOut the caches that pull from one follower or relay, each of which costs it the
  *     cell's write bandwidth
  * @param maxPullBytes the size of the entries in one reply to a cache
+ * @param offHeapBytes the memory that the machine or container has for caches
  */
 public record NodeTuning(
     RaftOptions raft,
@@ -29,7 +30,10 @@ public record NodeTuning(
     long scrubIntervalNanos,
     long writeMemoryBytes,
     int cacheFanOut,
-    int maxPullBytes) {
+    int maxPullBytes,
+    long offHeapBytes) {
+  /** The JVM's code, threads and tables. */
+  private static final long JVM_BYTES = 192 << 20;
 
   public NodeTuning(
       RaftOptions raft,
@@ -48,7 +52,8 @@ public record NodeTuning(
         scrubIntervalNanos,
         writeMemoryBytes,
         CacheSet.FAN_OUT,
-        chunkBytes);
+        chunkBytes,
+        Long.MAX_VALUE);
   }
 
   public NodeTuning withCacheFanOut(int newFanOut) {
@@ -61,7 +66,8 @@ public record NodeTuning(
         scrubIntervalNanos,
         writeMemoryBytes,
         newFanOut,
-        maxPullBytes);
+        maxPullBytes,
+        offHeapBytes);
   }
 
   public NodeTuning withMaxPullBytes(int newMaxPullBytes) {
@@ -74,7 +80,26 @@ public record NodeTuning(
         scrubIntervalNanos,
         writeMemoryBytes,
         cacheFanOut,
-        newMaxPullBytes);
+        newMaxPullBytes,
+        offHeapBytes);
+  }
+
+  /**
+   * Fits the caches into the memory limit of the process. A quarter of the heap size is left to the
+   * collector and to network buffers.
+   */
+  public NodeTuning withMemoryLimit(long totalBytes, long heapBytes) {
+    return new NodeTuning(
+        raft,
+        store,
+        walFileBytes,
+        minWalBytes,
+        chunkBytes,
+        scrubIntervalNanos,
+        writeMemoryBytes,
+        cacheFanOut,
+        maxPullBytes,
+        Math.max(0, totalBytes - heapBytes - heapBytes / 4 - JVM_BYTES));
   }
 
   /** Returns the size of the WAL records on the heap, not yet durable, that stops new entries. */
@@ -84,7 +109,7 @@ public record NodeTuning(
 
   /** Returns the memory that the caches of hot cells may take, mostly outside the heap. */
   public long getMaxCacheBytes() {
-    return 4 * writeMemoryBytes;
+    return Math.min(4 * writeMemoryBytes, offHeapBytes);
   }
 
   /** Returns the part of that memory which new caches may fill. The rest is for their growth. */

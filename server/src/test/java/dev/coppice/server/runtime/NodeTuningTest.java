@@ -1,24 +1,20 @@
 package dev.coppice.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class NodeTuningTest {
-  /** Expected to fail. Each memory limit fits the heap, but their sum does not. */
-  @Test
-  void limitsThatFollowTheWriteMemoryFitTheHeapTogether() {
-    long heapBytes = 512 << 20;
-    // Sessions, intents, buffers, retained entries, caches and relayed snapshots.
-    long totalBytes =
-        (3 + 2 + 1 + 1 + 1 + 1) * NodeTuning.createDefault(heapBytes).writeMemoryBytes();
-
-    assertThatThrownBy(
-            () -> assertThat(totalBytes).isLessThan(heapBytes), "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @CsvSource({"1024, 410, 205", "2560, 1536, 448", "2048, 1900, 0", "16384, 5120, 1024"})
+  void cachesFitBesideTheHeapInAContainer(
+      long totalMebibytes, long heapMebibytes, long expectedMebibytes) {
+    long heapBytes = heapMebibytes << 20;
+    NodeTuning tuning =
+        NodeTuning.createDefault(heapBytes).withMemoryLimit(totalMebibytes << 20, heapBytes);
+    assertThat(tuning.getMaxCacheBytes()).isEqualTo(expectedMebibytes << 20);
   }
 
   @ParameterizedTest

@@ -59,6 +59,7 @@ public final class LogSpools {
   public LogSpools(ReplicaSet replicas) {
     this.replicas = replicas;
     memory = new Memory(replicas.context.tuning().writeMemoryBytes() / 2);
+    replicas.context.getMemory().addGauge(() -> memory.openBytes + memory.writingBytes);
   }
 
   /** Call it in the turn that offers the present state of {@code replica} to a node. */

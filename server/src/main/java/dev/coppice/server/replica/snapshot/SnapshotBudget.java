@@ -3,6 +3,8 @@ package dev.coppice.server.replica.snapshot;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.net.MemoryBudget;
+import dev.coppice.protocol.net.NodeMemory;
+import dev.coppice.protocol.net.NodeMemory.Priority;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
@@ -45,9 +47,10 @@ public final class SnapshotBudget {
   private int heldChunkCount;
 
   /** Relays may take {@code limitBytes}, and the chunks that downloads request ahead half of it. */
-  public SnapshotBudget(Scheduler scheduler, long limitBytes, int chunkBytes) {
+  public SnapshotBudget(Scheduler scheduler, long limitBytes, int chunkBytes, NodeMemory memory) {
+    memory.addGauge(() -> (long) heldChunkCount * chunkBytes);
     this.scheduler = scheduler;
-    relayBytes = new MemoryBudget(limitBytes);
+    relayBytes = memory.openAccount(Priority.CACHE, limitBytes);
     long chunkCount = limitBytes / chunkBytes;
     maxFetchCount =
         Math.clamp(chunkCount / CHUNK_COUNT_PER_FETCH, MIN_FETCH_COUNT, MAX_FETCH_COUNT);

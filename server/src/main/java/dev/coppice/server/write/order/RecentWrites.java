@@ -35,6 +35,11 @@ public final class RecentWrites {
     return counter.getRunId();
   }
 
+  /** Returns the size of the tables, which are most of the heap that this takes. */
+  public long getHeapBytes() {
+    return allWrites.getHeapBytes() + deletes.getHeapBytes() + unchangedUpserts.getHeapBytes();
+  }
+
   WriteCounter getCounter() {
     return counter;
   }

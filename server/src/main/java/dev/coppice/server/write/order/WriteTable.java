@@ -107,6 +107,13 @@ final class WriteTable {
     this.maxGenerationBytes = maxGenerationBytes;
   }
 
+  /** A generation keeps its capacity. */
+  long getHeapBytes() {
+    return hasDroppedWrites()
+        ? 2 * maxGenerationBytes
+        : ID_BYTES * (currentEntries.getIdCount() + previousEntries.getIdCount());
+  }
+
   boolean hasDroppedWrites() {
     return horizonCounter != Long.MIN_VALUE;
   }
