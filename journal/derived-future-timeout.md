@@ -1,4 +1,4 @@
-# Java: a timeout on a derived future did not end the caller's wait (partly open)
+# Java: a timeout on a derived future did not end the caller's wait
 
 **Found by** a model tester of the fix for [late writes](timed-out-write-overtakes-later-write.md). After
 `upsertAsync(...).thenApply(...).get(timeout)` had timed out, the upsert could still replace a later write.
@@ -12,7 +12,7 @@ overrides for an operand that is already complete.
 
 **Test.** `WriteFutureTest`. **Cost.** A reference per stage.
 
-**What remains.** The JDK creates the futures of `allOf` and `anyOf`, and another future those of its `thenCompose`. They tell their sources
+**What remained,** until [a later fix](wrapped-future-renews-token.md). The JDK creates the futures of `allOf` and `anyOf`, and another future those of its `thenCompose`. They tell their sources
 nothing, so the client sees the same calls whether or not the caller still waits (`timedOutGetOfAllOfEndsTheWait`, expected to fail).
 
 | Attempt | Result |

@@ -22,9 +22,10 @@ import dev.coppice.client.rpc.SeedConnector;
 import dev.coppice.client.search.BoundQuery;
 import dev.coppice.client.search.QueryPoint;
 import dev.coppice.client.search.SearchSender;
-import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.OverlappingWrites;
+import dev.coppice.client.write.TokenPrefetch;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.client.write.WriteFuture;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -59,6 +60,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -85,6 +87,7 @@ public final class ClientCore {
   private final SearchSender searchSender;
   private final WriteSender writeSender;
   private final WriteRouter writeRouter;
+  private final TokenPrefetch tokenPrefetch = new TokenPrefetch();
   private final AdminSender adminSender;
   private final Duration timeout;
 
@@ -261,9 +264,22 @@ public final class ClientCore {
     return writeSender.getRecoveryVersions();
   }
 
+  /** Returns the caller of an asynchronous write, with the tokens until now. Thread-safe. */
+  public WriteFuture createWriteFuture(Executor ioThread) {
+    return new WriteFuture(writeSender.getLatestTokens(), ioThread);
+  }
+
   /** Thread-safe. */
-  LatestTokens getLatestTokens() {
-    return writeSender.getLatestTokens();
+  TokenPrefetch getTokenPrefetch() {
+    return tokenPrefetch;
+  }
+
+  /** Asks the ID shards of the collection for their tokens, and yields its record. */
+  public CompletableFuture<CollectionRecord> fetchTokens() {
+    long deadlineNanos = scheduler.nanoTime() + MILLISECONDS.toNanos(TokenPrefetch.TIMEOUT_MILLIS);
+    return findRecord()
+        .thenCompose(
+            record -> writeSender.fetchTokens(record.spec(), deadlineNanos).thenApply(_ -> record));
   }
 
   /** The client's collection must be {@linkplain #fixCollection fixed}. */

@@ -8,6 +8,7 @@ import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.search.BatchSearch;
 import dev.coppice.client.write.BoundedCaller;
+import dev.coppice.client.write.ObservedFuture;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.client.write.WriteFuture;
 import dev.coppice.payload.Field;
@@ -35,6 +36,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -398,7 +400,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> upsertAsync(
       PointBatch points, @Nullable WriteIdentity identity) {
-    var result = new WriteFuture(core.getLatestTokens());
+    WriteFuture result = createWriteFuture();
     return submit(result, points.ids(), prepareUpsert(points, identity, result));
   }
 
@@ -413,6 +415,28 @@ public final class CoppiceClient implements AutoCloseable {
     var result = new CompletableFuture<@Nullable Void>();
     return submit(
         result, points.ids(), prepareUpsert(points, identity, new BoundedCaller(caller, result)));
+  }
+
+  /**
+   * Waits until all {@code writes} have ended, and throws the failure of one that has failed.
+   * Unlike with {@code allOf}, they renew their tokens meanwhile, so another client's write refuses
+   * none.
+   */
+  public void awaitAll(Collection<? extends CompletableFuture<?>> writes) {
+    checkCanBlock();
+    ObservedFuture.runWaiting(
+        writes, () -> await(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))));
+  }
+
+  /** The first call for a collection waits for its tokens, unless it is on the I/O thread. */
+  private WriteFuture createWriteFuture() {
+    CompletableFuture<?> fetch =
+        core.getTokenPrefetch()
+            .getFetch(core.getRouter().getLastRecord(), () -> submit(core::fetchTokens));
+    if (!eventLoop.isOwnerThread()) {
+      fetch.join();
+    }
+    return core.createWriteFuture(eventLoop);
   }
 
   /** Validates on the calling thread, which keeps the parsing of payloads off the I/O thread. */
@@ -455,7 +479,7 @@ public final class CoppiceClient implements AutoCloseable {
   public CompletableFuture<long[]> updatePayloadsAsync(
       long[] ids, List<String> payloads, @Nullable WriteIdentity identity) {
     var missingIds = new LongOpenHashSet();
-    var result = new WriteFuture(core.getLatestTokens());
+    WriteFuture result = createWriteFuture();
     return submit(
             result,
             ids,
@@ -526,7 +550,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> deleteAsync(
       long[] ids, @Nullable WriteIdentity identity) {
-    var result = new WriteFuture(core.getLatestTokens());
+    WriteFuture result = createWriteFuture();
     return submit(result, ids, prepareDelete(ids, identity, result));
   }
 

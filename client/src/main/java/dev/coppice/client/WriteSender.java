@@ -12,8 +12,10 @@ import dev.coppice.client.write.WriteRoute;
 import dev.coppice.client.write.WriteWindows;
 import dev.coppice.payload.Condition;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
@@ -76,6 +78,38 @@ final class WriteSender {
 
   LatestTokens getLatestTokens() {
     return tokens;
+  }
+
+  /** Asks each ID shard for its token. The future completes normally also if some do not answer. */
+  CompletableFuture<?> fetchTokens(CollectionSpec collection, long deadlineNanos) {
+    return CompletableFuture.allOf(
+        collection
+            .streamShardIndexes()
+            .mapToObj(shardIndex -> fetchToken(collection, shardIndex, deadlineNanos))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> fetchToken(
+      CollectionSpec collection, int shardIndex, long deadlineNanos) {
+    var result = new CompletableFuture<@Nullable Void>();
+    WriteRequest request =
+        WriteRequest.createTokenRequest(
+            collection,
+            shardIndex,
+            getClientId(),
+            nextSequence++,
+            Replies.getRemainingMillis(scheduler, deadlineNanos));
+    caller.callLeader(
+        Ids.getShardGroupId(shardIndex),
+        () -> request,
+        deadlineNanos,
+        outcome -> {
+          if (outcome.reply() instanceof WriteReply reply && reply.token() != null) {
+            tokens.recordToken(shardIndex, reply.token());
+          }
+          result.complete(null);
+        });
+    return result;
   }
 
   /** Returns the recovery version in the last reply of each ID shard that has sent a token. */

@@ -49,10 +49,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CoppiceClientTest {
   private static final MessageCodec CODEC = MessageCodec.of(List.of(ClientMessage.class));
   private static final Duration TEST_TIMEOUT = Duration.ofSeconds(20);
+  private static final WriteToken FIRST_TOKEN = new WriteToken(1, 2, 0, 0, 3);
 
   private final EventLoop loop = new EventLoop("node", _ -> {});
   private final ClusterMap map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));
   private final CompletableFuture<Integer> firstWriteRowCount = new CompletableFuture<>();
+  private final CompletableFuture<WriteToken> firstWriteToken = new CompletableFuture<>();
   private final NettyTransport firstNode = createNode();
   private final CoppiceClient client = connectClient();
   private volatile @Nullable WriteReply writeReply;
@@ -98,6 +100,13 @@ final class CoppiceClientTest {
   void requestSizeDoesNotDependOnWriteSize(int rowCount) {
     var _ = client.upsertAsync(LongStream.range(0, rowCount).toArray(), new float[rowCount]);
     assertThat(firstWriteRowCount).succeedsWithin(TEST_TIMEOUT).isEqualTo(16_384);
+  }
+
+  @Test
+  void firstAsynchronousWriteHasATokenWithoutAWaitingThread() {
+    var _ = client.deleteAsync(new long[] {1});
+
+    assertThat(firstWriteToken).succeedsWithin(TEST_TIMEOUT).isEqualTo(FIRST_TOKEN);
   }
 
   @Test
@@ -232,8 +241,14 @@ final class CoppiceClientTest {
       case MapPageRequest _ -> request.reply(new MapPage(map.createDelta(0), null));
       case SyncRequest _ -> request.reply(new SyncReply(map.createDelta(0), MapCursor.NONE));
       case GetRequest _ -> request.reply(new GetReply(null));
+      case WriteRequest write when write.requirePrecondition().skippedIds().length > 0 ->
+          request.reply(
+              new WriteReply(write.ids(), new long[0], "", FIRST_TOKEN, false, false, false));
       case WriteRequest _ when writeReply != null -> request.reply(writeReply);
-      case WriteRequest write -> firstWriteRowCount.complete(write.ids().length);
+      case WriteRequest write -> {
+        firstWriteToken.complete(write.requirePrecondition().token());
+        firstWriteRowCount.complete(write.ids().length);
+      }
       case SearchRequest search when search.k() > Limits.MAX_K ->
           request.reply(new ClientMessage.ErrorReply(ErrorCode.INVALID_ARGUMENT, "k is too large"));
       case SearchRequest search -> request.reply(createSearchReply(search.k()));

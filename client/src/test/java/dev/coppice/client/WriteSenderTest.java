@@ -42,6 +42,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -59,10 +60,19 @@ final class WriteSenderTest implements Transport, Connection {
   private final BlockingQueue<Envelope> requests = new LinkedBlockingQueue<>();
   private @Nullable Listener listener;
   private final WriteSender sender = loop.call(this::createSender);
-  private final WriteFuture caller = new WriteFuture(sender.getLatestTokens());
+  private final WriteFuture caller = new WriteFuture(sender.getLatestTokens(), loop);
+
+  @BeforeEach
+  void blockOnCaller() {
+    var waitStart = new CompletableFuture<Boolean>();
+    caller.addWaitListener(() -> waitStart.complete(true));
+    Thread.startVirtualThread(caller.exceptionally(_ -> null)::join);
+    waitStart.join();
+  }
 
   @AfterEach
   void closeLoop() {
+    caller.complete(null);
     loop.close();
   }
 
@@ -171,7 +181,8 @@ final class WriteSenderTest implements Transport, Connection {
         .usingRecursiveComparison()
         .isEqualTo(
             WritePrecondition.create(createToken(2), createToken(2), false, false, false, 0)
-                .withFirstAttempt(date));
+                .withFirstAttempt(date)
+                .withOwnWritesFollowed());
   }
 
   @Test

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.client.write.ObservedFuture;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.client.write.WriteFuture;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.CollectionOptions;
@@ -21,6 +23,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The caller of a write may stop waiting undetected, as after a timeout on {@code allOf}. */
 final class WrappedWriteTest {
@@ -194,13 +197,93 @@ final class WrappedWriteTest {
   void delayedUpsertDoesNotUndoALaterDeleteOfAnotherClient() {
     ClientCore other = cluster.connect(ADDRESSES);
     delayNextWrite(2);
-    var first = startUpsert(1, 7);
+    var first = startWrite(() -> sendWrappedUpsert(client, 1, IDS));
     cluster.await(() -> other.delete(IDS, null));
-
     cluster.waitUntil(first::isDone);
 
-    float[] vector = getVector(7);
-    KnownIssue.expectFailure(() -> assertThat(vector).isEmpty());
+    assertThat(getVector(7)).isEmpty();
+    assertThat(((WriteException) first.exceptionNow()).getRefusedIds()).containsExactly(7);
+  }
+
+  @Test
+  void staleWritesSucceedInTheirOrderWhileAThreadBlocksOnEachInTurn() {
+    ClientCore other = cluster.connect(ADDRESSES);
+    cluster.await(() -> other.delete(IDS, null));
+    var callers = new ArrayList<WriteFuture>();
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    for (int index = 0; index < 3; index++) {
+      callers.add(client.createWriteFuture(cluster.clientProcess));
+    }
+    for (WriteFuture caller : callers) {
+      float[] vector = {writes.size()};
+      writes.add(startWrite(() -> client.upsert(IDS, vector, null, caller)));
+    }
+    cluster.runSeconds(3);
+
+    for (int index = 0; index < writes.size(); index++) {
+      CompletableFuture<Void> write = writes.get(index);
+      assertThat(write).isNotDone();
+      ObservedFuture.runWaiting(List.of(callers.get(index)), () -> cluster.await(() -> write));
+      assertThat(getVector(7)).containsExactly(index);
+    }
+  }
+
+  @Test
+  void delayedAttemptDoesNotReplaceALaterWriteThatHasResumed() {
+    ClientCore other = cluster.connect(ADDRESSES);
+    cluster.await(() -> other.delete(IDS, null));
+    WriteFuture firstCaller = client.createWriteFuture(cluster.clientProcess);
+    WriteFuture secondCaller = client.createWriteFuture(cluster.clientProcess);
+    var first = startWrite(() -> client.upsert(IDS, new float[] {1}, null, firstCaller));
+    var second = startWrite(() -> client.upsert(IDS, new float[] {2}, null, secondCaller));
+    cluster.runSeconds(1);
+
+    delayNextWrite(2);
+    ObservedFuture.runWaiting(
+        List.of(firstCaller),
+        () -> {
+          cluster.events.runFor(MILLISECONDS.toNanos(10));
+          ObservedFuture.runWaiting(List.of(secondCaller), () -> cluster.await(() -> second));
+          assertThat(first).isNotDone();
+          cluster.await(() -> first);
+        });
+    assertThat(getVector(7)).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "other"})
+  void burstOfWrappedWritesOfANewClientSucceedsInTheOrderOfItsStarts(String name) {
+    cluster.await(
+        () -> client.changeCatalog(new CreateCollection("other", CollectionOptions.create(1))));
+    ClientCore writer = cluster.connect(ADDRESSES).getCollection(name);
+    cluster.await(writer::fetchTokens);
+    var random = new Random(1);
+    var expectedValues = new float[100];
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    cluster.await(
+        () -> {
+          for (int value = 1; value <= 200; value++) {
+            long[] ids = random.longs(10, 0, expectedValues.length).toArray();
+            for (long id : ids) {
+              expectedValues[(int) id] = value;
+            }
+            writes.add(sendWrappedUpsert(writer, value, ids));
+          }
+          return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
+        });
+
+    for (int id = 0; id < expectedValues.length; id++) {
+      long readId = id;
+      assertThat(cluster.await(() -> writer.get(readId)).orElseThrow())
+          .containsExactly(expectedValues[id]);
+    }
+  }
+
+  /** No thread blocks on this write. */
+  private CompletableFuture<Void> sendWrappedUpsert(ClientCore writer, float value, long[] ids) {
+    var vectors = new float[ids.length];
+    Arrays.fill(vectors, value);
+    return writer.upsert(ids, vectors, null, writer.createWriteFuture(cluster.clientProcess));
   }
 
   private void delayNextWrite(int seconds) {

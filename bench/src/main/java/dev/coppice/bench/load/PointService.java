@@ -4,6 +4,7 @@ import dev.coppice.bench.oracle.IdFilter;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.message.CoppiceException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,11 +48,12 @@ interface PointService {
     public CompletableFuture<@Nullable Void> write(long id, float @Nullable [] vector) {
       long[] ids = {id};
       if (vector == null) {
-        return client.deleteAsync(ids);
+        return client.deleteAsync(ids, null, WriteCaller.WAITING);
       }
+      // The load generator waits for each write until its future completes.
       return filter == null
-          ? client.upsertAsync(ids, vector)
-          : client.upsertAsync(IdFilter.createUpsert(ids, vector), null);
+          ? client.upsertAsync(ids, vector, null, WriteCaller.WAITING)
+          : client.upsertAsync(IdFilter.createUpsert(ids, vector), null, WriteCaller.WAITING);
     }
 
     @Override

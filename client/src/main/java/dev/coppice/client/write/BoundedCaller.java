@@ -59,4 +59,14 @@ public record BoundedCaller(WriteCaller caller, CompletableFuture<?> result)
   public @Nullable WriteTarget getTarget() {
     return caller.getTarget();
   }
+
+  @Override
+  public boolean addWaitListener(Runnable listener) {
+    return caller.addWaitListener(listener);
+  }
+
+  @Override
+  public boolean isExpectedToWait() {
+    return caller.isExpectedToWait();
+  }
 }

@@ -43,7 +43,7 @@ public final class LatestTokens {
   }
 
   /** A token of another collection displaces all, which only makes a later write ask again. */
-  void recordToken(int shardIndex, WriteToken token) {
+  public void recordToken(int shardIndex, WriteToken token) {
     int firstShardIndex =
         Ids.getFirstShardIndex(Ids.getCollectionId(Ids.getShardGroupId(shardIndex)));
     Snapshot old = snapshot.firstShardIndex == firstShardIndex ? snapshot : Snapshot.EMPTY;

@@ -1,5 +1,7 @@
 package dev.coppice.client.write;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
@@ -10,7 +12,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A future that reports when a caller stops waiting for it or for one of its dependent stages. */
+/**
+ * A future that reports when a caller starts or stops waiting for it or for one of its dependent
+ * stages.
+ */
 public class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
   final CallerWait callerWait;
 
@@ -29,13 +34,42 @@ public class ObservedFuture<T extends @Nullable Object> extends CompletableFutur
     return copy();
   }
 
+  /** Runs {@code block}, and counts the calling thread as waiting for each of {@code futures}. */
+  public static void runWaiting(
+      Collection<? extends CompletableFuture<?>> futures, Runnable block) {
+    List<CallerWait> waits =
+        futures.stream()
+            .filter(ObservedFuture.class::isInstance)
+            .map(future -> ((ObservedFuture<?>) future).callerWait)
+            .toList();
+    try {
+      waits.forEach(CallerWait::enterWait);
+      block.run();
+    } finally {
+      waits.forEach(CallerWait::leaveWait);
+    }
+  }
+
+  @Override
+  public T join() {
+    try {
+      callerWait.enterWait();
+      return super.join();
+    } finally {
+      callerWait.leaveWait();
+    }
+  }
+
   @Override
   public T get() throws InterruptedException, ExecutionException {
     try {
+      callerWait.enterWait();
       return super.get();
     } catch (InterruptedException e) {
       callerWait.recordEnd();
       throw e;
+    } finally {
+      callerWait.leaveWait();
     }
   }
 
@@ -43,10 +77,13 @@ public class ObservedFuture<T extends @Nullable Object> extends CompletableFutur
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
     try {
+      callerWait.enterWait();
       return super.get(timeout, unit);
     } catch (InterruptedException | TimeoutException e) {
       callerWait.recordEnd();
       throw e;
+    } finally {
+      callerWait.leaveWait();
     }
   }
 

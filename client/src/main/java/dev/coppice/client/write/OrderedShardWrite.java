@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * token. A skipped row is sent again if all later writes of its id are refused. If one is
  * acknowledged, so is the row, as if it had been applied just before. With a {@code WriteIdentity}
  * it is refused instead, because the shard has no record of it, and would apply a retry.
+ *
+ * <p>A stale row whose caller is not known to wait is suspended until it is. Earlier writes of its
+ * id go ahead meanwhile. Its next attempt starts after their tokens, and so makes their late
+ * attempts stale.
  */
 public final class OrderedShardWrite {
   /** Starts a {@link ShardWrite} of the whole request, which reports on {@code pendingIds}. */
@@ -29,6 +34,9 @@ public final class OrderedShardWrite {
         UnaryOperator<WritePrecondition> mapPrecondition,
         Consumer<ShardWrite.Result> onDone);
   }
+
+  /** A caller may start other writes, or block on them, before it blocks on a stale one. */
+  private static final long CALLER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final ErrorReply SKIPPED_ERROR =
       new ErrorReply(
@@ -42,9 +50,10 @@ public final class OrderedShardWrite {
   private final long[] allIds;
   private final Sender sender;
   private final boolean needsOrder;
+  private final boolean followsOwnWrites;
   private final LongArrayList failedIds = new LongArrayList();
 
-  /** The skipped ids that wait for a later write. */
+  /** The ids that wait for a later write, or for the caller. */
   private final LongArrayList waitingIds = new LongArrayList();
 
   /** The ids that any attempt may have applied. */
@@ -61,6 +70,12 @@ public final class OrderedShardWrite {
   private boolean isStale = true;
   private boolean hasShardReply;
 
+  /** Not null while a retry would have the same stale token. */
+  private @Nullable ErrorReply staleError;
+
+  private long staleNanos;
+  private boolean mayResume;
+
   public OrderedShardWrite(
       ShardWrite.Context context,
       OverlappingWrites overlaps,
@@ -75,6 +90,8 @@ public final class OrderedShardWrite {
     this.allIds = allIds;
     this.sender = sender;
     needsOrder = context.caller().mayStopWaitingUndetected();
+    // A later request of an earlier call has a sequence that is out of order.
+    followsOwnWrites = !context.hasCallerIdentity() && overlaps.isLatestCall(callNumber);
   }
 
   public void start() {
@@ -95,14 +112,14 @@ public final class OrderedShardWrite {
     LongSet sentIds = ids.length == allIds.length ? null : new LongOpenHashSet(ids);
     var skipped = new LongArrayList();
     for (long id : allIds) {
-      if ((sentIds != null && !sentIds.contains(id))
-          || overlaps.findLaterWrite(collectionId, id, callNumber) != LaterWrite.NONE_OR_REFUSED) {
+      if ((sentIds != null && !sentIds.contains(id)) || hasLaterWrite(id)) {
         skipped.add(id);
       }
     }
     skippedIds = skipped.toLongArray();
     Arrays.sort(skippedIds);
-    return precondition.withSkippedIds(skippedIds);
+    WritePrecondition ordered = precondition.withSkippedIds(skippedIds);
+    return followsOwnWrites ? ordered.withOwnWritesFollowed() : ordered;
   }
 
   private void handleResult(long[] ids, ShardWrite.Result result) {
@@ -115,10 +132,14 @@ public final class OrderedShardWrite {
         context.hasCallerIdentity() || context.caller().forbidsOverwrite() || isConditional()
             ? LaterWrite.UNKNOWN
             : LaterWrite.ACKNOWLEDGED;
+    if (needsOrder && result.isStale()) {
+      awaitCaller(result.error());
+    }
     for (long id : ids) {
       if (!unacknowledgedIds.contains(id)) {
         overlaps.closeRow(collectionId, id, callNumber, success);
-      } else if (result.hasShardReply() && Arrays.binarySearch(skippedIds, id) >= 0) {
+      } else if (result.hasShardReply()
+          && (staleError != null || Arrays.binarySearch(skippedIds, id) >= 0)) {
         waitingIds.add(id);
       } else {
         error = result.error();
@@ -127,6 +148,31 @@ public final class OrderedShardWrite {
       }
     }
     checkWaitingRows();
+  }
+
+  private void awaitCaller(@Nullable ErrorReply cause) {
+    staleError = cause;
+    staleNanos = context.scheduler().nanoTime();
+    mayResume =
+        context
+            .caller()
+            .addWaitListener(
+                () -> {
+                  staleError = null;
+                  scheduleCheck();
+                });
+  }
+
+  private boolean mayAwaitCaller(long remainingNanos) {
+    return mayResume
+        && remainingNanos > CALLER_DELAY_NANOS
+        && (context.scheduler().nanoTime() - staleNanos < CALLER_DELAY_NANOS
+            || context.caller().isExpectedToWait());
+  }
+
+  private boolean hasLaterWrite(long id) {
+    return needsOrder
+        && overlaps.findLaterWrite(collectionId, id, callNumber) != LaterWrite.NONE_OR_REFUSED;
   }
 
   private boolean isConditional() {
@@ -146,17 +192,32 @@ public final class OrderedShardWrite {
         overlaps.closeRow(collectionId, id, callNumber, later);
       } else if (later == LaterWrite.ACKNOWLEDGED || later == LaterWrite.UNKNOWN || !mayContinue) {
         failRow(id);
+      } else if (later == LaterWrite.NONE_OR_REFUSED && staleError == null) {
+        retriedIds.add(id);
+      } else if (later == LaterWrite.OPEN || mayAwaitCaller(remainingNanos)) {
+        waitingIds.add(id);
+        if (staleError != null && !uncertainIds.contains(id)) {
+          overlaps.suspendRow(collectionId, id, callNumber);
+        }
       } else {
-        (later == LaterWrite.OPEN ? waitingIds : retriedIds).add(id);
+        failRow(id);
       }
     }
     if (!retriedIds.isEmpty()) {
       retriedIds.addAll(waitingIds);
       waitingIds.clear();
+      retriedIds.forEach((long id) -> overlaps.resumeRow(collectionId, id, callNumber));
       sendRows(retriedIds.toLongArray());
     } else if (!waitingIds.isEmpty()) {
       waitingIds.forEach((long id) -> overlaps.addListener(collectionId, id, listener));
-      timer = context.scheduler().schedule(remainingNanos, this::checkWaitingRows);
+      timer =
+          context
+              .scheduler()
+              .schedule(
+                  staleError == null
+                      ? remainingNanos
+                      : Math.min(remainingNanos, CALLER_DELAY_NANOS),
+                  this::checkWaitingRows);
     } else {
       reportResult();
     }
@@ -172,6 +233,9 @@ public final class OrderedShardWrite {
   }
 
   private void failRow(long id) {
+    if (error == null) {
+      error = staleError;
+    }
     failedIds.add(id);
     overlaps.closeRow(
         collectionId,

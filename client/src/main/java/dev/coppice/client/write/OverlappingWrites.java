@@ -28,6 +28,10 @@ public final class OverlappingWrites {
 
   private static final class IdState {
     final LongArrayList openCallNumbers = new LongArrayList(1);
+
+    /** Those of the open rows that no attempt can apply at present. */
+    final LongArrayList suspendedCallNumbers = new LongArrayList();
+
     long lastAcknowledgedCallNumber;
     long lastUnknownCallNumber;
     @Nullable Set<Runnable> listeners;
@@ -46,6 +50,10 @@ public final class OverlappingWrites {
   public long assignCallNumber(WriteCaller caller) {
     DividedCall call = dividedCalls.get(caller);
     return call == null ? ++lastCallNumber : call.callNumber();
+  }
+
+  boolean isLatestCall(long callNumber) {
+    return callNumber == lastCallNumber;
   }
 
   /** Gives all parts of a {@code DividedWrite} one number, and tracks the ids of unsent parts. */
@@ -93,12 +101,30 @@ public final class OverlappingWrites {
     if (state == null || !state.openCallNumbers.rem(callNumber)) {
       return;
     }
+    state.suspendedCallNumbers.rem(callNumber);
     if (outcome == LaterWrite.ACKNOWLEDGED) {
       state.lastAcknowledgedCallNumber = Math.max(state.lastAcknowledgedCallNumber, callNumber);
     } else if (outcome == LaterWrite.UNKNOWN) {
       state.lastUnknownCallNumber = Math.max(state.lastUnknownCallNumber, callNumber);
     }
     removeIfUnused(collectionId, id);
+    runListeners(state);
+  }
+
+  /** Lets earlier writes ignore an open row until {@link #resumeRow}, and runs their listeners. */
+  void suspendRow(int collectionId, long id, long callNumber) {
+    IdState state = requireNonNull(findState(collectionId, id));
+    if (!state.suspendedCallNumbers.contains(callNumber)) {
+      state.suspendedCallNumbers.add(callNumber);
+      runListeners(state);
+    }
+  }
+
+  void resumeRow(int collectionId, long id, long callNumber) {
+    requireNonNull(findState(collectionId, id)).suspendedCallNumbers.rem(callNumber);
+  }
+
+  private static void runListeners(IdState state) {
     Set<Runnable> listeners = state.listeners;
     state.listeners = null;
     if (listeners != null) {
@@ -113,7 +139,8 @@ public final class OverlappingWrites {
       return LaterWrite.ACKNOWLEDGED;
     }
     for (int index = state.openCallNumbers.size() - 1; index >= 0; index--) {
-      if (state.openCallNumbers.getLong(index) > callNumber) {
+      long openCallNumber = state.openCallNumbers.getLong(index);
+      if (openCallNumber > callNumber && !state.suspendedCallNumbers.contains(openCallNumber)) {
         return LaterWrite.OPEN;
       }
     }
@@ -122,7 +149,10 @@ public final class OverlappingWrites {
         : LaterWrite.NONE_OR_REFUSED;
   }
 
-  /** Runs {@code listener} once, when the next of the open rows of {@code id} closes. */
+  /**
+   * Runs {@code listener} once, when the next of the open rows of {@code id} closes or is
+   * suspended.
+   */
   void addListener(int collectionId, long id, Runnable listener) {
     IdState state = requireNonNull(findState(collectionId, id));
     if (state.listeners == null) {

@@ -39,8 +39,21 @@ public interface WriteCaller {
   }
 
   /**
-   * Returns whether {@link #getFinalToken} can miss the end of the wait. The write then replaces no
-   * later one of the same client.
+   * Runs {@code listener} in a later task, once the caller is known to wait. Returns false if that
+   * cannot happen.
+   */
+  default boolean addWaitListener(Runnable listener) {
+    return false;
+  }
+
+  /** Returns whether the caller has no other way to get the result than a wait that is known. */
+  default boolean isExpectedToWait() {
+    return false;
+  }
+
+  /**
+   * Returns whether the caller's wait is not always known. The client then orders the write among
+   * its own by their starts, and not by its token.
    */
   default boolean mayStopWaitingUndetected() {
     return false;

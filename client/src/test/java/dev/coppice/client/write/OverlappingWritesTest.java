@@ -21,7 +21,7 @@ final class OverlappingWritesTest {
   void costOfADividedCallDoesNotGrowWithOtherCalls() {
     var callers = new ArrayList<WriteCaller>();
     for (long firstId = 0; firstId < 200_000; firstId += 200) {
-      var caller = new WriteFuture(new LatestTokens());
+      var caller = new WriteFuture(new LatestTokens(), Runnable::run);
       long[] ids = LongStream.range(firstId, firstId + 200).toArray();
       overlaps.openDividedCall(caller, ids);
       long callNumber = overlaps.assignCallNumber(caller);
@@ -40,8 +40,8 @@ final class OverlappingWritesTest {
 
   @Test
   void idIsTrackedUntilItsLastDividedCallEnds() {
-    var first = new WriteFuture(new LatestTokens());
-    var second = new WriteFuture(new LatestTokens());
+    var first = new WriteFuture(new LatestTokens(), Runnable::run);
+    var second = new WriteFuture(new LatestTokens(), Runnable::run);
     overlaps.openDividedCall(first, IDS);
     overlaps.openDividedCall(second, new long[] {7, 7});
     overlaps.openRows(DEFAULT_ID, IDS, 2, true);
@@ -59,7 +59,9 @@ final class OverlappingWritesTest {
 
   @Test
   void boundedCallerKeepsTheOrderOfItsCaller() {
-    var caller = new BoundedCaller(new WriteFuture(new LatestTokens()), new CompletableFuture<>());
+    var caller =
+        new BoundedCaller(
+            new WriteFuture(new LatestTokens(), Runnable::run), new CompletableFuture<>());
 
     assertThat(caller.mayStopWaitingUndetected()).isTrue();
   }

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.message.WriteToken;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class WriteFutureTest {
   private final LatestTokens tokens = new LatestTokens();
-  private final WriteFuture write = new WriteFuture(tokens);
+  private final WriteFuture write = new WriteFuture(tokens, Runnable::run);
   private final CompletableFuture<Integer> derived = write.thenRun(() -> {}).thenApply(_ -> 1);
 
   @Test
@@ -74,26 +76,30 @@ class WriteFutureTest {
   }
 
   @Test
-  void waitInJoinOfAllOfDoesNotExpire() throws InterruptedException {
-    Thread.startVirtualThread(CompletableFuture.allOf(write)::join);
+  void timedOutGetOfAllOfRenewsNoToken() {
+    assertThatThrownBy(() -> CompletableFuture.allOf(write).get(1, MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    tokens.recordToken(0, new WriteToken(1, 2, 0, 0, 2));
 
-    Thread.sleep(1500);
+    assertThat(write.getFinalToken(0)).isEqualTo(WriteToken.NONE);
+  }
 
-    assertThat(hasWaitEnded()).isFalse();
+  @Test
+  void threadThatJoinsADerivedFutureRenewsTheToken() {
+    var waitStart = new CompletableFuture<Boolean>();
+    assertThat(write.addWaitListener(() -> waitStart.complete(true))).isTrue();
+    assertThat(waitStart).isNotDone();
+    Thread.startVirtualThread(derived::join);
+    waitStart.join();
+
+    assertThat(write.getFinalToken(0)).isNull();
     write.complete(null);
   }
 
-  /** Expected to fail: {@code allOf} does not pass a timeout on to the futures that it wraps. */
-  @Test
-  void timedOutGetOfAllOfEndsTheWait() {
-    assertThatThrownBy(() -> CompletableFuture.allOf(write).get(1, MILLISECONDS))
-        .isInstanceOf(TimeoutException.class);
-    boolean hasEnded = hasWaitEnded();
-    assertThatThrownBy(() -> assertThat(hasEnded).isTrue(), "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
-  }
-
+  /** Returns whether even a thread that blocks on the write renews no token. */
   private boolean hasWaitEnded() {
-    return write.getFinalToken(0) != null;
+    var hasEnded = new AtomicBoolean();
+    ObservedFuture.runWaiting(List.of(write), () -> hasEnded.set(write.getFinalToken(0) != null));
+    return hasEnded.get();
   }
 }

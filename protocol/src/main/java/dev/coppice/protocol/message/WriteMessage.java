@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.Payloads;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.schema.Added;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Upserts and deletes, and their replies. */
@@ -72,6 +74,29 @@ public sealed interface WriteMessage extends ClientMessage {
           vectors,
           timeoutMillis,
           WritePrecondition.create(WriteToken.NONE));
+    }
+
+    /** Creates a request that changes nothing, and whose reply has the shard's current token. */
+    public static WriteRequest createTokenRequest(
+        CollectionSpec collection,
+        int shardIndex,
+        String clientId,
+        long sequence,
+        int timeoutMillis) {
+      long[] ids =
+          LongStream.iterate(0, id -> id + 1)
+              .filter(id -> collection.findShardIndex(id) == shardIndex)
+              .limit(1)
+              .toArray();
+      return new WriteRequest(
+          shardIndex,
+          clientId,
+          sequence,
+          sequence,
+          ids,
+          new float[0],
+          timeoutMillis,
+          WritePrecondition.create(WriteToken.NONE).withSkippedIds(ids));
     }
 
     public WriteRequest withTimeoutMillis(int newTimeoutMillis) {

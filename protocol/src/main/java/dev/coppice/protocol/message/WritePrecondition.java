@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstAttempt null from a sender of release 0.6.0
  * @param checkedRecordVersion if not 0, the sender has checked the payloads of all shards' rows
  *     against that version of the collection's record, and must do so again after a declaration
+ * @param followsOwnWrites the client's sequences are in the order of its calls, so its write with a
+ *     lower sequence does not make this one stale
  */
 public record WritePrecondition(
     WriteToken token,
@@ -38,7 +40,8 @@ public record WritePrecondition(
     @Added long turnKey,
     @Added long routeVersion,
     @Added @Nullable FirstAttempt firstAttempt,
-    @Added long checkedRecordVersion) {
+    @Added long checkedRecordVersion,
+    @Added boolean followsOwnWrites) {
   /** The connection and the request of a write to a 0.6.0 gateway; otherwise zeros. */
   public record HttpConnection(long connectionId, long requestIndex) {}
 
@@ -78,7 +81,8 @@ public record WritePrecondition(
         turnKey,
         /* routeVersion= */ 0,
         /* firstAttempt= */ null,
-        /* checkedRecordVersion= */ 0);
+        /* checkedRecordVersion= */ 0,
+        /* followsOwnWrites= */ false);
   }
 
   /** Creates that of a first attempt, whose caller still waits and has no identity. */
@@ -93,13 +97,13 @@ public record WritePrecondition(
   }
 
   public WritePrecondition withSkippedIds(long[] ids) {
-    return copy(ids, routeVersion, checkedRecordVersion, firstAttempt);
+    return copy(ids, routeVersion, checkedRecordVersion, firstAttempt, followsOwnWrites);
   }
 
   public WritePrecondition withRoute(long version, long checkedVersion) {
     return version == routeVersion && checkedVersion == checkedRecordVersion
         ? this
-        : copy(skippedIds, version, checkedVersion, firstAttempt);
+        : copy(skippedIds, version, checkedVersion, firstAttempt, followsOwnWrites);
   }
 
   /** Returns whether a later record of the collection can refuse the write, without a deletion. */
@@ -114,7 +118,16 @@ public record WritePrecondition(
   }
 
   public WritePrecondition withFirstAttempt(FirstAttempt attempt) {
-    return copy(skippedIds, routeVersion, checkedRecordVersion, attempt);
+    return copy(skippedIds, routeVersion, checkedRecordVersion, attempt, followsOwnWrites);
+  }
+
+  public WritePrecondition withOwnWritesFollowed() {
+    return copy(
+        skippedIds,
+        routeVersion,
+        checkedRecordVersion,
+        firstAttempt,
+        /* newFollowsOwnWrites= */ true);
   }
 
   public FirstAttempt getFirstAttempt() {
@@ -122,7 +135,11 @@ public record WritePrecondition(
   }
 
   private WritePrecondition copy(
-      long[] ids, long newRouteVersion, long newCheckedVersion, @Nullable FirstAttempt attempt) {
+      long[] ids,
+      long newRouteVersion,
+      long newCheckedVersion,
+      @Nullable FirstAttempt attempt,
+      boolean newFollowsOwnWrites) {
     return new WritePrecondition(
         token,
         latestToken,
@@ -136,7 +153,8 @@ public record WritePrecondition(
         turnKey,
         newRouteVersion,
         attempt,
-        newCheckedVersion);
+        newCheckedVersion,
+        newFollowsOwnWrites);
   }
 
   /** Returns whether the sender cannot use a later token, because its caller may have left. */

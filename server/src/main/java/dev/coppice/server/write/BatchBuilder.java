@@ -195,7 +195,7 @@ final class BatchBuilder {
         return rows.isEmpty() && areAllWaitsBlocked && write.refuseIfBlocking();
       }
       write.cells.startPartialAcceptance();
-    } else if (!write.needsNewToken()) {
+    } else if (!write.needsNewToken() && !write.skipsAllRows()) {
       context.counters().add(Counter.POINTS_REFUSED, remainingRows.cardinality());
     }
     if (rows.isEmpty()) {

@@ -274,7 +274,7 @@ public final class PendingWrite implements IdReservations.Attempt {
       return true;
     }
     WriteOrder order = view.getShard().getOrder();
-    if (!order.isStale(precondition, id)) {
+    if (!order.isStale(precondition, id) || order.followsOwnWrite(message, id)) {
       return false;
     }
     refusals.add(Refusal.STALE);
@@ -304,7 +304,9 @@ public final class PendingWrite implements IdReservations.Attempt {
    */
   boolean refuseIfWriteDropped(int row, @Nullable Row old) {
     long id = message.ids()[row];
-    if (!view.getShard().getOrder().mayHaveDroppedWrite(precondition, id, old)
+    WriteOrder order = view.getShard().getOrder();
+    if (!order.mayHaveDroppedWrite(precondition, id, old)
+        || order.followsOwnWrite(message, id)
         || resolver.isUnchanged(row, old)) {
       return false;
     }
@@ -366,6 +368,11 @@ public final class PendingWrite implements IdReservations.Attempt {
     if (refusals.add(Refusal.CONFLICT)) {
       refusalReason = reason;
     }
+  }
+
+  /** Returns whether the client has asked to skip every row, as it does to get a token. */
+  boolean skipsAllRows() {
+    return precondition.skippedIds().length == message.ids().length;
   }
 
   /** Returns whether the client will repeat the request with the token of the reply. */

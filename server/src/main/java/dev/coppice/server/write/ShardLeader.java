@@ -415,6 +415,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
             for (int index = 0; index < batch.acceptedRows.size(); index++) {
               BatchBuilder.AcceptedRows accepted = batch.acceptedRows.get(index);
               shard.getOrder().setStartCounter(index, accepted.startCounter());
+              shard.getOrder().recordRequest(index, accepted.write().message);
               onCommitted(accepted);
             }
             acceptedWrites.removeIf(PendingWrite::isAnswered);

@@ -19,7 +19,6 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
-import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -42,7 +41,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -335,21 +333,12 @@ public final class HttpTokenIssuer {
 
   /** A leader of release 0.6.0 sends tokens only in replies to writes. This one has no effect. */
   private WriteRequest createSkippedWrite(int shardIndex) {
-    long[] ids =
-        LongStream.iterate(0, id -> id + 1)
-            .filter(id -> map.getSettings().getDefaultCollection().findShardIndex(id) == shardIndex)
-            .limit(1)
-            .toArray();
-    long sequence = counter.nextValue();
-    return new WriteRequest(
+    return WriteRequest.createTokenRequest(
+        map.getSettings().getDefaultCollection(),
         shardIndex,
         "token-refresh-" + counter.getRunId(),
-        sequence,
-        sequence,
-        ids,
-        new float[0],
-        REFRESH_TIMEOUT_MILLIS,
-        WritePrecondition.create(WriteToken.NONE).withSkippedIds(ids));
+        counter.nextValue(),
+        REFRESH_TIMEOUT_MILLIS);
   }
 
   private boolean isClockFree() {

@@ -4,10 +4,12 @@ import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.write.order.ThinnedHistory.Sample;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,12 +32,18 @@ public final class WriteOrder {
     }
   }
 
+  /**
+   * A write at {@code logIndex}, before which no other client's had started after {@code token}.
+   */
+  private record OwnWrite(String clientId, long sequence, long logIndex, Position token) {}
+
   static final long NO_LOG_INDEX = -1;
 
   private static final long FIRST_LOG_INDEX = 1;
   private static final long UNKNOWN_END_INDEX = 0;
   private static final long NO_COUNTER = Long.MIN_VALUE;
   private static final int VERSION_SAMPLE_BYTES = 64;
+  private static final int OWN_WRITE_BYTES = 200;
 
   /** Release 0.6.0 allows clock rates to differ by this fraction. */
   private static final int CLOCK_DRIFT_DIVISOR = 16;
@@ -51,6 +59,12 @@ public final class WriteOrder {
 
   /** When the entries from each index on were appended. A follower may apply them much later. */
   private final NavigableMap<Long, Long> appendCountersByIndex = new TreeMap<>();
+
+  /**
+   * The latest writes with {@code followsOwnWrites} that this replica has accepted, oldest first.
+   */
+  private final Long2ObjectLinkedOpenHashMap<OwnWrite> ownWritesById =
+      new Long2ObjectLinkedOpenHashMap<>(0);
 
   /** Whether the shard may have had writes that this replica has not applied from the log. */
   private boolean hasUnrecordedWrites;
@@ -169,6 +183,45 @@ public final class WriteOrder {
   public void setStartCounter(int writeIndex, long startCounter) {
     recentWrites.allWrites.setStartCounter(
         collectionId, lastLogIndex, startCounter, lastBatchIds.get(writeIndex));
+  }
+
+  /** Records that the leader has accepted a write of the last batch for {@code request}. */
+  public void recordRequest(int writeIndex, WriteRequest request) {
+    WritePrecondition precondition = request.requirePrecondition();
+    if (!precondition.followsOwnWrites()) {
+      return;
+    }
+    var write =
+        new OwnWrite(
+            request.clientId(), request.sequence(), lastLogIndex, findPosition(precondition));
+    long maxCount = recentWrites.getShardTokens().getMaxHistoryBytes(shardIndex) / OWN_WRITE_BYTES;
+    for (long id : lastBatchIds.get(writeIndex)) {
+      ownWritesById.putAndMoveToLast(id, write);
+      while (ownWritesById.size() > maxCount) {
+        ownWritesById.removeFirst();
+      }
+    }
+  }
+
+  /**
+   * Returns whether the last write of {@code id} is an earlier one of the request's client, under a
+   * token that is no later. Every write of the id then started before the request's caller left.
+   */
+  public boolean followsOwnWrite(WriteRequest request, long id) {
+    WritePrecondition precondition = request.requirePrecondition();
+    OwnWrite own = precondition.followsOwnWrites() ? ownWritesById.get(id) : null;
+    if (own == null) {
+      return false;
+    }
+    WriteTable.Entry last = recentWrites.allWrites.findEntry(collectionId, id);
+    Position token = findPosition(precondition);
+    return last != null
+        && last.logIndex() == own.logIndex()
+        && importPosition.logIndex() < own.logIndex()
+        && own.clientId().equals(request.clientId())
+        && own.sequence() < request.sequence()
+        && own.token().counter() <= token.counter()
+        && own.token().logIndex() <= token.logIndex();
   }
 
   /** Returns a counter by which a request that arrives now had started. */

@@ -104,7 +104,8 @@ final class WriteOrderTest {
             0,
             0,
             null,
-            /* checkedRecordVersion= */ 0);
+            /* checkedRecordVersion= */ 0,
+            /* followsOwnWrites= */ false);
     assertThat(leader.isStale(guessed, ID)).isFalse();
 
     fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
@@ -216,6 +217,7 @@ final class WriteOrderTest {
         0,
         0,
         null,
-        /* checkedRecordVersion= */ 0);
+        /* checkedRecordVersion= */ 0,
+        /* followsOwnWrites= */ false);
   }
 }
