@@ -19,7 +19,7 @@ cell, halted or available, and drops the rows that they cover. The region proof 
 has deletes from before this release, the run counts and lists the points that only an ID shard's replica supplied. A row that a repair takes back
 from a forwarded leaf now leaves a departure, so that it gets no tombstone.
 
-**What remains.** An older delete whose region has also changed is listed, not proven.
+**What remains.** An older delete whose region has also changed is listed, not proven (`TreeRebuildTest.repairKeepsADeleteWhoseTombstoneWasDropped`, an expected failure).
 
 **Cost.** Up to 320 KiB of heap and checkpoint per replica of a cell with that many deletes. A purge does not erase the ids. A run that loses data makes one more call per cell.
 The effect on the write rate was not measured.

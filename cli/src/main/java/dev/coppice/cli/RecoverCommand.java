@@ -110,8 +110,15 @@ final class RecoverCommand implements Callable<Integer> {
   }
 
   private String createSummary(RecoveryReport report) {
-    if (report.groups().isEmpty()) {
+    if (report.planDigest().isEmpty() && report.groups().isEmpty()) {
       return "Every group is available.";
+    }
+    if (report.planDigest().isEmpty()
+        && report.groups().stream()
+            .anyMatch(group -> group.action() != Action.WAIT || group.isWaiting())) {
+      return "Nothing was changed. The coordinating node runs an earlier release, whose plan omits"
+          + " risks. Restart every present node with this release, and run the command"
+          + " again.";
     }
     return isConfirmed
         ? "Recovered %s.".formatted(formatCount(report.groups().size(), "group"))
@@ -129,7 +136,8 @@ final class RecoverCommand implements Callable<Integer> {
     PrintWriter out = requireNonNull(spec).commandLine().getOut();
     var plan = new StringWriter();
     printPlan(report, new PrintWriter(plan));
-    if (!report.groups().isEmpty() && !plan.toString().equals(printedPlan)) {
+    boolean hasPlan = !report.groups().isEmpty() || !report.planDigest().isEmpty();
+    if (hasPlan && !plan.toString().equals(printedPlan)) {
       if (!printedPlan.isEmpty()) {
         out.println("The plan has changed:");
       }

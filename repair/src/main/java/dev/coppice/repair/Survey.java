@@ -139,17 +139,19 @@ final class Survey {
    * absent coordinator knows. A history that evicts the coordinator instead lets them take part.
    */
   boolean isBlockedByOpenSwitch() {
-    Set<Long> holderIds =
-        holdersByGroupId.values().stream()
-            .flatMap(List::stream)
-            .map(holder -> holder.node().nodeId())
-            .collect(Collectors.toSet());
+    Set<Long> nodeIds =
+        unavailableGroupIds.isEmpty()
+            ? presentNodesById.keySet()
+            : holdersByGroupId.values().stream()
+                .flatMap(List::stream)
+                .map(holder -> holder.node().nodeId())
+                .collect(Collectors.toSet());
     return histories.stream()
         .anyMatch(
             history ->
                 history.openSwitch() != null
                     && !presentNodesById.containsKey(history.openSwitch().coordinatorNodeId())
-                    && holderIds.stream().anyMatch(history::mayEvict));
+                    && nodeIds.stream().anyMatch(history::mayEvict));
   }
 
   /** Returns the nodes that are neither present nor evicted. */

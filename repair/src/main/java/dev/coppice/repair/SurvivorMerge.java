@@ -299,11 +299,7 @@ final class SurvivorMerge {
                 List<Observation> observations = requireNonNull(observationsById.get(row.id()));
                 if (isSelected(holder, row, observations)) {
                   selectedRows.add(row);
-                  if (!deletedRows.isComplete()
-                      && incompleteShardIndexes.contains(findShardIndex(row.id()))
-                      && !isInCell(row, observations)) {
-                    unconfirmedIds.add(row.id());
-                  }
+                  recordIfUnconfirmed(row, observations);
                 }
               }
               return onRows.apply(selectedRows);
@@ -362,8 +358,18 @@ final class SurvivorMerge {
     if (incompleteShardIndexes.contains(findShardIndex(id))
         && writes.stream().filter(write -> !write.isCommitted()).anyMatch(isUnconfirmedResult)) {
       uncommittedIds.add(id);
+    } else if (row != null && isOrphan(row)) {
+      recordIfUnconfirmed(row, observations);
     }
     return row;
+  }
+
+  private void recordIfUnconfirmed(Row row, List<Observation> observations) {
+    if (!deletedRows.isComplete()
+        && incompleteShardIndexes.contains(findShardIndex(row.id()))
+        && !isInCell(row, observations)) {
+      unconfirmedIds.add(row.id());
+    }
   }
 
   private static boolean isInCell(Row row, List<Observation> observations) {

@@ -89,18 +89,7 @@ final class DivergedRebuildTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 20, 40})
   void conflictingHistoriesWithoutAnEvictionAreRefusedUntilOneIsStopped(int newCount) {
-    List<Server> founders = foundCluster();
-    founders.getLast().kill();
-    cluster.runSeconds(30);
-    // Only entries of different terms show a conflict, so the lost history has more elections.
-    List<Server> restarted = founders;
-    for (int restartCount = 0; restartCount < 10; restartCount++) {
-      restarted = cluster.startCopies(restarted, ADDRESSES);
-    }
-    List<Server> lostServers = runLostHistory(restarted, /* lostCount= */ 20);
-    cluster.startCopies(founders.subList(0, 2), ADDRESSES);
-    assertThat(cluster.runRepair(RESTORED_ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
-    upsertPoints(connectClient(), FIRST_NEW_ID, newCount);
+    Server lostServer = divergeWithoutEviction(/* lostCount= */ 20, newCount);
     // Whether Raft halts a group depends on the terms of the first entries, so the test does it.
     cluster.network.addRule(
         (source, destination, type) ->
@@ -108,7 +97,7 @@ final class DivergedRebuildTest {
                 ? Rule.DROP
                 : 0,
         HOURS.toNanos(1));
-    Server returned = cluster.startCopies(List.of(lostServers.getLast()), ADDRESSES).getFirst();
+    Server returned = cluster.startCopies(List.of(lostServer), ADDRESSES).getFirst();
     cluster.haltGroups(ADDRESSES, Ids.getShardGroupId(0), Ids.FIRST_LABEL);
 
     RecoveryReport report = cluster.runRepair(RESTORED_ADDRESSES);
@@ -124,6 +113,42 @@ final class DivergedRebuildTest {
     returned.kill();
     assertThat(cluster.runRepair(RESTORED_ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
     checkPoints(connectClient(), newCount);
+  }
+
+  /** The returned node gives the others a cell that only the lost history has created. */
+  @Test
+  void newWritesSurviveASplitOfALostHistoryWithoutAnEviction() {
+    Server lostServer = divergeWithoutEviction(/* lostCount= */ 300, /* newCount= */ 100);
+    Server returned = cluster.startCopies(List.of(lostServer), ADDRESSES).getFirst();
+    cluster.haltGroups(ADDRESSES, Ids.getShardGroupId(0), Ids.FIRST_LABEL);
+    returned.kill();
+
+    assertThat(cluster.runRepair(RESTORED_ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
+
+    ClientCore client = connectClient();
+    long keptCount =
+        LongStream.range(FIRST_NEW_ID, FIRST_NEW_ID + 100)
+            .filter(id -> cluster.await(() -> client.get(id)).isPresent())
+            .count();
+    assertThat(keptCount).isPositive();
+    KnownIssue.expectFailure(() -> assertThat(keptCount).isEqualTo(100));
+  }
+
+  /** Returns the stopped node of the lost history. */
+  private Server divergeWithoutEviction(int lostCount, int newCount) {
+    List<Server> founders = foundCluster();
+    founders.getLast().kill();
+    cluster.runSeconds(30);
+    // Only entries of different terms show a conflict, so the lost history has more elections.
+    List<Server> restarted = founders;
+    for (int restartCount = 0; restartCount < 10; restartCount++) {
+      restarted = cluster.startCopies(restarted, ADDRESSES);
+    }
+    List<Server> lostServers = runLostHistory(restarted, lostCount);
+    cluster.startCopies(founders.subList(0, 2), ADDRESSES);
+    assertThat(cluster.runRepair(RESTORED_ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
+    upsertPoints(connectClient(), FIRST_NEW_ID, newCount);
+    return lostServers.getLast();
   }
 
   private List<Server> foundCluster() {

@@ -15,6 +15,8 @@ import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.DataRisk;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.replica.GroupReplacer;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
@@ -72,6 +74,31 @@ final class RepairRiskTest {
     assertThat(cluster.runRepair(ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
 
     assertThat(createCollection(cluster, survivor, "new")).isGreaterThan(lostId);
+  }
+
+  @Test
+  void uncommittedWriteThatTakesEffectIsListed() {
+    var cluster = new ManualCluster(1);
+    List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    ClientCore client = cluster.connect(ADDRESSES);
+    cluster.await(() -> client.upsert(new long[] {6}, new float[] {1}, null));
+    Server leader = ReplicaFinder.findLeader(servers, Ids.getShardGroupId(0));
+    cluster.runSeconds(2);
+    Replica replica = ReplicaFinder.findReplica(leader, Ids.getShardGroupId(0)).orElseThrow();
+    long lastIndex = GroupReplacer.getLastIndex(replica);
+    cluster.network.addRule(
+        (_, _, type) ->
+            type.equals("RaftBatch") && GroupReplacer.getLastIndex(replica) > lastIndex
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(2));
+    var _ = cluster.startRequest(() -> client.upsert(new long[] {7}, new float[] {1}, null));
+    cluster.runSeconds(1);
+    servers.stream().filter(server -> !server.equals(leader)).forEach(Server::kill);
+
+    RecoveryReport report = cluster.runRepair(List.of(leader.address));
+
+    assertThat(report.steps()).anyMatch(step -> step.endsWith("committed them: 1, with the ids 7"));
   }
 
   /** Returns the id of the collection. */

@@ -23,6 +23,7 @@ import dev.coppice.protocol.message.ImportMessage.ImportStatus;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.message.HandoffMessage.HandoffReply;
 import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.message.HandoffMessage.StartRebuild;
@@ -32,6 +33,7 @@ import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,6 +143,24 @@ final class TreeRebuildTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repairKeepsADeleteThatPrecedesTheForwardingOfItsLeaf(boolean isLeftCellLost) {
+    repairAfterDeleteAndForwarding(isLeftCellLost, /* laterDeleteCount= */ 0);
+
+    assertThat(searchAll()).containsExactlyInAnyOrder(OUTER_IDS);
+  }
+
+  @Test
+  void repairKeepsADeleteWhoseTombstoneWasDropped() {
+    RecoveryReport report =
+        repairAfterDeleteAndForwarding(/* isLeftCellLost= */ true, /* laterDeleteCount= */ 20_480);
+
+    assertThat(report.steps()).anyMatch(step -> step.endsWith("forgotten: 1, with the ids 3"));
+    long[] foundIds = searchAll();
+    assertThat(foundIds).contains(OUTER_IDS);
+    KnownIssue.expectFailure(() -> assertThat(foundIds).doesNotContain(INNER_IDS));
+  }
+
+  private RecoveryReport repairAfterDeleteAndForwarding(
+      boolean isLeftCellLost, int laterDeleteCount) {
     dropMessages(servers, Set.of("OperationOrder"), servers, SECONDS.toNanos(60));
     placeGroup(LEFT_LABEL, 2, 1, isLeftCellLost ? 0 : 3);
     placeGroup(rightLabel, 0, 1, 4);
@@ -149,6 +169,13 @@ final class TreeRebuildTest {
     cluster.runSeconds(2);
     servers.getLast().kill();
     cluster.await(() -> client.delete(INNER_IDS, null));
+    var vectors = new float[512];
+    Arrays.fill(vectors, -100);
+    long[] ids = LongStream.range(100, 100 + vectors.length).toArray();
+    for (int count = 0; count < laterDeleteCount; count += ids.length) {
+      cluster.await(() -> client.upsert(ids, vectors, null));
+      cluster.await(() -> client.delete(ids, null));
+    }
     startRebuild();
     drainLeftCell();
     cluster.runSeconds(1);
@@ -156,9 +183,9 @@ final class TreeRebuildTest {
     cluster.start(ADDRESSES.getLast(), ADDRESSES, servers.getLast().disk);
     cluster.runSeconds(5);
 
-    assertThat(cluster.runRepair(ADDRESSES.subList(2, 5)).error()).isEmpty();
-
-    assertThat(searchAll()).containsExactlyInAnyOrder(OUTER_IDS);
+    RecoveryReport report = cluster.runRepair(ADDRESSES.subList(2, 5));
+    assertThat(report.error()).isEmpty();
+    return report;
   }
 
   /** The cell's remaining replica has the watermark of a point that it got only later. */

@@ -14,6 +14,7 @@ import dev.coppice.protocol.rpc.HistoryResolver.Relation;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.message.MembershipMessage.Announcement;
 import dev.coppice.server.message.MembershipMessage.EvictionNotice;
+import dev.coppice.server.message.MembershipMessage.JoinReply;
 import dev.coppice.server.message.RepairMessage.RecoveryReply;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.runtime.NodeContext;
@@ -158,7 +159,8 @@ public final class HistoryTracker implements Rpc.HistoryListener {
       if (open != null
           && !(reply instanceof RecoveryReply
               || reply instanceof PingReply
-              || reply instanceof RedirectReply)
+              || reply instanceof RedirectReply
+              || (reply instanceof JoinReply join && join.map() == null))
           && Arrays.stream(open.memberNodeIds())
               .mapToObj(context.map()::getAddress)
               .noneMatch(address::equals)) {
