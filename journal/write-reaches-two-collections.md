@@ -10,7 +10,9 @@ Until the first acknowledgment it has one attempt in flight. Naming the target i
 
 **Cost.** The first batch of a Python call through an alias runs alone. A dated retry takes one more round trip per former target that still exists, and needs its ID shards.
 
-**What remains.** A retry that does not name its first token is a new write in the new target. Offering every write with a `client_id` to the former targets would make all writes of the alias depend on those collections.
+So does every write with a `client_id` that lacks the prefix `dated-`, for 30 minutes after its gateway or Java client has learned the alias's target.
+
+**What remains.** After those 30 minutes, an undated retry is a new write in the new target. Without that bound, the writes of such callers would depend on the former targets for good.
 A delete by filter has no identity, so after a lost response its repetition runs on the current target.
 
 **Test.** `WholeCallTest`, `test_alias_writes.py`.

@@ -55,11 +55,11 @@ def test_delayed_copy_is_stale_after_a_switch(
     assert green.search([2], max_distance=0).ids.tolist() == list(range(10))
 
 
-@pytest.mark.parametrize("has_first_attempt_arrived", [True, False])
+@pytest.mark.parametrize(("has_first_attempt_arrived", "prefix"), [(True, "dated-"), (False, "dated-"), (True, "")])
 def test_retry_stays_in_the_collection_of_its_first_attempt(
-    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], has_first_attempt_arrived: bool
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], has_first_attempt_arrived: bool, prefix: str
 ) -> None:
-    identity: dict[str, Any] = {"client_id": f"dated-{has_first_attempt_arrived}", "sequence": 1}
+    identity: dict[str, Any] = {"client_id": f"{prefix}{has_first_attempt_arrived}", "sequence": 1}
     if has_first_attempt_arrived:
         first_token, _ = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, **identity)
     else:
@@ -67,7 +67,9 @@ def test_retry_stays_in_the_collection_of_its_first_attempt(
     client.set_alias("live", "green")
 
     for index in range(3):
-        _, result = upsert_with_renewals(cluster.get_url(index), UNKNOWN_TOKEN, first_token, **identity)
+        _, result = upsert_with_renewals(
+            cluster.get_url(index), UNKNOWN_TOKEN, first_token if prefix else "", **identity
+        )
         assert result["collection"] == ("blue" if has_first_attempt_arrived else "green")
     assert [target.count_points() for target in targets] == ([10, 0] if has_first_attempt_arrived else [0, 10])
 

@@ -429,6 +429,7 @@ public final class ClientCore {
       PreparedWrite write, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     return routeWrite(
         write,
+        identity,
         writeCaller,
         (route, writeRoute, points, deadlineNanos) -> {
           CollectionSpec spec = route.getSpec();
@@ -470,6 +471,7 @@ public final class ClientCore {
       LongSet missingIds) {
     return routeWrite(
         write,
+        identity,
         writeCaller,
         (route, writeRoute, updates, deadlineNanos) -> {
           Limits.checkPointCount(updates.ids().length);
@@ -503,6 +505,7 @@ public final class ClientCore {
       PreparedWrite write, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     return routeWrite(
         write,
+        identity,
         writeCaller,
         (route, writeRoute, points, deadlineNanos) -> {
           Limits.checkPointCount(points.ids().length);
@@ -513,9 +516,12 @@ public final class ClientCore {
 
   /** A write keeps its position among this client's writes in each of its requests. */
   private CompletableFuture<@Nullable Void> routeWrite(
-      PreparedWrite write, WriteCaller writeCaller, WriteRouter.RequestSender sender) {
+      PreparedWrite write,
+      @Nullable WriteIdentity identity,
+      WriteCaller writeCaller,
+      WriteRouter.RequestSender sender) {
     Supplier<CompletableFuture<@Nullable Void>> start =
-        () -> writeRouter.routeWrite(write, writeCaller.getTarget(), sender);
+        () -> writeRouter.routeWrite(write, identity, writeCaller.getTarget(), sender);
     boolean hasOneRequest =
         router.isFixed() && write.dividedRows() == null && !write.checksFields();
     return shared

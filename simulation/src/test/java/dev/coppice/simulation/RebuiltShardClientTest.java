@@ -127,6 +127,10 @@ final class RebuiltShardClientTest {
     assertThatThrownBy(() -> sendWrite.accept(1)).hasMessageContaining("1 have an unknown outcome");
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
     cluster.runSeconds(30 * 60);
+    sendWrite.accept(1);
+    float[] vector = cluster.await(() -> gateway.client.get(7)).orElseThrow();
+    // After the retention, an undated retry cannot be told from the write of a new client.
+    KnownIssue.expectFailure(() -> assertThat(vector).containsExactly(2));
     sendWrite.accept(3);
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(3);
   }

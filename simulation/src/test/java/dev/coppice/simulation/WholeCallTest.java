@@ -7,6 +7,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.PreparedWrite;
 import dev.coppice.client.WriteException;
+import dev.coppice.client.WriteIdentity;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.payload.Field;
@@ -91,6 +92,30 @@ final class WholeCallTest {
   }
 
   @Test
+  void retryWithAnIdentityStaysInTheCollectionOfItsFirstAttempt() {
+    upsertWithSequence(1);
+    changeCatalog(new SetAlias("live", "default"));
+
+    upsertWithSequence(1);
+    assertThat(countPoints("default")).isZero();
+    upsertWithSequence(2);
+    assertThat(countPoints("default")).isOne();
+    assertThat(countPoints("blue")).isOne();
+  }
+
+  @Test
+  void retryLongAfterTheSwitchStaysInTheCollectionOfItsFirstAttempt() {
+    upsertWithSequence(1);
+    changeCatalog(new SetAlias("live", "default"));
+    cluster.await(() -> client.getCollection("live").get(1));
+    cluster.clientProcess.getClock().advanceMonotonicClock(TimeUnit.MINUTES.toNanos(31));
+
+    upsertWithSequence(1);
+    long pointCount = countPoints("default");
+    KnownIssue.expectFailure(() -> assertThat(pointCount).isZero());
+  }
+
+  @Test
   void zeroVectorInTheLastRequestRefusesTheWholeCall() {
     changeCatalog(
         new CreateCollection("cosine", CollectionOptions.create(1).withMetric(Metric.COSINE)));
@@ -122,6 +147,12 @@ final class WholeCallTest {
     assertThat(countPoints(name)).isZero();
     upsertChecked(client.getCollection(name), valid);
     assertThat(countPoints(name)).isEqualTo(ids.length);
+  }
+
+  private void upsertWithSequence(long sequence) {
+    var identity = new WriteIdentity("caller", sequence);
+    cluster.await(
+        () -> client.getCollection("live").upsert(new long[] {sequence}, new float[1], identity));
   }
 
   private void upsertChecked(ClientCore writer, PointBatch points) {

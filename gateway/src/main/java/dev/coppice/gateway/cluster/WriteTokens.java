@@ -1,6 +1,7 @@
 package dev.coppice.gateway.cluster;
 
 import dev.coppice.client.WriteException;
+import dev.coppice.client.WriteIdentity;
 import dev.coppice.client.write.WriteTarget;
 import dev.coppice.client.write.WrongTargetException;
 import dev.coppice.protocol.cluster.CollectionRecord;
@@ -84,11 +85,14 @@ public final class WriteTokens {
   public static CompletableFuture<List<WriteTarget>> listTargets(
       Cluster cluster, Write write, String text) {
     var current = new WriteTarget(cluster.getRecord(), /* isFormer= */ false);
-    if (write.identity() == null || text.indexOf(',') < 0) {
+    WriteIdentity identity = write.identity();
+    boolean isKnownRetry = text.indexOf(',') >= 0;
+    boolean isAlias = !cluster.getBinding().name().equals(current.record().name());
+    if (!isAlias || identity == null || !(isKnownRetry || identity.mayHideRetry())) {
       return CompletableFuture.completedFuture(List.of(current));
     }
     return cluster
-        .listFormerTargets()
+        .listFormerTargets(isKnownRetry)
         .thenApply(
             records ->
                 Stream.concat(

@@ -1,5 +1,7 @@
 package dev.coppice.protocol.message;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Dates the first attempt of a write, and is the same in all its retries. An ID shard knows the
  * latest date among the requests that it has forgotten, and so whether a retry can be one of them.
@@ -11,6 +13,12 @@ package dev.coppice.protocol.message;
  */
 public record FirstAttempt(long startMillis, long recoveryVersion, boolean mayHaveEffect) {
   public static final FirstAttempt UNDATED = new FirstAttempt(0, 0, /* mayHaveEffect= */ false);
+
+  /**
+   * How long a retry without a date is recognized. Far longer than the longest request timeout, so
+   * that a forgotten request is no longer retried.
+   */
+  public static final long SESSION_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(30);
 
   /** Starts the id of a client whose retries all have the date of their first attempt. */
   public static final String DATING_CLIENT_PREFIX = "dated-";

@@ -1,9 +1,9 @@
 package dev.coppice.server.idshard;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.schema.Added;
@@ -18,10 +18,7 @@ import org.jspecify.annotations.Nullable;
  * once.
  */
 public final class SessionTable {
-  /**
-   * Far longer than the longest request timeout, so that a forgotten request is no longer retried.
-   */
-  private static final long RETENTION_MILLIS = MINUTES.toMillis(30);
+  private static final long RETENTION_MILLIS = FirstAttempt.SESSION_RETENTION_MILLIS;
 
   /** The retention above {@link #maxSessionCount} sessions: twice the longest request timeout. */
   private static final long MIN_RETENTION_MILLIS = 2L * Limits.MAX_TIMEOUT_MILLIS;
