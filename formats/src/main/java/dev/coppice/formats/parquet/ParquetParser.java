@@ -1,5 +1,7 @@
 package dev.coppice.formats.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.coppice.formats.Json;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.InputFiles;
@@ -17,6 +19,7 @@ import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
+import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -58,6 +61,16 @@ public final class ParquetParser {
       return Stream.concat(Stream.ofNullable(idField), vectorFields.stream());
     }
 
+    /** Returns the payload columns that the row reader leaves to {@link TextColumns}. */
+    List<SchemaNode> listTextFields() {
+      List<SchemaNode> pointFields = streamPointFields(idField, vectorFields).toList();
+      return payloads
+          .streamColumns()
+          .mapToObj(fields::get)
+          .filter(field -> TextColumns.isText(field) && !pointFields.contains(field))
+          .toList();
+    }
+
     List<String> listNames() {
       return Stream.concat(
               streamPointFields(idField, vectorFields),
@@ -93,11 +106,22 @@ public final class ParquetParser {
           input.content(),
           file,
           projection.projectsAll() ? _ -> true : Set.copyOf(layout.listNames())::contains);
-      try (RowReader rows = file.buildRowReader().projection(projection).build()) {
+      var values =
+          new ParquetValues(
+              layout.payloads().streamColumns().findAny().isEmpty()
+                  ? List.of()
+                  : ArrowTypes.readLeafTypes(
+                      file.getFileMetaData(), file.getFileSchema().getColumnCount()));
+      try (RowReader rows = file.buildRowReader().projection(projection).build();
+          var texts = new TextColumns()) {
+        for (SchemaNode field : layout.listTextFields()) {
+          texts.addColumn(file, (PrimitiveNode) field);
+        }
         for (long rowIndex = 0; rows.hasNext(); rowIndex++) {
           rows.next();
+          texts.advanceRow();
           try {
-            parseRow(rows, layout, spool, options);
+            parseRow(rows, texts, layout, values, spool, options);
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("row %d: %s".formatted(rowIndex, e.getMessage()), e);
           }
@@ -141,10 +165,12 @@ public final class ParquetParser {
             "the column name %s is repeated".formatted(TextValues.quote(name)));
       }
     }
+    List<String> textNames = layout.listTextFields().stream().map(SchemaNode::name).toList();
+    List<String> rowNames = names.stream().filter(name -> !textNames.contains(name)).toList();
     // A projection would take a dot in a name for nesting.
-    return names.stream().anyMatch(name -> name.contains("."))
+    return rowNames.stream().anyMatch(name -> name.contains("."))
         ? ColumnProjection.all()
-        : ColumnProjection.columns(names.toArray(String[]::new));
+        : ColumnProjection.columns(rowNames.toArray(String[]::new));
   }
 
   private static Layout findLayout(List<SchemaNode> fields, Columns columns) {
@@ -205,7 +231,13 @@ public final class ParquetParser {
     }
   }
 
-  private static void parseRow(RowReader row, Layout layout, RowSpool spool, ReadOptions options)
+  private static void parseRow(
+      RowReader row,
+      TextColumns texts,
+      Layout layout,
+      ParquetValues values,
+      RowSpool spool,
+      ReadOptions options)
       throws IOException {
     var vector = new FloatArrayList();
     for (SchemaNode field : layout.vectorFields()) {
@@ -231,7 +263,14 @@ public final class ParquetParser {
             .createPayload(
                 (column, _) -> {
                   SchemaNode field = layout.fields().get(column);
-                  return ParquetValues.convertToJson(field, row.getValue(field.name()));
+                  if (texts.hasColumn(field.name())) {
+                    byte[] bytes = texts.getBytes(field.name());
+                    return bytes == null
+                        ? "null"
+                        : values.convertToJson(field, new String(bytes, UTF_8), () -> bytes);
+                  }
+                  return values.convertToJson(
+                      field, row.getValue(field.name()), () -> row.getRawValue(field.name()));
                 }));
   }
 

@@ -10,6 +10,7 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.RowWriter;
+import dev.hardwood.writer.WriterConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,6 +19,9 @@ import java.nio.file.StandardOpenOption;
 
 /** Writes the columns id (uint64), vector (a list of float32) and payload (JSON text). */
 final class ParquetEncoder implements PointEncoder {
+  /** The library needs several times this much heap. */
+  private static final long ROW_GROUP_BYTES = 32 << 20;
+
   private static final FileSchema SCHEMA =
       FileSchema.builder("points")
           .addColumn("id", PhysicalType.INT64, REQUIRED, LogicalType.intType(Long.SIZE, false))
@@ -65,7 +69,11 @@ final class ParquetEncoder implements PointEncoder {
   private final RowWriter rows;
 
   ParquetEncoder(Path path) throws IOException {
-    file = ParquetFileWriter.create(new ChannelOutput(path), SCHEMA);
+    file =
+        ParquetFileWriter.create(
+            new ChannelOutput(path),
+            SCHEMA,
+            WriterConfig.builder().rowGroupBufferTargetBytes(ROW_GROUP_BYTES).build());
     rows = file.rowWriter();
   }
 
