@@ -2,11 +2,13 @@ package dev.coppice.formats;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.coppice.payload.Payloads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -17,7 +19,10 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Json {
   /** Maps record components to snake_case keys. */
   public static final JsonMapper MAPPER =
-      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+      JsonMapper.builder(
+              JsonFactory.builder().streamReadConstraints(Payloads.READ_CONSTRAINTS).build())
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .build();
 
   private Json() {}
 

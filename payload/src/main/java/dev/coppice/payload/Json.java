@@ -9,7 +9,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.json.JsonFactory;
@@ -18,10 +17,7 @@ import tools.jackson.core.json.JsonFactory;
 final class Json {
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxNameLength(Payloads.MAX_BYTES).build())
-          .build();
+      JsonFactory.builder().streamReadConstraints(Payloads.READ_CONSTRAINTS).build();
   private static final JsonFactory STRICT_FACTORY =
       FACTORY.rebuild().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadConstraints;
 
 /**
  * Operations on payloads. A <em>normalized</em> payload is a JSON object in UTF-8 without
@@ -20,6 +21,10 @@ import tools.jackson.core.JsonToken;
 public final class Payloads {
   public static final int MAX_BYTES = 64 * 1024;
   public static final int MAX_DEPTH = 100;
+
+  /** The limits of every parser that can meet a payload. */
+  public static final StreamReadConstraints READ_CONSTRAINTS =
+      StreamReadConstraints.builder().maxNameLength(MAX_BYTES).build();
 
   @SuppressWarnings("MutablePublicArray") // It is empty.
   public static final byte[] NONE = new byte[0];

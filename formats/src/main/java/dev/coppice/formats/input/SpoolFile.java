@@ -26,18 +26,26 @@ import java.util.function.LongUnaryOperator;
 public final class SpoolFile extends OutputStream {
   private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG.withOrder(LITTLE_ENDIAN);
 
+  private static final SpoolPool POOL = new SpoolPool();
+
   private final FileChannel channel;
+  private final boolean isPooled;
   private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16).order(LITTLE_ENDIAN);
 
   public SpoolFile() throws IOException {
-    channel =
-        FileChannel.open(Files.createTempFile("coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
+    channel = openTemporaryFile();
+    isPooled = true;
   }
 
   /** Replaces the file that a killed process has left at {@code path}. */
   public SpoolFile(Path path) throws IOException {
     Files.deleteIfExists(path);
     channel = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+    isPooled = false;
+  }
+
+  static FileChannel openTemporaryFile() throws IOException {
+    return FileChannel.open(Files.createTempFile("coppice-", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
   static MemorySegment copyAndMap(InputStream input) throws IOException {
@@ -71,7 +79,9 @@ public final class SpoolFile extends OutputStream {
   /** Returns the content, which stays readable after {@link #close}. */
   public MemorySegment mapContent() throws IOException {
     flushBuffer();
-    return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+    return isPooled && channel.size() <= SpoolPool.MAX_CONTENT_BYTES
+        ? POOL.copyAndMap(channel)
+        : channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
   }
 
   /** Returns the function from an index to the value that {@link #appendLong} stored there. */

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -164,6 +166,36 @@ class UnchangedValuesTest {
           .withMessageContaining("is the log of a table");
     }
     assertThat(read(file, parseOptions("")).ids()).containsExactly(1);
+  }
+
+  @Test
+  void theLongestPayloadKeyIsRead() throws IOException {
+    String payload = "{\"%s\":1}".formatted("k".repeat(65_530));
+    Path path =
+        writeFile("a.jsonl", "{\"id\":1,\"vector\":[1,2,3],\"payload\":%s}".formatted(payload));
+    assertThat(readPayloads(List.of(path), "")).containsExactly(payload);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void smallFilesShareTheirMemoryMappings() throws IOException {
+    var paths = new ArrayList<Path>();
+    var expected = new ArrayList<String>();
+    for (int id = 0; id < 1000; id++) {
+      paths.add(writeFile(id + ".csv", "id,x,y,z,count\n%1$d,1,2,3,%1$d\n".formatted(id)));
+      expected.add("{\"count\":%d}".formatted(id));
+    }
+    long initialCount = countTemporaryMappings();
+    try (var _ = PointSource.open(paths, parseOptions("--payload-columns count"))) {
+      assertThat(countTemporaryMappings()).isLessThan(initialCount + 100);
+    }
+    assertThat(readPayloads(paths, "--payload-columns count")).isEqualTo(expected);
+  }
+
+  private static long countTemporaryMappings() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/maps"), ISO_8859_1).stream()
+        .filter(line -> line.matches(".*/coppice-\\d+\\.tmp.*"))
+        .count();
   }
 
   private static List<String> readPayloads(List<Path> paths, String options) throws IOException {
