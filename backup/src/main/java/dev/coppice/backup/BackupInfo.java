@@ -5,6 +5,7 @@ import dev.coppice.backup.format.BackupStart;
 import dev.coppice.backup.format.DamagedBackupException;
 import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -103,7 +104,8 @@ public record BackupInfo(
       if (manifest != null) {
         return new BackupInfo(id, manifest.start(), manifest, "");
       }
-    } catch (DamagedBackupException e) {
+    } catch (UncheckedIOException e) {
+      // A bad sector or an archived object must not keep the other backups from being used.
       damage = String.valueOf(e.getMessage());
     }
     try {

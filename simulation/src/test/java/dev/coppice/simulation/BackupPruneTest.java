@@ -4,6 +4,7 @@ import static dev.coppice.simulation.BackupCluster.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.backup.BackupInfo;
 import dev.coppice.backup.BackupPruner;
 import dev.coppice.backup.format.BackupIds;
 import dev.coppice.backup.format.Manifest;
@@ -11,6 +12,7 @@ import dev.coppice.backup.format.Repository;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ShardBackup;
 import dev.coppice.protocol.message.StoredObject;
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -190,6 +192,27 @@ final class BackupPruneTest {
     createPruner().deleteBackups(Set.of(newestId));
     assertThat(cluster.checkBackups()).containsExactly(Collections.min(initialIds));
     assertThat(store.objects).containsKey("data/notes.txt");
+  }
+
+  @Test
+  void readErrorInAnOldManifestBlocksNoOtherBackup() {
+    long oldId = Collections.min(initialIds);
+    InMemoryObjectStore commandStore = store.createView();
+    var repository = new Repository(commandStore);
+    var failureCount = new AtomicInteger();
+    commandStore.beforeOperation =
+        key -> {
+          if (key.endsWith(BackupIds.formatId(oldId) + ".manifest")
+              && cluster.repository.hasStart(oldId)) {
+            failureCount.incrementAndGet();
+            throw new UncheckedIOException(new IOException("Input/output error"));
+          }
+        };
+
+    assertThat(BackupInfo.selectManifest(repository, BackupIds.NONE).start().id())
+        .isEqualTo(Collections.max(initialIds));
+    assertThat(new BackupPruner(repository).keepNewest(1).deletedIds()).containsExactly(oldId);
+    assertThat(failureCount.get()).isPositive();
   }
 
   private BackupPruner createPruner() {

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * there cannot direct a node to other files.
  */
 final class DirectoryStore implements ObjectStore {
+  private static final int GROUP_ALL = 0b000_111_000;
+  private static final int GROUP_READ_WRITE = 0b000_110_000;
+
   private final Path root;
 
   DirectoryStore(Path root) {
@@ -43,6 +47,7 @@ final class DirectoryStore implements ObjectStore {
       createDirectories(directory);
       Path temporaryPath = Path.of(path + ".tmp");
       try (FileChannel channel = FileChannel.open(temporaryPath, CREATE_NEW, WRITE)) {
+        shareWithGroup(temporaryPath, GROUP_READ_WRITE);
         var buffer = ByteBuffer.wrap(bytes, 0, byteCount);
         while (buffer.hasRemaining()) {
           channel.write(buffer);
@@ -139,12 +144,33 @@ final class DirectoryStore implements ObjectStore {
     return path;
   }
 
-  private static void createDirectories(Path directory) throws IOException {
+  private void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       Path parent = requireNonNull(directory.getParent());
       createDirectories(parent);
       Files.createDirectories(directory);
+      if (directory.startsWith(root) && !directory.equals(root)) {
+        shareWithGroup(directory, GROUP_ALL);
+      }
       syncDirectory(parent);
+    }
+  }
+
+  /**
+   * Users who share the target through its group must be able to read and delete each other's
+   * objects, whatever their umask.
+   */
+  private void shareWithGroup(Path path, int groupMode) throws IOException {
+    Map<String, Object> rootAttributes = Files.readAttributes(root, "unix:mode,gid");
+    if (((int) requireNonNull(rootAttributes.get("mode")) & GROUP_ALL) != GROUP_ALL) {
+      return;
+    }
+    try {
+      Files.setAttribute(path, "unix:gid", rootAttributes.get("gid"), NOFOLLOW_LINKS);
+      int mode = (int) Files.getAttribute(path, "unix:mode", NOFOLLOW_LINKS);
+      Files.setAttribute(path, "unix:mode", mode | groupMode, NOFOLLOW_LINKS);
+    } catch (FileSystemException _) {
+      // This user is not in the group, another has created the directory, or the modes are fixed.
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.coppice.backup.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -7,12 +9,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -53,7 +56,7 @@ final class S3Clients {
     return S3Client.builder()
         .endpointOverride(URI.create(endpoint))
         .region(Region.of(environment.getOrDefault("AWS_REGION", "us-east-1")))
-        .credentialsProvider(StaticCredentialsProvider.create(readCredentials(environment)))
+        .credentialsProvider(createCredentialsProvider(environment))
         .defaultsMode(DefaultsMode.STANDARD)
         .disableS3ExpressSessionAuth(true)
         .overrideConfiguration(
@@ -72,6 +75,19 @@ final class S3Clients {
                 .socketTimeout(READ_TIMEOUT)
                 .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
         .build();
+  }
+
+  /** A command can outlast temporary credentials, so each request reads their file again. */
+  private static AwsCredentialsProvider createCredentialsProvider(Map<String, String> environment) {
+    var latest = new AtomicReference<>(readCredentials(environment));
+    return () -> {
+      try {
+        latest.set(readCredentials(environment));
+      } catch (IllegalArgumentException _) {
+        // The file is being rewritten.
+      }
+      return requireNonNull(latest.get());
+    };
   }
 
   private static AwsCredentials readCredentials(Map<String, String> environment) {

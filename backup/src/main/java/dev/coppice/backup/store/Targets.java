@@ -2,6 +2,7 @@ package dev.coppice.backup.store;
 
 import java.net.URL;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +35,12 @@ public final class Targets {
   }
 
   public static ObjectStore openStore(String target, Map<String, String> environment) {
+    return openStore(target, environment, Duration.ZERO);
+  }
+
+  /** A request that S3 fails to answer is repeated for {@code retryTimeout}. */
+  public static ObjectStore openStore(
+      String target, Map<String, String> environment, Duration retryTimeout) {
     Matcher matcher = S3_TARGET.matcher(target);
     if (!matcher.matches()) {
       return new DirectoryStore(Path.of(resolveTarget(target)));
@@ -42,6 +49,7 @@ public final class Targets {
     return new S3Store(
         S3Clients.createClient(environment),
         matcher.group(1),
-        path.isEmpty() ? "" : path.substring(1) + "/");
+        path.isEmpty() ? "" : path.substring(1) + "/",
+        retryTimeout);
   }
 }

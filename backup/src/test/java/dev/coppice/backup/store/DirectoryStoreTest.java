@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -53,5 +55,17 @@ final class DirectoryStoreTest {
       }
     }
     assertThat(outside.toFile().list()).containsExactly("file");
+  }
+
+  @Test
+  void groupThatMayWriteTheRootMayDeleteEveryObject() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwx---"));
+    try (ObjectStore store = Targets.openStore(directory.toString())) {
+      store.putObject("data/a/b", BYTES, 1);
+    }
+    for (String name : List.of("data", "data/a", "data/a/b")) {
+      assertThat(Files.getPosixFilePermissions(directory.resolve(name)))
+          .contains(PosixFilePermission.GROUP_READ, PosixFilePermission.GROUP_WRITE);
+    }
   }
 }

@@ -10,8 +10,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +90,39 @@ final class S3StoreTest {
           .rootCause()
           .hasMessageNotContaining(SECRET);
       assertThat(authorizations).singleElement().asString().contains("hidden-id");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void requestOutlastsAnOutageAndUsesRenewedCredentials() throws IOException {
+    String profile = "[default]\naws_access_key_id = %s\naws_secret_access_key = secret\n";
+    Path file = Files.writeString(directory.resolve("credentials"), profile.formatted("old-id"));
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    var requestCount = new AtomicInteger();
+    server.createContext(
+        "/bucket/prefix/key",
+        exchange -> {
+          Files.writeString(file, profile.formatted("new-id"));
+          boolean isRenewed =
+              exchange.getRequestHeaders().getFirst("Authorization").contains("new-id");
+          // The SDK makes up to four attempts.
+          exchange.sendResponseHeaders(
+              requestCount.incrementAndGet() <= 4 ? 500 : isRenewed ? 204 : 403, -1);
+          exchange.close();
+        });
+    server.start();
+    Map<String, String> environment =
+        Map.of(
+            "AWS_ENDPOINT_URL",
+            "http://127.0.0.1:" + server.getAddress().getPort(),
+            "AWS_SHARED_CREDENTIALS_FILE",
+            file.toString());
+    try (ObjectStore store = Targets.openStore(TARGET, environment, Duration.ofSeconds(30))) {
+      store.deleteObject("key");
+      assertThat(requestCount).hasValue(5);
     } finally {
       server.stop(0);
     }

@@ -3,6 +3,7 @@ package dev.coppice.cli.backup;
 import dev.coppice.backup.store.ObjectStore;
 import dev.coppice.backup.store.Targets;
 import dev.coppice.formats.Json;
+import java.time.Duration;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -10,6 +11,9 @@ import picocli.CommandLine.Spec;
 
 /** The arguments of every subcommand. Use it as a picocli mixin. */
 final class TargetOptions {
+  /** The uploads of the nodes are repeated for as long. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec spec;
 
@@ -24,7 +28,7 @@ final class TargetOptions {
   }
 
   ObjectStore openStore() {
-    return Targets.openStore(getTarget());
+    return Targets.openStore(getTarget(), System.getenv(), RETRY_TIMEOUT);
   }
 
   /** Prints {@code report} with {@code --json}, and else {@code text}. */
