@@ -7,6 +7,7 @@ import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.TreeFact;
 import dev.coppice.protocol.cluster.ForgottenCollections;
@@ -27,7 +28,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the cluster map: deltas to known clients, and pages to new ones. A client can send
@@ -54,6 +54,7 @@ public final class MapServer {
 
   private final ClusterMap map;
   private final Scheduler scheduler;
+  private final DeltaPacer pacer;
   private final long sourceId;
 
   /** Oldest first. Older snapshots let slow clients finish. */
@@ -64,6 +65,7 @@ public final class MapServer {
   public MapServer(ClusterMap map, Scheduler scheduler) {
     this.map = map;
     this.scheduler = scheduler;
+    pacer = new DeltaPacer(scheduler);
     nextLargeDeltaNanos = scheduler.nanoTime();
     sourceId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
   }
@@ -77,7 +79,9 @@ public final class MapServer {
     MapCursor cursor = request.cursor();
     long sinceMergeCount = cursor.sourceId() == sourceId ? cursor.mergeCount() : 0;
     boolean isLarge = isLarge(map.streamFacts(request.sinceVersion(), sinceMergeCount));
-    if (isLarge && scheduler.nanoTime() < nextLargeDeltaNanos) {
+    if (isLarge
+        ? scheduler.nanoTime() < nextLargeDeltaNanos
+        : !pacer.tryAdmit(map.streamFacts(request.sinceVersion(), sinceMergeCount))) {
       var evictions = new ArrayList<Fact>();
       map.getNodes().stream().filter(NodeRecord::isEvicted).forEach(evictions::add);
       if (map.getRecovery().memberNodeIds().length > 0) {
@@ -91,11 +95,6 @@ public final class MapServer {
       nextLargeDeltaNanos = scheduler.nanoTime() + byteCount * NANOS_PER_DELTA_BYTE;
     }
     return new SyncReply(delta, new MapCursor(sourceId, map.getMergeCount()));
-  }
-
-  /** Returns what a map at {@code sinceVersion} may lack, or null if that exceeds a page. */
-  public static @Nullable MapDelta createSmallDelta(ClusterMap map, long sinceVersion) {
-    return isLarge(map.streamFacts(sinceVersion, 0)) ? null : map.createDelta(sinceVersion);
   }
 
   /**
@@ -112,8 +111,14 @@ public final class MapServer {
 
   /** Returns whether {@code facts} exceed a page, and reads no more of them than that needs. */
   public static boolean isLarge(Stream<Fact> facts) {
+    return countBytes(facts, PAGE_BYTES) > PAGE_BYTES;
+  }
+
+  /** Returns the estimated size of {@code facts}, or any size above {@code maxBytes}. */
+  static long countBytes(Stream<Fact> facts, long maxBytes) {
     long[] byteCount = {0};
-    return facts.anyMatch(fact -> (byteCount[0] += estimateBytes(fact)) > PAGE_BYTES);
+    var _ = facts.anyMatch(fact -> (byteCount[0] += estimateBytes(fact)) > maxBytes);
+    return byteCount[0];
   }
 
   /**
@@ -241,6 +246,10 @@ public final class MapServer {
   private static long estimateBytes(Fact fact) {
     if (fact instanceof CollectionRecord record) {
       return record.estimateBytes();
+    }
+    if (fact instanceof CacheSet cacheSet) {
+      return TYPICAL_FACT_BYTES
+          + (long) Long.BYTES * (cacheSet.nodeIds().length + cacheSet.readyNodeIds().length);
     }
     if (fact instanceof ForgottenCollections forgotten) {
       return Integer.BYTES * (long) forgotten.keptIds().length;

@@ -158,9 +158,9 @@ class MapServerTest {
     assertThat(refusal.delta().version()).isZero();
     assertThat(refusal.cursor()).isEqualTo(MapCursor.NONE);
     assertThat(small.delta().version()).isEqualTo(source.getVersion());
-    assertThat(MapServer.createSmallDelta(source, 0)).isNull();
-    assertThat(MapServer.createSmallDelta(source, source.getVersion() - 1).facts())
-        .containsExactly(evicted);
+    var pacer = new DeltaPacer(loop);
+    assertThat(pacer.tryAdmit(source.streamFacts(0, 0))).isFalse();
+    assertThat(pacer.tryAdmit(source.streamFacts(source.getVersion() - 1, 0))).isTrue();
   }
 
   private static void assertEqualMaps(ClusterMap actual, ClusterMap expected) {

@@ -17,7 +17,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.protocol.map.MapServer;
+import dev.coppice.protocol.map.DeltaPacer;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
@@ -83,6 +83,7 @@ public final class DirectoryLeader implements LeaderRole {
   private final Directory directory;
   private final PlannerRunner plannerRunner;
   private final FailureDetector failureDetector;
+  private final DeltaPacer deltaPacer;
   private final DirectoryStatus status;
   private final CatalogLeader catalog;
   private final Set<Long> completelyReportedNodeIds = new HashSet<>();
@@ -112,6 +113,7 @@ public final class DirectoryLeader implements LeaderRole {
     plannerRunner =
         new PlannerRunner(context.workers(), planner, directory.map, directory.labelLimit);
     status = new DirectoryStatus(context, directory.map, plannerRunner);
+    deltaPacer = new DeltaPacer(context.scheduler());
     failureDetector = new FailureDetector(context.nanoTime());
     directory.map.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
     drainingNodeIds = new LongLinkedOpenHashSet(directory.drainingNodeIds);
@@ -196,7 +198,9 @@ public final class DirectoryLeader implements LeaderRole {
     }
     proposePending();
     return new ReportReply(
-        MapServer.createSmallDelta(directory.map, report.mapVersion()),
+        deltaPacer.tryAdmit(directory.map.streamFacts(report.mapVersion(), 0))
+            ? directory.map.createDelta(report.mapVersion())
+            : null,
         !completelyReportedNodeIds.contains(nodeId),
         /* orders= */ List.of(),
         status.getHealth(),
