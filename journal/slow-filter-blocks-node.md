@@ -13,6 +13,24 @@ Measuring by the clock would make the simulator depend on the machine.
 scans with a large `k` use, as do the other cells of their requests. There they check their deadline and their cancellation after each millisecond.
 All conditions that lack a column share one parse of each payload. The columns of write buffers need no lock any more, since a thread of low priority could have held it.
 
+The same mistake was in three more places.
+- Many conditions on a long array took the product of both sizes for one row, on the owner thread in a delete by filter. The values are now sorted once.
+- A scan applied its filter to every point that had moved meanwhile, on an event loop. After 30 ms of that, a moved point counts as a match, which only costs that query time.
+- A coordinator gave a scan on another node 3 s, and then reported a lost majority. A filtered search without `allow_partial` now waits up to its timeout while that node and a majority of the cell answer.
+
+**Result.** Three nodes and the clients shared four cores of a busy machine. Beside one caller of each request below, cheap searches of another collection had these p99 latencies.
+
+| Request | p99, ms |
+|---|---|
+| None | 12 to 26 |
+| Search; count with 4,096 conditions on 60 tags | 19; 34 |
+| Search; batch of 100 with 100,000 keywords | 38; 104 |
+| Count; scroll; delete with 100,000 keywords | 30; 39; 36 |
+| Get of 100,000 ids | 72 |
+
+The searches with keywords were at 110 and 150 ms at first, because the collector copied half a million objects for each. The keywords are now packed into two arrays.
+
 **Cost.** An expensive filter wastes up to 6 ms once per request and node, and waits for the CPU while cheaper searches need it. A scan without a filter charges nothing.
 
-**Tests.** `ExpensiveReadTest.searchWithASlowFilterLeavesTheThreadsOfCheapOnes`, `FilterLimitsTest.conditionsWithoutAColumnShareOneParseOfEachPayload`, `interruptedSearchLeavesTheNextOneExact`.
+**Tests.** `ExpensiveReadTest.searchWithASlowFilterLeavesTheThreadsOfCheapOnes`, `FilterLimitsTest.conditionsWithoutAColumnShareOneParseOfEachPayload`, `interruptedSearchLeavesTheNextOneExact`,
+`ExpensiveReadTest.filteredScansOfOtherNodesMayOutlastTheWaitForACell`.

@@ -77,6 +77,16 @@ public sealed interface Condition {
     return List.copyOf(fields);
   }
 
+  /** Returns the number of conditions on fields and ids in this one. */
+  default int countLeaves() {
+    return switch (this) {
+      case All all -> all.conditions().stream().mapToInt(Condition::countLeaves).sum();
+      case Any any -> any.conditions().stream().mapToInt(Condition::countLeaves).sum();
+      case Not not -> not.condition().countLeaves();
+      case HasId _, OnField _ -> 1;
+    };
+  }
+
   /** Returns about the heap that this condition takes. */
   default long estimateBytes() {
     return 64

@@ -1,21 +1,39 @@
 package dev.coppice.payload;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
 
 /** Evaluates a condition on one point at a time, by parsing its payload. For one thread. */
 public final class ConditionEvaluator {
+  /** With more conditions, and more values in a field, their product would dominate the time. */
+  private static final int MAX_UNSORTED_COUNT = 16;
+
   private final FieldReader reader;
+  private final List<FieldValues> sortableValues;
   private final LongPredicate predicate;
 
   public ConditionEvaluator(Condition condition) {
-    reader = new FieldReader(condition.listFields());
+    List<Field> fields = condition.listFields();
+    reader = new FieldReader(fields);
+    sortableValues =
+        condition.countLeaves() <= MAX_UNSORTED_COUNT
+            ? List.of()
+            : fields.stream()
+                .filter(field -> field.type() != FieldType.GEO)
+                .map(reader::getValues)
+                .toList();
     predicate = compile(condition);
   }
 
   public boolean matches(long id, byte[] payload) {
     reader.read(payload);
+    for (FieldValues values : sortableValues) {
+      if (values.getEntryCount() > MAX_UNSORTED_COUNT) {
+        values.sortEntries();
+      }
+    }
     return predicate.test(id);
   }
 
@@ -45,6 +63,31 @@ public final class ConditionEvaluator {
 
   private static LongPredicate compileField(Condition.OnField condition, FieldValues values) {
     ValuePredicate test = ValuePredicate.compile(condition);
-    return _ -> test.matches(values, 0, values.getEntryCount());
+    return _ ->
+        (values.isSorted() && isSearchFaster(condition, values))
+            ? searchValues(condition, values)
+            : test.matches(values, 0, values.getEntryCount());
+  }
+
+  private static boolean isSearchFaster(Condition.OnField condition, FieldValues values) {
+    return switch (condition) {
+      case Condition.InRange _ -> true;
+      case Condition.InKeys set -> set.keys().length < values.getEntryCount();
+      case Condition.InKeywords set -> set.keywords().size() < values.getEntryCount();
+      default -> false;
+    };
+  }
+
+  private static boolean searchValues(Condition.OnField condition, FieldValues values) {
+    return switch (condition) {
+      case Condition.InRange range -> values.hasKeyInRange(range.minKey(), range.maxKey());
+      case Condition.InKeys set ->
+          Arrays.stream(set.keys()).anyMatch(key -> values.hasKeyInRange(key, key));
+      case Condition.InKeywords set ->
+          set.keywords().stream()
+              .anyMatch(keyword -> Collections.binarySearch(values.getKeywords(), keyword) >= 0);
+      default ->
+          throw new IllegalArgumentException("condition=%s has no keys".formatted(condition));
+    };
   }
 }

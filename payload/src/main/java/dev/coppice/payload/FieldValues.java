@@ -13,6 +13,7 @@ public final class FieldValues {
   private long[] keys = new long[4];
   private int keyCount;
   private boolean isArray;
+  private boolean isSorted;
 
   public boolean isEmpty() {
     return getEntryCount() == 0;
@@ -73,7 +74,26 @@ public final class FieldValues {
     keys[keyCount++] = key;
   }
 
+  /** Makes conditions search the entries instead of testing each. They must not be locations. */
+  void sortEntries() {
+    Arrays.sort(keys, 0, keyCount);
+    keywords.sort(null);
+    isSorted = true;
+  }
+
+  boolean isSorted() {
+    return isSorted;
+  }
+
+  /** Returns whether the {@linkplain #sortEntries sorted} keys have one in the closed range. */
+  boolean hasKeyInRange(long minKey, long maxKey) {
+    int position = Arrays.binarySearch(keys, 0, keyCount, minKey);
+    int index = position < 0 ? -position - 1 : position;
+    return index < keyCount && keys[index] <= maxKey;
+  }
+
   void clear() {
+    isSorted = false;
     isArray = false;
     keyCount = 0;
     keywords.clear();

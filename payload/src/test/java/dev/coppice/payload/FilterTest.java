@@ -52,6 +52,35 @@ class FilterTest {
   }
 
   @Test
+  void manyConditionsOnLongArraysAgreeWithEachOfThem() {
+    var random = new SplittableRandom(1);
+    Fields fields =
+        Fields.of(new Field("sizes", FieldType.INTEGER), new Field("tags", FieldType.KEYWORD));
+    Filter[] absent =
+        LongStream.range(1000, 1020)
+            .mapToObj(size -> Filter.equalTo("sizes", size))
+            .toArray(Filter[]::new);
+    for (int round = 0; round < 500; round++) {
+      List<Integer> values = random.ints(40, -50, 50).boxed().toList();
+      byte[] payload =
+          Payloads.normalize(
+              "{\"sizes\":%s,\"tags\":%s}"
+                  .formatted(values, values.stream().map(value -> "\"" + value + "\"").toList()));
+      int value = random.nextInt(-55, 55);
+      for (Filter filter :
+          List.of(
+              Filter.between("sizes", value, value + 1),
+              Filter.in("sizes", List.of(value, value + 7)),
+              Filter.in("tags", List.of("" + value, "x")),
+              Filter.isEmpty("tags"))) {
+        Filter padded = Filter.anyOf(Filter.anyOf(absent), filter);
+        assertThat(new ConditionEvaluator(padded.bind(fields)).matches(0, payload))
+            .isEqualTo(new ConditionEvaluator(filter.bind(fields)).matches(0, payload));
+      }
+    }
+  }
+
+  @Test
   void buildersMeanWhatTheirNamesSay() {
     byte[] payload =
         Payloads.normalize(

@@ -99,6 +99,18 @@ final class ExpensiveReadTest {
   }
 
   @Test
+  void filteredScansOfOtherNodesMayOutlastTheWaitForACell() {
+    List<String> addresses = IntStream.range(0, 7).mapToObj("a%d:1"::formatted).toList();
+    startCluster(addresses, new ClusterSettings(1, 1, 200, true));
+    cluster.runSeconds(60);
+    stallLane(Lane.LONG_SCAN, 20);
+    // With this k, every scan is long.
+    Query query = Query.create(new float[1], 5000).withFilter(Filter.atLeast("tags", 10));
+
+    assertThat(cluster.await(() -> client.search(query)).neighbors()).hasSize(POINT_COUNT - 10);
+  }
+
+  @Test
   void slowCountOutlastsAnAttemptAndDelaysNoCheapOne() {
     startCluster(2);
     stallLane(Lane.LONG_LOOKUP, 20);
@@ -183,8 +195,12 @@ final class ExpensiveReadTest {
   }
 
   private void startCluster(int shardCount) {
-    cluster.settings = new ClusterSettings(1, shardCount, 100_000, true);
-    servers = cluster.foundCluster(ADDRESSES, 3);
+    startCluster(ADDRESSES, new ClusterSettings(1, shardCount, 100_000, true));
+  }
+
+  private void startCluster(List<String> addresses, ClusterSettings settings) {
+    cluster.settings = settings;
+    servers = cluster.foundCluster(addresses, 3);
     client = cluster.connect(ADDRESSES);
     var declaration = new DeclareField("default", new Field("tags", FieldType.INTEGER));
     cluster.await(() -> client.changeCatalog(declaration));

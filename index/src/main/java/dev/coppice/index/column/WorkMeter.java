@@ -19,6 +19,7 @@ public final class WorkMeter {
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
   private static final int PAYLOAD_NANOS = 300;
   private static final int PAYLOAD_BYTE_NANOS = 8;
+  private static final int CONDITION_NANOS = 10;
 
   private final long intervalNanos;
   private final BooleanSupplier shouldStop;
@@ -70,7 +71,13 @@ public final class WorkMeter {
     charge(estimateParsingNanos(payloadCount, byteCount));
   }
 
-  public static long estimateParsingNanos(int payloadCount, long byteCount) {
+  /** Returns the time to parse payloads and to test {@code conditionCount} conditions on each. */
+  public static long estimateEvaluationNanos(int conditionCount, int payloadCount, long byteCount) {
+    return estimateParsingNanos(payloadCount, byteCount)
+        + conditionCount * ((long) CONDITION_NANOS * payloadCount + byteCount / 2);
+  }
+
+  private static long estimateParsingNanos(int payloadCount, long byteCount) {
     return (long) PAYLOAD_NANOS * payloadCount + PAYLOAD_BYTE_NANOS * byteCount;
   }
 }

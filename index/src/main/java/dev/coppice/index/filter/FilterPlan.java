@@ -1,5 +1,6 @@
 package dev.coppice.index.filter;
 
+import dev.coppice.index.column.WorkMeter;
 import dev.coppice.index.filter.Matcher.Constant;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
@@ -120,7 +121,7 @@ public final class FilterPlan {
   private static boolean prepareColumns(Conjunct conjunct, MatchContext context) {
     if (context.view().source() instanceof Segment segment && segment.getPayloadBytes() > 0) {
       long parseNanos =
-          PayloadFilter.estimateNanos(
+          WorkMeter.estimateEvaluationNanos(
               conjunct.conditionCount(), segment.getRowCount(), segment.getPayloadBytes());
       if (conjunct.lookupNanos() > Math.max(MIN_AVOIDED_LOOKUP_NANOS, parseNanos)) {
         return false;

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tests a condition on the rows of segments by parsing their payloads. For one thread. */
 final class PayloadFilter {
-  private static final int CONDITION_NANOS = 10;
 
   private final Condition condition;
   private final int conditionCount;
@@ -20,17 +19,12 @@ final class PayloadFilter {
     this.conditionCount = conditionCount;
   }
 
-  static long estimateNanos(int conditionCount, int payloadCount, long byteCount) {
-    return WorkMeter.estimateParsingNanos(payloadCount, byteCount)
-        + conditionCount * ((long) CONDITION_NANOS * payloadCount + byteCount / 2);
-  }
-
   IntPredicate createPredicate(MatchContext context, SegmentColumns columns) {
     WorkMeter meter = context.buffers().meter;
     return row -> {
       // Reading a payload verifies the id of its row too.
       byte[] payload = columns.readPayload(row);
-      meter.charge(estimateNanos(conditionCount, 1, payload.length));
+      meter.charge(WorkMeter.estimateEvaluationNanos(conditionCount, 1, payload.length));
       if (evaluator == null) {
         evaluator = new ConditionEvaluator(condition);
       }

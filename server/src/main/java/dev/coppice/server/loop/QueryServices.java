@@ -154,7 +154,10 @@ final class QueryServices {
             ownerRpc.call(
                 requireNonNull(ownerRpc.getLocalAddress()),
                 message,
-                OWNER_TIMEOUT_NANOS,
+                OWNER_TIMEOUT_NANOS
+                    + (message instanceof ScanRequest scan && scan.getOptions().filter() != null
+                        ? scan.timeoutNanos()
+                        : 0),
                 reply ->
                     queryLoop.submitFromOwner(
                         () ->

@@ -20,6 +20,10 @@ final class CellTimeouts {
 
   private final NodeContext context;
   private final boolean willRetry;
+  private final long queryDeadlineNanos;
+
+  /** A filter can outlast the wait for a cell. A query that accepts a partial result takes that. */
+  final boolean awaitsSlowScans;
 
   /** The earliest deadline of a read that has failed, which later rounds and restarts share. */
   private long outageDeadlineNanos;
@@ -27,6 +31,8 @@ final class CellTimeouts {
   CellTimeouts(NodeContext context, SearchRequest message, long queryDeadlineNanos) {
     this.context = context;
     willRetry = message.willRetry();
+    this.queryDeadlineNanos = queryDeadlineNanos;
+    awaitsSlowScans = message.getOptions().filter() != null && !message.allowPartial();
     timeoutNanos =
         message.cellTimeoutMillis() <= 0
             ? MAX_CELL_WAIT_NANOS
@@ -37,6 +43,24 @@ final class CellTimeouts {
   /** Returns the time for a read that starts now. */
   long getTimeoutNanos(long nowNanos) {
     return Math.min(timeoutNanos, Math.max(MIN_CELL_WAIT_NANOS, outageDeadlineNanos - nowNanos));
+  }
+
+  /** Returns the time for which a scan request that is sent now stays open. */
+  long getRequestTimeoutNanos(long nowNanos) {
+    return Math.min(
+        queryDeadlineNanos - nowNanos, awaitsSlowScans ? Long.MAX_VALUE : MAX_CELL_WAIT_NANOS);
+  }
+
+  /**
+   * Prolongs a read whose first request is open at a responsive node. That node would have reported
+   * a cell that cannot serve, so it is still scanning.
+   */
+  void extendSlowRead(CellRead read, long nowNanos) {
+    if (awaitsSlowScans
+        && nowNanos + CUT_OFF_TIMEOUT_NANOS > read.deadlineNanos
+        && reachesMajority(read.label, nowNanos)) {
+      read.deadlineNanos = Math.min(queryDeadlineNanos, nowNanos + CUT_OFF_TIMEOUT_NANOS);
+    }
   }
 
   /** Shortens the later reads, because the cell of {@code read} is unavailable. */

@@ -81,6 +81,7 @@ final class ScanDispatcher {
     final LeafSet[] expectedLeaves;
     final long sentNanos;
     int costClass;
+    boolean isRetry;
     Scheduler.@Nullable Timer timer;
     @Nullable Runnable canceller;
 
@@ -286,6 +287,7 @@ final class ScanDispatcher {
             isRetry,
             nowNanos);
     attempt.costClass = request.costClass();
+    attempt.isRetry = isRetry;
     if (assignment.needsTimer) {
       setTimer(
           attempt,
@@ -305,7 +307,7 @@ final class ScanDispatcher {
           .call(
               assignment.peer.getAddress(),
               owner.addRoute(request),
-              Math.min(deadlineNanos - nowNanos, MAX_CELL_WAIT_NANOS),
+              timeouts.getRequestTimeoutNanos(nowNanos),
               noReplyCount,
               reply -> handleReply(attempt, reply));
     }
@@ -334,6 +336,11 @@ final class ScanDispatcher {
     List<CellRead> reads = attempt.getPendingReads();
     boolean hasExpiredRead = false;
     for (CellRead read : reads) {
+      if (!attempt.isRetry
+          && attempt.sentNanos == read.startNanos
+          && (attempt.assignment.isLocal || !attempt.assignment.peer.isUnresponsive(nowNanos))) {
+        timeouts.extendSlowRead(read, nowNanos);
+      }
       if (timeouts.pollExpiry(read, nowNanos)) {
         hasExpiredRead = true;
         endRead(read, null, caller.createTimeoutError(read.label, nowNanos < deadlineNanos));
@@ -450,6 +457,13 @@ final class ScanDispatcher {
           endAsRetired(read, address, nowNanos);
           return false;
         }
+      }
+      // A refused hedge says nothing about the scan that is running.
+      case ErrorReply error
+          when error.code() == ErrorCode.OVERLOADED
+              && timeouts.awaitsSlowScans
+              && read.openAttemptCount > 0 -> {
+        return false;
       }
       case ErrorReply error -> {
         boolean isRetryable =

@@ -1,6 +1,9 @@
 package dev.coppice.server.query.scan;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.coppice.geometry.Distance;
+import dev.coppice.index.column.WorkMeter;
 import dev.coppice.payload.ConditionEvaluator;
 import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.server.message.Departure;
@@ -12,9 +15,17 @@ import org.jspecify.annotations.Nullable;
  * selective query can hold every point, so that it would otherwise follow moving points forever.
  */
 final class PointQualifier {
+  /**
+   * This runs on an event loop. Beyond this work a change qualifies, which only costs the query
+   * time.
+   */
+  private static final long MAX_FILTER_NANOS = MILLISECONDS.toNanos(30);
+
   private final float[] query;
   private final SearchOptions options;
   private @Nullable ConditionEvaluator evaluator;
+  private int conditionCount;
+  private long filterNanos;
 
   PointQualifier(float[] query, SearchOptions options) {
     this.query = query;
@@ -33,8 +44,14 @@ final class PointQualifier {
   private boolean qualifies(long id, float[] vector, byte[] payload) {
     if (evaluator == null && options.filter() != null) {
       evaluator = new ConditionEvaluator(options.filter());
+      conditionCount = options.filter().countLeaves();
     }
     return options.after().precedes(id, Distance.computeSquaredDistance(query, vector))
-        && (evaluator == null || evaluator.matches(id, payload));
+        && (evaluator == null || !tryChargeFilter(payload) || evaluator.matches(id, payload));
+  }
+
+  private boolean tryChargeFilter(byte[] payload) {
+    filterNanos += WorkMeter.estimateEvaluationNanos(conditionCount, 1, payload.length);
+    return filterNanos <= MAX_FILTER_NANOS;
   }
 }

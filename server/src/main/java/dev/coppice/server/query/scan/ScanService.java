@@ -3,6 +3,7 @@ package dev.coppice.server.query.scan;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
@@ -14,12 +15,17 @@ import dev.coppice.server.replica.GroupCopy;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes scan requests through admission to a {@link NodeScan}, on the owner thread. */
 public final class ScanService implements LocalScanner {
+  private static final long MAX_FILTERED_ACTIVATION_WAIT_NANOS = Limits.MAX_CELL_WAIT_NANOS / 2;
+  private static final ErrorReply INACTIVE_REPLY =
+      new ErrorReply(ErrorCode.UNAVAILABLE, "a new cell is waiting for the end of its handoff");
+
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final ScanScheduler scheduler;
@@ -61,11 +67,27 @@ public final class ScanService implements LocalScanner {
         scheduler.add(this, scan);
         return;
       }
+      var isWaiting = new AtomicBoolean(true);
       cell.runWhenActivated(
-          () ->
+          () -> {
+            if (isWaiting.getAndSet(false)) {
               scheduler.add(
-                  this,
-                  new QueuedScan(scan.nodeScan(), scan.cellIndex(), scheduler.getNowNanos())));
+                  this, new QueuedScan(scan.nodeScan(), scan.cellIndex(), scheduler.getNowNanos()));
+            }
+          });
+      // Its coordinator would take the silence for a slow filter, and wait until its timeout.
+      if (scan.nodeScan().hasFilter() && !scan.nodeScan().request.isRetry()) {
+        scheduler
+            .getContext()
+            .scheduler()
+            .schedule(
+                MAX_FILTERED_ACTIVATION_WAIT_NANOS,
+                () -> {
+                  if (isWaiting.getAndSet(false)) {
+                    scan.nodeScan().failCell(scan.cellIndex(), INACTIVE_REPLY);
+                  }
+                });
+      }
     }
   }
 
