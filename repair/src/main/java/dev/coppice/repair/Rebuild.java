@@ -371,8 +371,7 @@ final class Rebuild {
    * the lost directory. Near the end of the ids, it leaves half of them to new collections.
    */
   private CollectionRecord createIdReservation(long version) {
-    int maxId =
-        map.getCollections().streamRecords().mapToInt(CollectionRecord::getId).max().orElseThrow();
+    int maxId = map.getCollections().getIdLimit() - 1;
     int id = maxId + Math.clamp((Ids.MAX_COLLECTION_ID - maxId) / 2, 1, COLLECTION_ID_GAP);
     return new CollectionRecord(
         new CollectionSpec(id, 1, map.getSettings().getDefaultCollection().metric(), 1, null),
