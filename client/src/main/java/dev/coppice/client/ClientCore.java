@@ -73,8 +73,8 @@ import org.jspecify.annotations.Nullable;
  * there. An invalid argument throws a {@link CoppiceException}.
  */
 public final class ClientCore {
-  /** Beyond this many names, the clients of those that stand for no collection are dropped. */
-  private static final int MAX_UNUSED_NAME_COUNT = 10_000;
+  /** Beyond this many names, their clients are dropped, with their windows and cost estimates. */
+  private static final int MAX_CACHED_NAME_COUNT = 4096;
 
   /** A declaration reads every payload, which can take longer than a search or a write may. */
   private static final long MIN_CHANGE_TIMEOUT_NANOS =
@@ -187,8 +187,8 @@ public final class ClientCore {
       return core;
     }
     CatalogOperation.checkName(name);
-    if (shared.coresByName().size() >= MAX_UNUSED_NAME_COUNT) {
-      shared.coresByName().values().removeIf(each -> each.router.getLastRecord() == null);
+    if (shared.coresByName().size() >= MAX_CACHED_NAME_COUNT) {
+      shared.coresByName().values().removeIf(each -> !each.router.isFixed());
     }
     return shared.coresByName().computeIfAbsent(name, _ -> new ClientCore(shared, name, null));
   }

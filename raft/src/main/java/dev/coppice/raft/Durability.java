@@ -25,7 +25,7 @@ final class Durability {
 
   private final RaftHost host;
   private final RaftLog log;
-  private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>();
+  private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>(0);
   private final List<HeldMessage> heldMessages = new ArrayList<>();
 
   /** The log up to this index has been passed to the host. */

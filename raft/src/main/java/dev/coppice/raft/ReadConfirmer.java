@@ -21,7 +21,7 @@ final class ReadConfirmer {
   private final Replication replication;
 
   private final ReadTracker localReads;
-  private final ArrayDeque<PendingRequest> pendingRequests = new ArrayDeque<>();
+  private final ArrayDeque<PendingRequest> pendingRequests = new ArrayDeque<>(0);
 
   ReadConfirmer(Replica replica, Replication replication, ReadTracker localReads) {
     this.replica = replica;

@@ -100,6 +100,26 @@ final class BoundedCatalogTest {
     }
   }
 
+  @Test
+  void restartOfManyGroupsElectsTheirLeadersInTurnAndDefaultFirst() {
+    IntStream.range(0, 4).forEach(index -> changeCatalog(createOperation("c" + index, 1024)));
+    servers.forEach(Server::kill);
+    servers.replaceAll(server -> cluster.start(server.address, ADDRESSES, server.disk));
+
+    cluster.waitUntil(() -> servers.stream().allMatch(server -> server.node.isReady()));
+    cluster.runSeconds(1);
+    cluster.await(() -> client.get(1));
+    assertThat(countLeaderlessReplicas()).isGreaterThan(500);
+    cluster.runSeconds(4);
+    assertThat(countLeaderlessReplicas()).isZero();
+  }
+
+  private long countLeaderlessReplicas() {
+    return servers.getFirst().node.getReplicas().stream()
+        .filter(replica -> replica.getLeaderNodeId() == 0)
+        .count();
+  }
+
   /** Has a node report the records, which is much faster than real deletions. */
   private void addDeletedRecords(int firstId, int count) {
     Server server = servers.getFirst();

@@ -45,7 +45,7 @@ public final class WriteBuffer implements RowSource {
   private final int chunkShift;
   private final int chunkMask;
   private final int maxGroupRowCount;
-  private final Long2IntOpenHashMap lastRowById = new Long2IntOpenHashMap();
+  private final Long2IntOpenHashMap lastRowById = new Long2IntOpenHashMap(0);
 
   /** For each row, the previous row with the same id, or {@link #NO_ROW}. */
   private final IntArrayList previousRows = new IntArrayList();

@@ -72,9 +72,9 @@ public final class IdShard implements StateMachine {
 
   /** In increasing order of version. */
   private final Long2ObjectLinkedOpenHashMap<Intent> openByVersion =
-      new Long2ObjectLinkedOpenHashMap<>();
+      new Long2ObjectLinkedOpenHashMap<>(0);
 
-  private final Long2ObjectMap<Intent> openById = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Intent> openById = new Long2ObjectOpenHashMap<>(0);
   private Consumer<Intent> intentListener = _ -> {};
   private @Nullable CollectionRecord record;
   private @Nullable ShardImport runningImport;

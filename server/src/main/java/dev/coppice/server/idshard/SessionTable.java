@@ -76,7 +76,7 @@ public final class SessionTable {
 
   /** Least recently used first. */
   private final Object2ObjectLinkedOpenHashMap<String, ClientSession> sessions =
-      new Object2ObjectLinkedOpenHashMap<>();
+      new Object2ObjectLinkedOpenHashMap<>(0);
 
   private final ExpiredSessions expiredSessions;
   private final long maxSessionCount;

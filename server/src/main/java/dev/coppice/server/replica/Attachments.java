@@ -43,7 +43,7 @@ public final class Attachments {
   private final Map<Long, List<Consumer<Boolean>>> fetchWaitersById = new HashMap<>();
 
   /** Those that this replica has built as the leader, and may still propose. */
-  private final LongSet pinnedIds = new LongOpenHashSet();
+  private final LongSet pinnedIds = new LongOpenHashSet(0);
 
   Attachments(ReplicaSet replicas, Replica replica, Stores stores) {
     this.replicas = replicas;

@@ -1,6 +1,7 @@
 package dev.coppice.server.replica;
 
 import dev.coppice.raft.RaftNode;
+import dev.coppice.server.runtime.GroupPacer;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.TimeSlices;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -20,6 +21,7 @@ final class LeaderMonitor {
 
   private final NodeContext context;
   private final PeerContacts contacts;
+  private final GroupPacer searchPacer;
 
   /** A lost peer is reported after each failed check, mostly when no replica follows it anymore. */
   private final Long2ObjectMap<Set<Replica>> replicasByLeaderNodeId =
@@ -29,6 +31,20 @@ final class LeaderMonitor {
     contacts = replicas.getContacts();
     context = replicas.context;
     context.rpc().setPeerLossListener(this::onPeerLost);
+    searchPacer =
+        new GroupPacer(
+            context.scheduler(),
+            groupId -> {
+              Replica replica = replicas.find(groupId);
+              if (replica != null) {
+                replica.continueSearch();
+              }
+            });
+  }
+
+  /** Continues the search of a replica that knows no leader, at a rate that the node can serve. */
+  void scheduleSearch(long groupId) {
+    searchPacer.submitGroup(groupId);
   }
 
   /** Records that {@code replica} has another leader's node. The id 0 stands for none. */

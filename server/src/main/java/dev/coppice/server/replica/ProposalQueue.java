@@ -30,10 +30,10 @@ final class ProposalQueue {
   private final RaftNode raft;
 
   /** Proposals wait here until the end of the turn, and during a leadership transfer. */
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Deque<Waiting> waiting = new ArrayDeque<>(0);
 
-  private final Deque<Submitted> submitted = new ArrayDeque<>();
-  private final Deque<Applied> applied = new ArrayDeque<>();
+  private final Deque<Submitted> submitted = new ArrayDeque<>(0);
+  private final Deque<Applied> applied = new ArrayDeque<>(0);
 
   ProposalQueue(Scheduler scheduler, RaftNode raft) {
     this.scheduler = scheduler;

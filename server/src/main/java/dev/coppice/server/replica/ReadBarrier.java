@@ -27,7 +27,7 @@ final class ReadBarrier {
   private final RaftNode raft;
 
   private final Runnable scheduleFlush;
-  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>(0);
   private final Deque<IndexWaiter> indexWaiters = new ArrayDeque<>(0);
   private boolean isCheckScheduled;
   private boolean isOutageKnown;

@@ -50,7 +50,7 @@ final class Reconfigurer {
   private final long startNanos;
 
   /** The voters that were offered the leadership. Each transfer that fails delays proposals. */
-  private final LongSet offeredVoters = new LongOpenHashSet();
+  private final LongSet offeredVoters = new LongOpenHashSet(0);
 
   /** A transfer confirms its target and then waits for its election, each within one timeout. */
   private final long transferTimeoutNanos;

@@ -68,6 +68,12 @@ public final class Replica implements GroupCopy {
   private boolean isFlushScheduled;
   private boolean isClosed;
   private boolean isHaltReported;
+
+  /** Whether the replica has known a leader since its timer last expired. */
+  private boolean hasKnownLeader;
+
+  private boolean isProbeDue;
+  private boolean isSuspended;
   private boolean awaitsDemotedVoters;
   private boolean isDemotedVoterCheckSkipped;
 
@@ -94,10 +100,10 @@ public final class Replica implements GroupCopy {
       raft.restoreCommitPosition(positions.findPosition(groupId, memberId));
       raft.restoreIntactIndex(positions.findIntactIndex(groupId, memberId));
     }
-    readBarrier = new ReadBarrier(context, raft, this::scheduleFlush);
+    readBarrier = new ReadBarrier(context, raft, this::resume);
     proposals = new ProposalQueue(context.scheduler(), raft);
     leadership = new Leadership(owner, this, proposals, readBarrier);
-    timer = new DeadlineTimer(context.scheduler(), this::scheduleFlush);
+    timer = new DeadlineTimer(context.scheduler(), this::handleDeadline);
     spoolReader = new SpoolReader(owner, this);
     publishPlacement(state.snapshot().configuration());
   }
@@ -347,6 +353,11 @@ public final class Replica implements GroupCopy {
 
   /** Steps a message, or drops it if it has an entry whose attachment has yet to be copied. */
   void stepRaft(long fromMemberId, RaftMessage message) {
+    if (isSuspended
+        && (message instanceof RaftMessage.Ping || message instanceof RaftMessage.VoteRequest)) {
+      return;
+    }
+    isSuspended = false;
     if (!(message instanceof RaftMessage.AppendRequest append)
         || attachments.acceptAppend(append, Ids.getNodeId(fromMemberId))) {
       updateRaft(node -> node.step(fromMemberId, message));
@@ -364,9 +375,36 @@ public final class Replica implements GroupCopy {
   }
 
   public void probeLeader() {
-    if (!raft.isLeader()) {
+    if (raft.getLeaderId() == 0) {
+      isProbeDue = true;
+      owner.leaderMonitor.scheduleSearch(groupId);
+    } else if (!raft.isLeader()) {
       updateRaft(RaftNode::probeLeader);
     }
+  }
+
+  /**
+   * Makes a replica that has just started take part in no election until its turn among the node's
+   * searches for leaders. A read or a leader's message ends that wait.
+   */
+  public void startSuspended() {
+    isSuspended = true;
+    isProbeDue = true;
+    owner.leaderMonitor.scheduleSearch(groupId);
+  }
+
+  /** Runs the probe or the timer that has waited for its turn. */
+  void continueSearch() {
+    if (isProbeDue && raft.getLeaderId() == 0) {
+      updateRaft(RaftNode::probeLeader);
+    }
+    isProbeDue = false;
+    resume();
+  }
+
+  private void resume() {
+    isSuspended = false;
+    scheduleFlush();
   }
 
   void tick() {
@@ -452,6 +490,16 @@ public final class Replica implements GroupCopy {
     owner.onReplicaChanged(this);
   }
 
+  /** The first election after the loss of a leader waits for no other group. */
+  private void handleDeadline() {
+    if (raft.getLeaderId() == 0 && !hasKnownLeader) {
+      owner.leaderMonitor.scheduleSearch(groupId);
+    } else {
+      hasKnownLeader = false;
+      scheduleFlush();
+    }
+  }
+
   private void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
@@ -461,7 +509,7 @@ public final class Replica implements GroupCopy {
 
   private void flush() {
     isFlushScheduled = false;
-    if (isClosed) {
+    if (isClosed || isSuspended) {
       return;
     }
     leadership.closeIfOutdated();
@@ -497,6 +545,7 @@ public final class Replica implements GroupCopy {
 
   private void updateLeaderMonitor() {
     long nodeId = isClosed ? 0 : getLeaderNodeId();
+    hasKnownLeader |= nodeId != 0;
     if (nodeId != monitoredLeaderNodeId) {
       owner.leaderMonitor.recordLeaderChange(this, monitoredLeaderNodeId, nodeId);
       monitoredLeaderNodeId = nodeId;

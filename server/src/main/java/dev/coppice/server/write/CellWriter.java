@@ -75,10 +75,10 @@ public final class CellWriter {
   private final IntentBacklog backlog;
   private final CellWindows windows;
 
-  private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>(0);
 
   /** The removals for cells with full disks, which must not wait behind refused insertions. */
-  private final Long2ObjectMap<Destination> removalDestinations = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Destination> removalDestinations = new Long2ObjectOpenHashMap<>(0);
 
   public CellWriter(NodeContext context, PeerContacts contacts) {
     this.context = context;

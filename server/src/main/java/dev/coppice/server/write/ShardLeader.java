@@ -69,12 +69,12 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private final Executor batchExecutor;
   private final IdReservations reservations;
   private final RecordUpdates recordUpdates;
-  private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>();
+  private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>(0);
 
   /** The requests that left the queue and may not have been answered. */
   private final List<PendingWrite> acceptedWrites = new ArrayList<>();
 
-  private final Long2ObjectMap<IntentTask> openTasks = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<IntentTask> openTasks = new Long2ObjectOpenHashMap<>(0);
   private final LongArrayList completedVersions = new LongArrayList();
 
   /** One instance, so that a probe has this leader as a listener only once. */

@@ -17,6 +17,7 @@ import dev.coppice.server.message.ReplicationMessage.ReplacementNotice;
 import dev.coppice.server.replica.MemberIds;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.GroupPacer;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -36,6 +37,7 @@ public final class RecoveryMonitor {
   private final ReplicaSet replicas;
   private final NodeContext context;
   private final NodeRecord self;
+  private final GroupPacer noticePacer;
   private long nextWarningNanos = Long.MAX_VALUE;
 
   /**
@@ -49,6 +51,7 @@ public final class RecoveryMonitor {
     this.replicas = replicas;
     this.self = self;
     context = replicas.context;
+    noticePacer = new GroupPacer(context.scheduler(), this::announceRecovery);
   }
 
   /**
@@ -65,7 +68,7 @@ public final class RecoveryMonitor {
     for (Replica replica : unsettled) {
       // Its own configuration may be missing, or too old to name the leader.
       if (replica.isRecovering() && replica.getLeaderNodeId() == 0) {
-        announceRecovery(replica.getGroupId());
+        noticePacer.submitGroup(replica.getGroupId());
       }
     }
     boolean isImpaired = unsettled.stream().anyMatch(this::isImpaired);
@@ -135,7 +138,7 @@ public final class RecoveryMonitor {
       for (long nodeId : placement.voterNodeIds()) {
         if (nodeId == self.nodeId() && !replicas.contains(placement.groupId())) {
           replicas.bootstrapGroup(placement);
-          announceRecovery(placement.groupId());
+          noticePacer.submitGroup(placement.groupId());
           isComplete = false;
         }
         isComplete &= !predecessorIds.contains(nodeId);
@@ -149,7 +152,8 @@ public final class RecoveryMonitor {
 
   private void announceRecovery(long groupId) {
     Placement placement = context.map().getPlacement(groupId);
-    if (placement != null) {
+    Replica replica = replicas.find(groupId);
+    if (placement != null && (replica == null || replica.getLeaderNodeId() == 0)) {
       for (long nodeId : MemberIds.remove(placement.voterNodeIds(), self.nodeId())) {
         context.sendToNode(nodeId, new RecoveryNotice(groupId, self));
       }

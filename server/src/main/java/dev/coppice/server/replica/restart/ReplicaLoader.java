@@ -13,6 +13,7 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.replica.maintenance.Scrubber;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ public final class ReplicaLoader {
     CollectionTable collections = replicas.context.map().getCollections();
     Map<Boolean, List<ReplicaCheckpoint>> checkpointsByDeletion =
         checkpoints.stream()
+            // All nodes then elect the leaders of their groups in about the same order.
+            .sorted(
+                Comparator.comparingInt(checkpoint -> Ids.getCollectionId(checkpoint.groupId())))
             .collect(
                 Collectors.partitioningBy(
                     checkpoint ->
@@ -113,7 +117,7 @@ public final class ReplicaLoader {
                 stores.subList(0, machineStoreCount),
                 new Attachments.Stores(
                     checkpoint.attachmentIds(), stores.subList(machineStoreCount, stores.size())));
-        replica.probeLeader();
+        replica.startSuspended();
       } else if (!isSoleCopy(checkpoint)) {
         replicas.startEmptyReplica(checkpoint.groupId(), checkpoint.memberId());
       }

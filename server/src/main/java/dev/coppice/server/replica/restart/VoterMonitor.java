@@ -45,7 +45,7 @@ public final class VoterMonitor {
   private final ReplicaSet owner;
   private final Replica replica;
   private final RaftNode raft;
-  private final Long2LongMap absentSinceNanos = new Long2LongOpenHashMap();
+  private final Long2LongMap absentSinceNanos = new Long2LongOpenHashMap(0);
   private final SyncProbe syncProbe;
   private final FullVoterCheck fullVoterCheck;
 

@@ -115,7 +115,7 @@ public final class CellMonitor {
 
   private final Scheduler scheduler;
   private final Prober prober;
-  private final Long2ObjectMap<CellState> statesByLabel = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<CellState> statesByLabel = new Long2ObjectOpenHashMap<>(0);
 
   private @Nullable ProbeGroup openGroup;
 

@@ -38,7 +38,7 @@ public final class CellWindows {
 
   private final Scheduler scheduler;
   private final LongToIntFunction getMinStepCount;
-  private final Long2ObjectMap<Window> windowsByLabel = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Window> windowsByLabel = new Long2ObjectOpenHashMap<>(0);
   private long lastCleanupNanos;
 
   /**

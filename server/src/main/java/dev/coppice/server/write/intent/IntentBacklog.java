@@ -15,10 +15,10 @@ public final class IntentBacklog {
   private final Scheduler scheduler;
 
   /** In the order of their starts. */
-  private final ObjectLinkedOpenHashSet<IntentTask> recentTasks = new ObjectLinkedOpenHashSet<>();
+  private final ObjectLinkedOpenHashSet<IntentTask> recentTasks = new ObjectLinkedOpenHashSet<>(0);
 
   private final Map<IntentTask, LeafKey> leavesByOverdueTask = new HashMap<>();
-  private final Object2IntOpenHashMap<LeafKey> overdueCountsByLeaf = new Object2IntOpenHashMap<>();
+  private final Object2IntOpenHashMap<LeafKey> overdueCountsByLeaf = new Object2IntOpenHashMap<>(0);
   private long recentBytes;
 
   public IntentBacklog(Scheduler scheduler) {

@@ -31,10 +31,10 @@ public final class ReadOnlyLeaves {
 
   private final Scheduler scheduler;
   private final Poller poller;
-  private final Long2ObjectMap<Report> reportsByLabel = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Report> reportsByLabel = new Long2ObjectOpenHashMap<>(0);
 
   /** A cell has listeners while it is being polled. */
-  private final Long2ObjectMap<Set<Runnable>> listenersByLabel = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Set<Runnable>> listenersByLabel = new Long2ObjectOpenHashMap<>(0);
 
   public ReadOnlyLeaves(Scheduler scheduler, Poller poller) {
     this.scheduler = scheduler;

@@ -269,11 +269,17 @@ public final class HttpTokenIssuer {
   /** This node's next token then covers the writes that the caller sent through other nodes. */
   private void mergeTokens(HttpToken token, TokenReply reply) {
     for (ShardToken received : reply.tokens()) {
-      if (received.token().logIndex() != WriteOrder.NO_LOG_INDEX) {
+      if (received.token().logIndex() != WriteOrder.NO_LOG_INDEX
+          && !isDeletedShard(received.shardIndex())) {
         history.mergeToken(received.shardIndex(), received.token());
       }
     }
     mergedTokensByNode.put(token.nodeId(), token);
+  }
+
+  /** A reply can arrive after {@link #removeCollection}. */
+  private boolean isDeletedShard(int shardIndex) {
+    return map.getCollections().isDeleted(Ids.getCollectionId(Ids.getShardGroupId(shardIndex)));
   }
 
   private static Resolution toResolution(Message reply) {
@@ -323,7 +329,7 @@ public final class HttpTokenIssuer {
                 case WriteReply reply -> reply.token();
                 default -> null;
               };
-          if (token != null) {
+          if (token != null && !isDeletedShard(shardIndex)) {
             history.recordReply(shardIndex, token);
           }
           result.complete(null);

@@ -71,15 +71,15 @@ public final class IdReservations {
   private final Runnable onExpiry;
   private final Map<Key, Reservation> reservationsByKey = new HashMap<>();
   private final Long2ObjectMap<NavigableSet<Reservation>> queuesById =
-      new Long2ObjectOpenHashMap<>();
+      new Long2ObjectOpenHashMap<>(0);
 
   /** When a request was refused whose reservation then expired before its retry. Oldest first. */
   private final Object2LongLinkedOpenHashMap<RequestKey> refusalNanosByLateRequest =
-      new Object2LongLinkedOpenHashMap<>();
+      new Object2LongLinkedOpenHashMap<>(0);
 
   /** The time that such a request's retry took, once it has arrived. Oldest first. */
   private final Object2LongLinkedOpenHashMap<RequestKey> retryNanosByRequest =
-      new Object2LongLinkedOpenHashMap<>();
+      new Object2LongLinkedOpenHashMap<>(0);
 
   private boolean isExpiryScheduled;
 

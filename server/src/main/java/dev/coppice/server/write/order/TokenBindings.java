@@ -27,10 +27,14 @@ final class TokenBindings {
   void recordBinding(NameBinding binding, long recoveryVersion) {
     entriesByName.compute(
         binding.name(),
-        (_, old) ->
-            old == null || old.isReplacedBy(binding, recoveryVersion)
-                ? new Entry(binding, recoveryVersion, counter.nextValue())
-                : old);
+        (_, old) -> {
+          if (old != null && !old.isReplacedBy(binding, recoveryVersion)) {
+            return old;
+          }
+          return binding.isBound()
+              ? new Entry(binding, recoveryVersion, counter.nextValue())
+              : null;
+        });
   }
 
   /** Returns whether {@code name} has stood for the collection ever since {@code tokenCounter}. */
