@@ -1,16 +1,16 @@
 # A failed pass left unconfirmed neighbors in the result
 
-Found by a tester (a model) of 0.7.0. A profiled search returned a deleted point from a lagging follower, when another search of the same pass read a
-damaged row.
+Found by two testers (models) of 0.7.0. A search returned a deleted point from a lagging follower, when another search of the same pass read a damaged row.
+The first needed `profile`; the second needed only a damaged payload, which is read while the scans' neighbors are being added.
 
-**Cause.** A profiled scan runs alone within its pass, and adds its neighbors at once. The later exception failed *every* scan of the pass. A failed cell is
+**Cause.** A scan adds its neighbors to the node's result at once, so that they narrow the scans of other cells. The later exception failed every scan of the pass. A failed cell is
 forgotten, so nothing checked its confirmation, but its neighbors stayed in the reply and narrowed the retry.
 
 | Option | Result |
 |---|---|
-| `failCell` discards the merged result, and scans the other cells again | Needs a record of which cells have contributed, and repeats work in every failure |
-| **A scan that has added neighbors always completes** | Chosen. Completion is the one path that checks the confirmation, and rescans if the replica was dropped. The scan has verified each row that it read. |
+| A scan that has finished before the exception completes, which checks its confirmation | The first fix. It missed the second case, where the exception comes between the adding and the recording of an outcome. It stays, since it saves a retry. |
+| **`NodeScan.failCell` discards the result if the cell has added to it, and the other cells are scanned again** | Chosen. It holds wherever a pass fails. |
 
-The other callers of `failCell` end a cell before its scan. The fix has no cost.
+The fix costs a rescan after a corruption, and nothing otherwise.
 
 **Test.** `FailedPassTest`.

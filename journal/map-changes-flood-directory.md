@@ -16,7 +16,7 @@ The simulator shows it with 200 nodes on links of 70 MB/s, and 90 sets of 300 no
 
 A new planner also keeps the published readiness of a cache until its node has reported.
 
-The report's "0 points" was the status's `null`, which means unknown, after those elections.
+The tester also saw `status` with 0 points after those elections. By reading, the command and the JSON then give the count as unknown, and only the Java record has 0, beside `isPointCountKnown`; that is unchanged.
 
 **Cost.** In such a flood a node's map lags by about 3 s instead of 1. A report without a delta does not renew the membership lease.
 

@@ -1,12 +1,15 @@
 package dev.coppice.simulation;
 
-import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.geometry.NeighborPosition;
+import dev.coppice.payload.PayloadSelection;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
@@ -15,11 +18,13 @@ import dev.coppice.protocol.message.SearchOptions;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scan of a pass reads a damaged row, after another has found its neighbors. */
 final class FailedPassTest {
@@ -29,15 +34,23 @@ final class FailedPassTest {
 
   private final ManualCluster cluster = new ManualCluster(1);
 
-  @Test
-  void profiledSearchOmitsAPointWhoseDeleteTheDamagedReplicaHasMissed() {
+  /**
+   * A damaged vector ends a pass after its profiled scans, and a payload after any earlier scan.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void searchOmitsAPointWhoseDeleteTheDamagedReplicaHasMissed(boolean isPayloadDamaged) {
     List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     ClientCore client = cluster.connect(ADDRESSES);
     float[] vectors = new float[POINT_COUNT];
     for (int id = 0; id < POINT_COUNT; id++) {
       vectors[id] = id + 0.25f;
     }
-    cluster.await(() -> client.upsert(LongStream.range(0, POINT_COUNT).toArray(), vectors, null));
+    List<String> payloads =
+        LongStream.range(0, POINT_COUNT).mapToObj("{\"name\":\"point%d\"}"::formatted).toList();
+    PointBatch points =
+        PointBatch.create(LongStream.range(0, POINT_COUNT).toArray(), vectors, payloads);
+    cluster.await(() -> client.upsert(points, null, WriteCaller.WAITING));
     cluster.runSeconds(20);
     List<Server> leaders =
         List.of(
@@ -46,24 +59,42 @@ final class FailedPassTest {
     Server follower =
         servers.stream().filter(server -> !leaders.contains(server)).findFirst().orElseThrow();
     Rpc rpc = cluster.createClientRpc();
-    cluster.await(() -> search(rpc, follower, 0, /* isProfiled= */ false));
+    cluster.await(() -> search(rpc, follower, 0, SearchOptions.NONE));
     cluster.network.addRule(
         (_, destination, type) ->
             destination.equals(follower.address) && type.equals("RaftBatch") ? Rule.DROP : 0,
         SECONDS.toNanos(1));
     cluster.await(() -> client.delete(new long[] {0}, null));
-    assertThat(damageVector(follower)).isPositive();
+    byte[] vector =
+        ByteBuffer.allocate(Float.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putFloat(DAMAGED_VALUE)
+            .array();
+    assertThat(
+            damageSegments(
+                follower, isPayloadDamaged ? "point800" : new String(vector, ISO_8859_1)))
+        .isPositive();
 
     follower.process.pauseThread(MILLISECONDS.toNanos(50));
-    CompletableFuture<Message> reply = search(rpc, follower, 0, /* isProfiled= */ true);
-    var _ = search(rpc, follower, DAMAGED_VALUE, /* isProfiled= */ false);
+    CompletableFuture<Message> reply =
+        search(rpc, follower, 0, createOptions(null, /* isProfiled= */ !isPayloadDamaged));
+    cluster.events.runFor(MILLISECONDS.toNanos(20));
+    var _ =
+        search(
+            rpc,
+            follower,
+            DAMAGED_VALUE,
+            createOptions(PayloadSelection.ALL, /* isProfiled= */ false));
 
     assertThat(((SearchReply) cluster.await(() -> reply)).ids()).containsExactly(1);
   }
 
+  private static SearchOptions createOptions(PayloadSelection selection, boolean isProfiled) {
+    return new SearchOptions(null, NeighborPosition.START, selection, isProfiled, 0, 0);
+  }
+
   private CompletableFuture<Message> search(
-      Rpc rpc, Server server, float value, boolean isProfiled) {
-    var options = new SearchOptions(null, NeighborPosition.START, null, isProfiled, 0, 0);
+      Rpc rpc, Server server, float value, SearchOptions options) {
     return cluster.call(
         rpc,
         server.address,
@@ -84,22 +115,19 @@ final class FailedPassTest {
             0));
   }
 
-  /** Returns the number of damaged copies of {@link #DAMAGED_VALUE}. */
-  private static int damageVector(Server server) {
-    int count = 0;
+  /** Damages {@code pattern}, whose characters are bytes, and returns in how many files. */
+  private static int damageSegments(Server server, String pattern) {
+    int fileCount = 0;
     for (String name : server.disk.list()) {
-      if (name.endsWith(".seg")) {
-        try (var mapping = server.disk.map(name)) {
-          MemorySegment bytes = mapping.getContents();
-          for (int offset = 0; offset < bytes.byteSize(); offset += Float.BYTES) {
-            if (bytes.get(JAVA_FLOAT_UNALIGNED, offset) == DAMAGED_VALUE) {
-              server.disk.corruptByte(name, offset);
-              count++;
-            }
-          }
-        }
+      int offset =
+          name.endsWith(".seg")
+              ? new String(server.disk.read(name), ISO_8859_1).indexOf(pattern)
+              : -1;
+      if (offset >= 0) {
+        server.disk.corruptByte(name, offset);
+        fileCount++;
       }
     }
-    return count;
+    return fileCount;
   }
 }

@@ -10,6 +10,9 @@ import dev.coppice.client.SearchResult;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -39,6 +42,27 @@ final class LostCellSearchTest {
       servers.stream()
           .filter(server -> ReplicaFinder.findReplica(server, Ids.FIRST_LABEL).isPresent())
           .toList();
+
+  /** After slow confirmations, a failed one ends before its round counts as stalled. */
+  @Test
+  void lastVoterDoesNotRepeatASearchUntilItsTimeout() {
+    Rpc rpc = cluster.createClientRpc();
+    String address = voters.getLast().address;
+    var search = new SearchRequest(new float[1], 1, /* allowPartial= */ true, 7000);
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("ReadProbeReply") ? MILLISECONDS.toNanos(80) : 0,
+        SECONDS.toNanos(60));
+    for (int count = 0; count < 100; count++) {
+      cluster.await(() -> cluster.call(rpc, address, search));
+    }
+    voters.subList(0, 2).forEach(Server::kill);
+    cluster.runSeconds(5);
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(cluster.await(() -> cluster.call(rpc, address, search)))
+          .isInstanceOf(SearchReply.class);
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"2,1,false", "2,1,true", "2,200,false", "2,200,true", "3,1,false", "3,200,false"})

@@ -514,7 +514,13 @@ final class QueryExecution implements ScanDispatcher.Owner {
       failQuery(createDeadlineError());
       return;
     }
-    HomeScan.start(attempt, /* demandCount= */ 0, homeReply.createSuccessor(), nowNanos);
+    if (homeReply.isConfirmed()) {
+      HomeScan.start(attempt, /* demandCount= */ 0, homeReply.createSuccessor(), nowNanos);
+    } else {
+      // Unlike a home scan, this tries the other replicas, and ends at the cell's timeout.
+      new QueryExecution(attempt, attempt.findHomeLeaf(), /* demandCount= */ 0)
+          .scanHomeCell(nowNanos);
+    }
   }
 
   private ErrorReply findFailure(Long2DoubleMap missingCells) {

@@ -25,7 +25,9 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,9 @@ final class NodeScan {
 
     /** The confirmation has yet to start, which it does after the scan. */
     boolean isConfirmationDeferred;
+
+    /** The present result may have neighbors of this cell, and a radius that they have narrowed. */
+    boolean hasAddedNeighbors;
 
     @Nullable ClientMessage failure;
 
@@ -166,6 +171,10 @@ final class NodeScan {
   private int unconfirmedCount;
 
   private int provisionalCount;
+
+  /** Nothing confirms those neighbors, so the result must be discarded. */
+  private boolean hasNeighborsOfFailedCell;
+
   private long vectorsScanned;
   private long scanNanos;
   private volatile boolean isCancelled;
@@ -368,7 +377,8 @@ final class NodeScan {
         options.payloadSelection());
   }
 
-  synchronized void addNeighbors(Neighbors found) {
+  synchronized void addNeighbors(int cellIndex, Neighbors found) {
+    getCell(cellIndex).hasAddedNeighbors = true;
     neighbors.addNeighbors(found.ids(), found.squaredDistances(), found.payloads());
   }
 
@@ -418,8 +428,9 @@ final class NodeScan {
     }
   }
 
-  /** Ends a cell that has added no neighbors to the present result. */
   void failCell(int cellIndex, ClientMessage failure) {
+    CellScan cell = cells[cellIndex];
+    hasNeighborsOfFailedCell |= cell != null && cell.hasAddedNeighbors;
     outcomes.add(new CellOutcome(request.labels()[cellIndex], LongArrays.EMPTY_ARRAY, failure));
     cells[cellIndex] = null;
     skipCell();
@@ -449,7 +460,7 @@ final class NodeScan {
         provisionalReply.markPending();
         sendReply();
       }
-    } else if (isResultOutdated()) {
+    } else if (hasNeighborsOfFailedCell || isResultOutdated()) {
       scanAgain();
     } else {
       sendReply();
@@ -485,6 +496,7 @@ final class NodeScan {
     outcomes.removeIf(outcome -> outcome.failure() == null);
     matchingCellIndexes.clear();
     endedPrunedCount = 0;
+    hasNeighborsOfFailedCell = false;
     neighbors = new NeighborMerger(request.k(), request.squaredRadius(), payloads);
     departures = ReplyDepartures.create(context, request, arrivalNanos);
     long nowNanos = context.nanoTime();
@@ -492,8 +504,12 @@ final class NodeScan {
       if (cell != null) {
         remainingCount++;
         cell.laterChanges = null;
+        cell.hasAddedNeighbors = false;
         cell.enqueueScan(nowNanos);
       }
+    }
+    if (Arrays.stream(cells).allMatch(Objects::isNull)) {
+      sendReply();
     }
   }
 

@@ -46,6 +46,11 @@ public final class ProvisionalReply {
     onResolved = listener;
   }
 
+  /** Returns whether the reply is resolved, and its confirmation has succeeded. */
+  public boolean isConfirmed() {
+    return confirmedTarget != null;
+  }
+
   /** Returns the instance for a repeated home scan, which needs no second confirmation. */
   public ProvisionalReply createSuccessor() {
     var successor = new ProvisionalReply();

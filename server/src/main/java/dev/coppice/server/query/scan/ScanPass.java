@@ -30,10 +30,7 @@ final class ScanPass {
   /** The result of one scan, and its share of the work of the scans that ran with it. */
   private record Outcome(Neighbors neighbors, long vectorCount, long elapsedNanos) {}
 
-  /**
-   * Null for a scan that has added no neighbors: its ball had left the cell, or the pass has ended
-   * early. Every other scan must complete, because only that checks its confirmation.
-   */
+  /** Null for a scan whose ball had left the cell, or before whose end the pass has stopped. */
   private final @Nullable Outcome[] outcomesByScan;
 
   /** For each scan, whether its confirmation has preceded the acquisition of the view. */
@@ -126,7 +123,8 @@ final class ScanPass {
     ScanResult result = searcher.search(view.snapshot(), queries, meter);
     int count = queries.size();
     for (int index = 0; index < count; index++) {
-      scans.get(scanIndexes[index]).nodeScan().addNeighbors(result.neighbors().get(index));
+      QueuedScan scan = scans.get(scanIndexes[index]);
+      scan.nodeScan().addNeighbors(scan.cellIndex(), result.neighbors().get(index));
     }
     long nanos = workers.readWorkClockNanos(result.scannedRowCount()) - startClockNanos;
     for (int index = 0; index < count; index++) {
