@@ -279,6 +279,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
   }
 
+  int getSessionCount() {
+    return sessions.size();
+  }
+
   void addSession(Session session) {
     sessions.add(session);
   }

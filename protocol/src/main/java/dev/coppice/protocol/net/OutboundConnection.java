@@ -35,6 +35,12 @@ final class OutboundConnection implements Connection {
   private final Backoff backoff = new Backoff(MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
   private long nextAttemptNanos;
 
+  /** The last session has ended other than by being idle. */
+  private boolean isRedial;
+
+  /** From {@link DialBudget#reserveTurn}, if the last attempt has failed. */
+  private long turnNanos = Long.MIN_VALUE;
+
   OutboundConnection(NettyTransport transport, String address) {
     this.transport = transport;
     this.address = address;
@@ -45,12 +51,15 @@ final class OutboundConnection implements Connection {
   public void send(Envelope envelope) {
     if (session != null) {
       session.send(envelope);
-    } else if (isReportPending || transport.isClosed() || loop.nanoTime() < nextAttemptNanos) {
+    } else if (isReportPending
+        || transport.isClosed()
+        || loop.nanoTime() < nextAttemptNanos
+        || !DialBudget.PROCESS.isTurnDue(turnNanos)) {
       scheduleReport();
     } else {
       var newSession = new OutboundSession(transport, this);
       session = newSession;
-      loop.defer(() -> newSession.start(address, failedAttemptCount));
+      newSession.start(address, failedAttemptCount, isRedial);
       newSession.send(envelope);
     }
   }
@@ -73,7 +82,14 @@ final class OutboundConnection implements Connection {
   /** Forgets an idle session, so that its end is not reported as a disconnect. */
   void detachSession() {
     session = null;
+  }
+
+  void onSessionOpen() {
+    if (backoff.getFailureCount() > 0) {
+      DialBudget.PROCESS.recordSuccessfulRedial();
+    }
     backoff.reset();
+    isRedial = false;
   }
 
   void onSessionEnd(boolean wasOpen, @Nullable ErrorReply rejection) {
@@ -86,11 +102,12 @@ final class OutboundConnection implements Connection {
       LOGGER.info("{}", rejection.message());
     }
     lastRejection = rejection;
-    failedAttemptCount += wasOpen ? 0 : 1;
-    if (wasOpen) {
-      backoff.reset();
+    isRedial = true;
+    if (!wasOpen && !transport.isClosed()) {
+      failedAttemptCount++;
+      nextAttemptNanos = loop.nanoTime() + backoff.recordFailure(loop.getRandom());
+      turnNanos = DialBudget.PROCESS.reserveTurn();
     }
-    nextAttemptNanos = loop.nanoTime() + (wasOpen ? 0 : backoff.recordFailure());
     scheduleReport();
   }
 

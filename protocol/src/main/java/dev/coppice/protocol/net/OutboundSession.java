@@ -19,6 +19,7 @@ import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -40,6 +41,7 @@ final class OutboundSession extends Session {
   private static final long NAME_CHECK_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final OutboundConnection connection;
+  private final CompletableFuture<@Nullable Void> handshakeEnd = new CompletableFuture<>();
   private @Nullable ErrorReply rejection;
   private @Nullable Timer idleTimer;
   private @Nullable Timer nameCheckTimer;
@@ -50,8 +52,30 @@ final class OutboundSession extends Session {
     this.connection = connection;
   }
 
-  /** Connects to the IP address at {@code addressIndex}, if the name has several. */
-  void start(String address, int addressIndex) {
+  /**
+   * Connects once the {@link DialBudget} permits it, to the IP address at {@code addressIndex} if
+   * the name has several. A transport with few sessions goes first, so every client soon has one.
+   */
+  void start(String address, int addressIndex, boolean isRedial) {
+    DialBudget.PROCESS.requestPermit(
+        isRedial,
+        transport.getSessionCount(),
+        handshakeEnd,
+        () -> submitTask(() -> dial(address, addressIndex)));
+  }
+
+  private void submitTask(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException _) {
+      LOGGER.debug("The event loop was closed while connecting to {}", connection);
+    }
+  }
+
+  private void dial(String address, int addressIndex) {
+    if (isEnded()) {
+      return;
+    }
     HostAndPort endpoint;
     try {
       endpoint = HostAndPort.parse(address);
@@ -63,19 +87,12 @@ final class OutboundSession extends Session {
       resolveEndpoint(endpoint, 0).run();
       return;
     }
-    runLookup(endpoint, () -> resolveEndpoint(endpoint, addressIndex));
+    runLookup(() -> resolveEndpoint(endpoint, addressIndex));
   }
 
   /** Runs {@code lookup} on another thread, and its result on the owner thread. */
-  private void runLookup(HostAndPort endpoint, Supplier<Runnable> lookup) {
-    RESOLVER.execute(
-        () -> {
-          try {
-            loop.execute(lookup.get());
-          } catch (RejectedExecutionException _) {
-            LOGGER.debug("The event loop was closed while resolving {}", endpoint);
-          }
-        });
+  private void runLookup(Supplier<Runnable> lookup) {
+    RESOLVER.execute(() -> submitTask(lookup.get()));
   }
 
   /** Looks up the host, and returns what the owner thread must do next. */
@@ -95,8 +112,7 @@ final class OutboundSession extends Session {
     if (!isEnded() && !NetUtil.isValidIpV4Address(endpoint.host())) {
       nameCheckTimer =
           loop.schedule(
-              NAME_CHECK_INTERVAL_NANOS,
-              () -> runLookup(endpoint, () -> checkName(endpoint, peer)));
+              NAME_CHECK_INTERVAL_NANOS, () -> runLookup(() -> checkName(endpoint, peer)));
     }
   }
 
@@ -174,6 +190,8 @@ final class OutboundSession extends Session {
       onViolation(error);
     } else {
       open(Role.NODE);
+      connection.onSessionOpen();
+      handshakeEnd.complete(null);
       closeIfIdle();
     }
   }
@@ -240,6 +258,7 @@ final class OutboundSession extends Session {
 
   @Override
   void onEnd(boolean wasOpen) {
+    handshakeEnd.complete(null);
     if (idleTimer != null) {
       idleTimer.cancel();
     }

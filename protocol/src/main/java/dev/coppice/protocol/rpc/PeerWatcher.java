@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.TokenBucket;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +22,13 @@ final class PeerWatcher {
   /** What {@link #checkPeer} allows beyond the round trip; it only confirms another timeout. */
   private static final long CHECK_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
+  /** A process that has dialed fewer peers than this treats every peer as connected. */
+  static final int FREE_CONNECTION_COUNT = 32;
+
+  private static final double DIALS_PER_SECOND = 25;
+  private static final int DIAL_BURST_COUNT = 8;
+
+  private final TokenBucket dialTokens = new TokenBucket(DIAL_BURST_COUNT);
   private final Rpc rpc;
   private final Scheduler scheduler;
   private final Consumer<String> onPeerLoss;
@@ -45,9 +53,23 @@ final class PeerWatcher {
                 PING_INTERVAL_NANOS,
                 MAX_PING_INTERVAL_NANOS)
             + (peer.isDisconnected ? 0 : peer.getExpectedDelayNanos());
-    if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos) {
+    if ((peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos)
+        && (!isBackgroundDial(peer, nowNanos) || tryAcquireDialToken(nowNanos))) {
       rpc.sendPing(peer, nowNanos);
     }
+  }
+
+  /** Returns whether a ping would open one of many connections, for which no call waits. */
+  private boolean isBackgroundDial(PeerState peer, long nowNanos) {
+    return rpc.getDialedPeerCount() >= FREE_CONNECTION_COUNT
+        && peer.calls.isEmpty()
+        && !peer.hasOpenConnection(nowNanos)
+        && (peer.isDisconnected || !peer.isAwaited());
+  }
+
+  private boolean tryAcquireDialToken(long nowNanos) {
+    dialTokens.refill(DIALS_PER_SECOND, nowNanos);
+    return dialTokens.tryAcquireToken();
   }
 
   /**

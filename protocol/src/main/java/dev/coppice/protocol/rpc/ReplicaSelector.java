@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.rpc.CacheRoutes.Route;
-import dev.coppice.protocol.runtime.TokenBucket;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -21,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  * opened in the background, at a bounded rate, when those are missing or loaded.
  */
 public final class ReplicaSelector {
-  /** A process that has dialed fewer peers than this treats every peer as connected. */
-  private static final int FREE_CONNECTION_COUNT = 32;
-
-  private static final double DIALS_PER_SECOND = 25;
-  private static final int DIAL_BURST_COUNT = 8;
-
   /** A TLS handshake costs a replica as much as ten reads. */
   private static final int ANSWERS_PER_DIAL = 32;
 
@@ -71,7 +64,6 @@ public final class ReplicaSelector {
   private final List<PeerState> candidates = new ArrayList<>();
   private final List<PeerState> unconnected = new ArrayList<>();
   private final List<PeerState> avoided = new ArrayList<>();
-  private final TokenBucket dialTokens = new TokenBucket(DIAL_BURST_COUNT);
 
   ReplicaSelector(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
@@ -114,13 +106,13 @@ public final class ReplicaSelector {
 
   /** Returns whether a request to {@code peer} needs no handshake that is worth avoiding. */
   public boolean isConnected(PeerState peer, long nowNanos) {
-    return peer.hasOpenConnection(nowNanos) || rpc.getDialedPeerCount() < FREE_CONNECTION_COUNT;
+    return peer.hasOpenConnection(nowNanos)
+        || rpc.getDialedPeerCount() < PeerWatcher.FREE_CONNECTION_COUNT;
   }
 
   /** Connects to {@code peer} in the background, unless this process has just opened many. */
-  public void connectToPeer(PeerState peer, long nowNanos) {
-    dialTokens.refill(DIALS_PER_SECOND, nowNanos);
-    if (!peer.isAwaited() && dialTokens.tryAcquireToken()) {
+  public void connectToPeer(PeerState peer) {
+    if (!peer.isAwaited()) {
       rpc.pingPeer(peer);
     }
   }
@@ -172,7 +164,7 @@ public final class ReplicaSelector {
     if ((unconnectedCacheCount > 0 || route.cacheCount() == 0)
         && (candidates.isEmpty() || best.isBusy(nowNanos) || lacksPreferredCache(route))
         && random.nextInt(ANSWERS_PER_DIAL * Math.max(1, connectedCacheCount)) < answerCount) {
-      connectToPeer(isHot ? unconnected.getFirst() : chooseDialTarget(unconnected), nowNanos);
+      connectToPeer(isHot ? unconnected.getFirst() : chooseDialTarget(unconnected));
     }
     return best;
   }
@@ -233,7 +225,8 @@ public final class ReplicaSelector {
         idleCount += candidates.size() > previousCount && !peer.isBusy(nowNanos) ? 1 : 0;
       }
       // The oldest caches have the most connections, and would otherwise get the most queries.
-      if (idleCount == USED_CACHE_COUNT && rpc.getDialedPeerCount() >= FREE_CONNECTION_COUNT) {
+      if (idleCount == USED_CACHE_COUNT
+          && rpc.getDialedPeerCount() >= PeerWatcher.FREE_CONNECTION_COUNT) {
         return;
       }
     }
@@ -288,7 +281,7 @@ public final class ReplicaSelector {
     }
     PeerState replica = chooseReplica(queue, List.of(), true, nowNanos);
     if (replica != null && !isConnected(replica, nowNanos)) {
-      connectToPeer(replica, nowNanos);
+      connectToPeer(replica);
     }
   }
 

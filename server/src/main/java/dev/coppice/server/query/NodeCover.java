@@ -261,7 +261,7 @@ final class NodeCover {
     if (!other.equals(chosen) && !other.isLocal) {
       other.peer.discountLoad(nowNanos);
       if (!other.isConnected && !chosen.isLocal && chosen.peer.isBusy(nowNanos)) {
-        selector.connectToPeer(other.peer, nowNanos);
+        selector.connectToPeer(other.peer);
       }
     }
   }
