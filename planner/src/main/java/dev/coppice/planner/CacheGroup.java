@@ -18,7 +18,9 @@ import java.util.function.Predicate;
  *
  * <p>Callers move away from busy nodes, so the group has enough caches if the nodes of its first
  * cell together have room for its demand. A node's room is the part of a given utilization that its
- * other load and the group's writes leave.
+ * other load and the group's writes leave. A cache of a large set counts as one load margin even on
+ * a node without room, so the number of caches follows from the demand, however busy the cluster
+ * is.
  */
 final class CacheGroup {
   /** The share of a cell's queries that must need another cell for it to join the group. */
@@ -32,6 +34,8 @@ final class CacheGroup {
 
   private final Set<NodeModel> voterNodes = new LinkedHashSet<>();
   private final Set<NodeModel> cacheNodes = new LinkedHashSet<>();
+  private final double loadMargin;
+  private final double limitUtilization;
   final double demandCores;
 
   /** The cores that each node spends on applying the writes of all cells. */
@@ -39,6 +43,8 @@ final class CacheGroup {
 
   CacheGroup(ClusterModel model, GroupModel first, Predicate<GroupModel> canJoin) {
     cells.add(first);
+    loadMargin = model.loadMargin;
+    limitUtilization = model.getLimitUtilization();
     double size = first.weight;
     for (GroupModel cell : findCoVisitedCells(model, first)) {
       if (canJoin.test(cell) && size + cell.weight <= MAX_SIZE) {
@@ -114,7 +120,18 @@ final class CacheGroup {
   /** Returns whether the demand fits on the nodes below {@code utilization}. */
   boolean fitsUtilization(double utilization) {
     List<NodeModel> nodes = getNodes();
-    return sumCapacities(nodes, utilization) >= demandCores;
+    return sumCapacities(nodes, utilization) >= demandCores
+        && (isLarge() || computeForcedCores(nodes) < ClusterModel.MIN_USEFUL_CORES);
+  }
+
+  private boolean isLarge() {
+    return cacheNodes.size() >= CacheSet.MIN_COUNT_FOR_IDLE_VOTERS;
+  }
+
+  /** Returns the demand for which both random choices of a caller are overloaded nodes. */
+  private double computeForcedCores(List<NodeModel> nodes) {
+    long count = nodes.stream().filter(node -> computeRoom(node, limitUtilization) <= 0).count();
+    return count < 2 ? 0 : demandCores * count * (count - 1) / (nodes.size() * (nodes.size() - 1));
   }
 
   /** Returns the group's scans to the nodes' planned load, in proportion to what each can take. */
@@ -135,7 +152,8 @@ final class CacheGroup {
 
   /** Callers compare two random copies, so none gets more than twice an even share. */
   private double computeCapacity(NodeModel node, int nodeCount, double utilization) {
-    return Math.clamp(
-        computeRoom(node, utilization), Float.MIN_NORMAL, 2 * demandCores / nodeCount);
+    double minCores = isLarge() ? loadMargin * node.getCores() : Float.MIN_NORMAL;
+    return Math.min(
+        Math.max(computeRoom(node, utilization), minCores), 2 * demandCores / nodeCount);
   }
 }

@@ -16,8 +16,8 @@ import java.util.Set;
 
 /**
  * Gives the cells of an overloaded node all the caches that their forecast demand needs, in one
- * step. It drops them a cooldown after that demand has halved, or when a hotter cell needs their
- * memory.
+ * step. It drops them a cooldown after that demand has halved, or sooner if a hotter cell needs
+ * their memory or the cluster has too many idle caches.
  *
  * <p>A node is overloaded two load margins above the mean, and caches are added until the demand
  * fits within one margin. The difference is the hysteresis.
@@ -35,10 +35,18 @@ final class CachePolicy {
   /** The same while clients wait for credits, and so report their demand in bursts. */
   private static final double MIN_SATURATED_GROWTH = 1.3;
 
+  /** Idle caches may be this many times those that were recently in demand at one time. */
+  private static final double MAX_IDLE_RATIO = 1.5;
+
   private final ClusterModel model;
   private final CacheTracker caches;
   private final CopyBudget budget;
   private final Allocator allocator;
+
+  /** The most caches that were in demand at one time, since {@link #peakNanos}. */
+  private int peakCacheCount;
+
+  private long peakNanos;
 
   CachePolicy(ClusterModel model, CacheTracker caches, CopyBudget budget, Allocator allocator) {
     this.model = model;
@@ -76,14 +84,50 @@ final class CachePolicy {
   }
 
   void planRemovals() {
+    List<GroupModel> surplusCells = new ArrayList<>();
+    int neededCount = 0;
     for (GroupModel cell : model.cells) {
       if (cell.caches.isEmpty()) {
         cell.provisionedCores = 0;
         cell.provisionedRate = 0;
         cell.surplusTimer.reset();
-      } else {
-        planRemoval(cell);
+        continue;
       }
+      cell.provisionedCores = Math.max(cell.provisionedCores, cell.steadyCores);
+      cell.provisionedRate = Math.max(cell.provisionedRate, cell.steadyRate);
+      if (cell.surplusTimer.update(
+          cell.hasSurplusCaches(), model.nowNanos, model.options.cooldownNanos())) {
+        removeSurplus(cell);
+      } else if (cell.hasSurplusCaches()) {
+        surplusCells.add(cell);
+      } else {
+        neededCount += cell.caches.size();
+      }
+    }
+    if (neededCount >= peakCacheCount
+        || (neededCount > 0 && model.nowNanos - peakNanos > model.options.cooldownNanos())) {
+      peakCacheCount = neededCount;
+      peakNanos = model.nowNanos;
+    }
+    limitIdleCaches(surplusCells);
+  }
+
+  /**
+   * Idle caches cost pulls, writes and memory, and a moving hotspot leaves them behind at every
+   * step. Those that have been idle for longest go first.
+   */
+  private void limitIdleCaches(List<GroupModel> surplusCells) {
+    surplusCells.sort(Comparator.comparingLong(cell -> cell.surplusTimer.getStartNanos()));
+    int idleCount = surplusCells.stream().mapToInt(cell -> cell.caches.size()).sum();
+    for (GroupModel cell : surplusCells) {
+      // A new planner knows no peak, and a shorter lull may be a stall of the clients.
+      if (idleCount <= MAX_IDLE_RATIO * peakCacheCount
+          || peakCacheCount == 0
+          || model.nowNanos - cell.surplusTimer.getStartNanos() < model.options.settleTimeNanos()) {
+        return;
+      }
+      idleCount -= cell.caches.size();
+      removeSurplus(cell);
     }
   }
 
@@ -212,17 +256,9 @@ final class CachePolicy {
         cell.caches.size());
   }
 
-  private void planRemoval(GroupModel cell) {
-    cell.provisionedCores = Math.max(cell.provisionedCores, cell.steadyCores);
-    cell.provisionedRate = Math.max(cell.provisionedRate, cell.steadyRate);
+  private void removeSurplus(GroupModel cell) {
     int cacheCount = cell.caches.size();
     int voterCount = cell.members.voters().size();
-    boolean isSurplus =
-        cell.hasLostDemand()
-            || cell.scanCores < (voterCount + cacheCount) * ClusterModel.MIN_USEFUL_CORES / 4;
-    if (!cell.surplusTimer.update(isSurplus, model.nowNanos, model.options.cooldownNanos())) {
-      return;
-    }
     // The demand that is left gets its part of the copies, and one to two margins of each.
     double demandCores = Math.max(cell.scanCores, cell.steadyCores);
     double coresPerCopy =
@@ -230,8 +266,14 @@ final class CachePolicy {
             cell.provisionedCores / (voterCount + cacheCount),
             model.loadMargin,
             2 * model.loadMargin);
+    // The voters alone can serve an average cell.
+    double voterCores =
+        Math.max(
+            voterCount * coresPerCopy,
+            Math.min(
+                model.getMeanCellCores(), model.meanUtilization * cell.members.sumVoterCores()));
     int keptCount =
-        Math.clamp((long) Math.ceil(demandCores / coresPerCopy) - voterCount, 0, cacheCount - 1);
+        Math.clamp((long) Math.ceil((demandCores - voterCores) / coresPerCopy), 0, cacheCount - 1);
     caches.removeCaches(cell, cell.caches.subList(keptCount, cacheCount)::contains);
     caches.recordEvent(
         cell,

@@ -12,6 +12,7 @@ import dev.coppice.planner.model.ReplicaModel;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -38,7 +39,8 @@ final class CacheTracker {
   }
 
   /** Removes the caches that have failed, and charges the unfinished copies to the budget. */
-  void startRound() {
+  void startRound(ClusterView view) {
+    view.getCacheSets().forEach(this::removeLostCaches);
     for (GroupModel cell : model.cells) {
       for (ReplicaModel cache : cell.caches) {
         NodeModel node = cache.node;
@@ -59,6 +61,27 @@ final class CacheTracker {
         }
       }
     }
+  }
+
+  /**
+   * A node that has lost a ready copy in a restart waits until the set lists it as unready. It
+   * leaves the set instead if no demand justifies another copy.
+   */
+  private void removeLostCaches(CacheSet published) {
+    GroupModel cell = model.findGroup(published.label());
+    if (cell != null
+        && cell.hasSurplusCaches()
+        && cell.caches.stream().anyMatch(cache -> isLost(cache, published))) {
+      removeCaches(cell, cache -> isLost(cache, published));
+    }
+  }
+
+  private static boolean isLost(ReplicaModel cache, CacheSet published) {
+    return cache.node.hasCompleteReport && cache.report == null && isReady(cache, published);
+  }
+
+  private static boolean isReady(ReplicaModel cache, CacheSet published) {
+    return LongArrayList.wrap(published.readyNodeIds()).contains(cache.node.id);
   }
 
   /** Appends {@code node}, since the order of a set defines the trees of its copies and pulls. */
@@ -90,7 +113,7 @@ final class CacheTracker {
 
   /** Orders the current set of {@code cell}, with an entry in the event log. */
   void recordEvent(GroupModel cell, EventKind kind, String reason) {
-    sendOrder(createOrder(cell), kind, reason);
+    sendOrder(createOrder(cell, null), kind, reason);
   }
 
   /** Orders each set that differs from the published one. The directory ignores a repeat. */
@@ -100,7 +123,9 @@ final class CacheTracker {
       GroupModel cell = model.findGroup(published.label());
       // A set without a cell is that of a declined split.
       SetCaches order =
-          cell == null ? new SetCaches(published.label(), new long[0]) : createOrder(cell);
+          cell == null
+              ? new SetCaches(published.label(), new long[0])
+              : createOrder(cell, published);
       boolean hasSameNodes = Arrays.equals(order.nodeIds(), published.nodeIds());
       if (!hasSameNodes || !Arrays.equals(order.readyNodeIds(), published.readyNodeIds())) {
         sendOrder(order, null, "The cache set has changed.");
@@ -112,7 +137,7 @@ final class CacheTracker {
     }
     for (GroupModel cell : model.groups) {
       if (!cell.caches.isEmpty() && !currentCells.contains(cell)) {
-        sendOrder(createOrder(cell), null, "The cell has its first caches.");
+        sendOrder(createOrder(cell, null), null, "The cell has its first caches.");
       }
     }
   }
@@ -122,9 +147,16 @@ final class CacheTracker {
     tracker.addCacheCopy();
   }
 
-  private static SetCaches createOrder(GroupModel cell) {
+  /** A new planner keeps the published readiness of a cache until its node has reported. */
+  private static SetCaches createOrder(GroupModel cell, @Nullable CacheSet published) {
     List<ReplicaModel> readyCaches =
-        cell.caches.stream().filter(ReplicaModel::answersScans).toList();
+        cell.caches.stream()
+            .filter(
+                cache ->
+                    (cache.node.hasCompleteReport || published == null)
+                        ? cache.answersScans()
+                        : isReady(cache, published))
+            .toList();
     return new SetCaches(
         cell.id, Membership.getNodeIds(cell.caches), Membership.getNodeIds(readyCaches));
   }

@@ -106,8 +106,11 @@ final class MovePolicy {
       if (leader == null || !isChangeable(group) || involvedNodes.contains(leader)) {
         continue;
       }
-      // Only queries cause probes, and only they show which voters belong in blocks.
-      long stripedNodeId = group.steadyCores > 0 ? view.findStripedNodeId(group.id) : 0;
+      // Only queries and the plan of an import show which voters belong in blocks.
+      long stripedNodeId =
+          group.steadyCores > 0 || group.isPlanned ? view.findStripedNodeId(group.id) : 0;
+      // Only queries cause probes.
+      boolean isStriped = leader.id == stripedNodeId && group.steadyCores > 0;
       NodeModel best = leader;
       for (ReplicaModel voter : group.members.voters()) {
         if ((best.id == stripedNodeId
@@ -122,7 +125,6 @@ final class MovePolicy {
       double gain =
           Allocator.computePressure(leader.getLeaderCount(group) - 0.5, mean)
               - Allocator.computePressure(best.getLeaderCount(group) + 0.5, mean);
-      boolean isStriped = leader.id == stripedNodeId;
       if (best.id != leader.id && (isStriped || gain >= Allocator.MIN_GAIN)) {
         involvedNodes.addAll(List.of(leader, best));
         String reason =

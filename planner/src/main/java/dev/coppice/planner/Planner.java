@@ -138,7 +138,7 @@ public final class Planner {
     tracker.startRound(view);
     model.removeReleasedCells();
     membershipPolicy.planRepairs();
-    cacheTracker.startRound();
+    cacheTracker.startRound(view);
     if (model.settings.isBalancerEnabled() && view.areCachesEnabled()) {
       cachePolicy.planAdditions();
     }

@@ -97,10 +97,16 @@ final class SplitPolicy {
     cell.setTarget(cell.target, cell.leader, newWeight);
     // The planned splits of a bulk import precede its points, and copy nearly nothing.
     boolean isFree = isPlanned && model.getRelativeSize(cell) <= 1;
+    List<ReplicaModel> selected =
+        selectNodes(cell, position, node -> isFree || budget.canReceive(priority, node));
+    // The first node leads. A striped voter would have to give that up when queries begin.
+    NodeModel striped = position == null ? null : position.findStripedNode(sortedNodes);
     List<NodeModel> nodes =
-        selectNodes(cell, position, node -> isFree || budget.canReceive(priority, node)).stream()
+        selected.stream()
             .map(voter -> voter.node)
-            .sorted(Comparator.comparingInt(node -> node.cellLeaderCount))
+            .sorted(
+                Comparator.comparing((NodeModel node) -> node.equals(striped))
+                    .thenComparingInt(node -> node.cellLeaderCount))
             .toList();
     long cellNumber = nodes.isEmpty() ? 0 : view.allocateLabel();
     long label = cellNumber == 0 ? 0 : Ids.createLabel(Ids.getCollectionId(cell.id), cellNumber);

@@ -154,7 +154,7 @@ final class StripeTest {
         Math.min(cells.size(), index + CO_VISIT_DISTANCE + 1));
   }
 
-  private static void shareQueriesWithNeighbors(SimulatedCluster cluster) {
+  static void shareQueriesWithNeighbors(SimulatedCluster cluster) {
     List<SimulatedGroup> cells = sortCellsByPlan(cluster);
     for (SimulatedGroup cell : cells) {
       cell.coVisits =

@@ -177,6 +177,32 @@ final class CacheTest {
   }
 
   @Test
+  void restartCopiesNoCacheWithoutDemand() {
+    startCaches();
+    cluster.runSeconds(2);
+    servers.forEach(Server::kill);
+    List<Server> restarted =
+        servers.stream()
+            .map(server -> cluster.start(server.address, ADDRESSES, server.disk))
+            .toList();
+    cluster.runSeconds(20);
+    assertThat(restarted).allMatch(server -> getCount(server, Counter.CACHE_COPIES) == 0);
+    assertThat(restarted.getFirst().node.getContext().map().getCacheNodeIds(LABEL)).isEmpty();
+  }
+
+  @Test
+  void cacheWithoutReadsAndWritesPullsTwicePerSecond() {
+    startCaches();
+    cluster.runSeconds(1);
+    Server cache = caches.getLast();
+    long pullCount = getCount(cache, Counter.CACHE_PULLS);
+    cluster.runSeconds(10);
+    assertThat(getCount(cache, Counter.CACHE_PULLS) - pullCount).isBetween(15L, 25L);
+    overwritePoint();
+    checkRead(cache);
+  }
+
+  @Test
   void purgeDropsTheCache() {
     startCaches();
     Server cache = caches.getFirst();

@@ -234,6 +234,11 @@ public final class ClusterModel {
         * eligibleNodes.stream().mapToDouble(NodeModel::getCores).sum();
   }
 
+  /** Returns the cores that the scans of an average cell need. */
+  public double getMeanCellCores() {
+    return cells.stream().mapToDouble(cell -> cell.scanCores).average().orElse(0);
+  }
+
   /** Returns the utilization to which caches bring the nodes of a hotspot. */
   public double getTargetUtilization() {
     return Math.max(meanUtilization, MIN_REFERENCE_UTILIZATION) + loadMargin;

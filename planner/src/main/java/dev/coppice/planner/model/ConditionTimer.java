@@ -12,6 +12,11 @@ public final class ConditionTimer {
     return isSatisfied && nowNanos - startNanos >= durationNanos;
   }
 
+  /** Returns since when the condition has held, or {@code Long.MAX_VALUE}. */
+  public long getStartNanos() {
+    return startNanos;
+  }
+
   public void reset() {
     startNanos = Long.MAX_VALUE;
   }

@@ -219,6 +219,13 @@ public final class GroupModel {
     return 2 * scanCores < provisionedCores;
   }
 
+  /** Returns whether the demand has halved, or is too small for so many copies. */
+  public boolean hasSurplusCaches() {
+    return hasLostDemand()
+        || scanCores
+            < (members.voters().size() + caches.size()) * ClusterModel.MIN_USEFUL_CORES / 4;
+  }
+
   /** Returns whether the group could start an operation, and all of its members are serving. */
   public boolean isReadyAndHealthy() {
     return isIdle() && !isLeaderBusy() && servingCount > 0 && servingCount == members.getSize();

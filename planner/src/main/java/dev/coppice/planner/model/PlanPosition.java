@@ -6,6 +6,7 @@ import dev.coppice.protocol.cluster.Stripes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index of a cell among the {@code cellCount} cells of a bulk import, in which cells that share
@@ -63,6 +64,18 @@ public record PlanPosition(int index, int cellCount) {
     return nodes.get((int) (slot * nodes.size() / ((long) CELL_VOTER_COUNT * cellCount)));
   }
 
+  /** Returns the node of the striped voter, or null if the plan has none. */
+  public @Nullable NodeModel findStripedNode(List<NodeModel> nodes) {
+    return Stripes.isStriped(nodes.size(), cellCount)
+        ? findNode(nodes, (int) getPlanOffset())
+        : null;
+  }
+
+  /** Returns the position in thirds of the plan. */
+  private double getPlanOffset() {
+    return CELL_VOTER_COUNT * (index + 0.5) / cellCount;
+  }
+
   /**
    * Returns the voter's offset among the nodes of its copy, from 0 to {@code nodeCount / 3}. Copy
    * {@code voterIndex} assigns that third of the plan round-robin, and the other two in blocks. So
@@ -70,8 +83,7 @@ public record PlanPosition(int index, int cellCount) {
    */
   private double computeStripedOffset(int nodeCount, int voterIndex) {
     double nodesPerCopy = (double) nodeCount / CELL_VOTER_COUNT;
-    double planOffset = CELL_VOTER_COUNT * (index + 0.5) / cellCount;
-    double copyOffset = (planOffset - voterIndex + CELL_VOTER_COUNT) % CELL_VOTER_COUNT;
+    double copyOffset = (getPlanOffset() - voterIndex + CELL_VOTER_COUNT) % CELL_VOTER_COUNT;
     if (copyOffset < 1) {
       return (index + 0.5) % nodesPerCopy;
     }

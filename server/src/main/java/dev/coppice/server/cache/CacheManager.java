@@ -188,6 +188,7 @@ public final class CacheManager {
         cache.getPuller().setTopology(topology);
       }
     } else if (!fetchesByLabel.containsKey(label)
+        && !registry.listsCopyOfEarlierRun(cacheSet)
         && (stagedLabels.contains(label) || !isStaging(label))) {
       var fetch = new CacheFetch(this, cacheSet, topology);
       fetchesByLabel.put(label, fetch);

@@ -38,6 +38,9 @@ final class CachePuller {
   /** Without reads, a cache pulls this often, so that it stays within its source's buffer. */
   private static final long IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+  /** The same while the pulls bring no entries. Thousands of such caches can outlast a hotspot. */
+  private static final long QUIET_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   /** Outlasts an election. A cache whose pulls fail for longer stops serving. */
   private static final long READ_TIMEOUT_NANOS = MILLISECONDS.toNanos(2500);
 
@@ -181,7 +184,9 @@ final class CachePuller {
         sendOverlappingPull(requireNonNull(latestPull), nowNanos);
       }
       timer.setDeadline(
-          Math.min(Math.min(dueNanos, getOverlapNanos()), nowNanos + IDLE_INTERVAL_NANOS));
+          hedgeNanos == 0
+              ? dueNanos
+              : Math.min(Math.min(dueNanos, getOverlapNanos()), nowNanos + IDLE_INTERVAL_NANOS));
     } else if (trySendPull(nowNanos)) {
       timer.setDeadline(Math.min(hedgeNanos, nowNanos + IDLE_INTERVAL_NANOS));
     } else if (needsFallback(nowNanos) && !truncatedNodeIds.isEmpty()) {
@@ -347,7 +352,8 @@ final class CachePuller {
     if (reply.status() == PullStatus.BEHIND) {
       idlePullNanos = 0;
     } else if (!cache.isClosed()) {
-      idlePullNanos = nowNanos + IDLE_INTERVAL_NANOS;
+      boolean isQuiet = reply.entries().isEmpty() && waiters.isEmpty();
+      idlePullNanos = nowNanos + (isQuiet ? QUIET_INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
       lastConfirmedNanos = nowNanos;
 
       setCaughtUp(true);

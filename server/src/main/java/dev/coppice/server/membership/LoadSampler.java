@@ -191,6 +191,7 @@ final class LoadSampler {
   private LongStream streamPendingCacheLabels() {
     return context.map().getCacheSets().stream()
         .filter(cacheSet -> LongArrayList.wrap(cacheSet.nodeIds()).contains(context.nodeId()))
+        .filter(cacheSet -> !replicas.getCacheRegistry().listsCopyOfEarlierRun(cacheSet))
         .mapToLong(CacheSet::label)
         .filter(label -> replicas.findCopy(label) == null);
   }

@@ -1,9 +1,13 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.raft.state.Entry;
 import dev.coppice.server.runtime.CacheBudget;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +20,9 @@ public final class CacheRegistry {
   private final CacheBudget entryBudget;
   private final Long2ObjectMap<GroupCopy> cachesByLabel = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<EntryBuffer> buffersByLabel = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The cells of which this process has had a cache, as long as they have a cache set. */
+  private final LongSet copiedLabels = new LongOpenHashSet();
 
   CacheRegistry(ReplicaSet owner) {
     this.owner = owner;
@@ -30,7 +37,18 @@ public final class CacheRegistry {
     return List.copyOf(cachesByLabel.values());
   }
 
+  /**
+   * Returns whether {@code cacheSet} lists a copy that an earlier run of this node had. The node
+   * neither copies nor reports that cache, until the planner has found it worth another copy.
+   */
+  public boolean listsCopyOfEarlierRun(CacheSet cacheSet) {
+    return LongArrayList.wrap(cacheSet.readyNodeIds()).contains(owner.context.nodeId())
+        && !copiedLabels.contains(cacheSet.label());
+  }
+
   public void addCache(GroupCopy cache) {
+    copiedLabels.removeIf((long label) -> owner.context.map().getCacheNodeIds(label).length == 0);
+    copiedLabels.add(cache.getGroupId());
     cachesByLabel.put(cache.getGroupId(), cache);
     owner.getProbeStates().setCached(cache.getGroupId(), true);
   }
