@@ -9,7 +9,7 @@ overlapping writes of one client. Three additions keep the refusals to writes th
 
 | Refusal without a competing client | Remedy |
 |---|---|
-| The client's own earlier write makes the token stale | The leader keeps the client, sequence and token of an id's last asynchronous write. All 200 writes now succeed. |
+| The client's own earlier write makes the token stale | The leader keeps the client, sequence and token of an id's last asynchronous write. All of 2,000 such writes now succeed on one node. |
 | A new client has no token | Its first asynchronous write to a collection fetches them. Fetching at `connect` would make every reader dial every ID shard's leader, and `getCollection` sends nothing. |
 | The caller starts all writes, and then joins them one by one | A stale write waits for a thread to block on it: for a second if its future has a callback or wrapper, and otherwise for most of its timeout. Earlier writes of its ids go ahead meanwhile. Without that, the joined write waited for a later one that nobody had joined yet, and 384 and 499 of 500 were refused. |
 

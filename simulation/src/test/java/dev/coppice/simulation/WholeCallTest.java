@@ -95,6 +95,7 @@ final class WholeCallTest {
   void retryWithAnIdentityStaysInTheCollectionOfItsFirstAttempt() {
     upsertWithSequence(1);
     changeCatalog(new SetAlias("live", "default"));
+    cluster.await(() -> client.getCollection("live").get(1));
 
     upsertWithSequence(1);
     assertThat(countPoints("default")).isZero();

@@ -205,6 +205,24 @@ final class WrappedWriteTest {
     assertThat(((WriteException) first.exceptionNow()).getRefusedIds()).containsExactly(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAnotherClientMakesAWrappedWriteStale(boolean hasOtherWrite) {
+    ClientCore other = cluster.connect(ADDRESSES);
+    WriteFuture secondCaller = client.createWriteFuture(cluster.clientProcess);
+    WriteFuture thirdCaller = client.createWriteFuture(cluster.clientProcess);
+    cluster.await(() -> sendWrappedUpsert(client, 1, IDS));
+    cluster.await(() -> client.upsert(IDS, new float[] {2}, null, secondCaller));
+    if (hasOtherWrite) {
+      cluster.await(() -> other.upsert(IDS, new float[] {9}, null));
+    }
+    var third = startWrite(() -> client.upsert(IDS, new float[] {3}, null, thirdCaller));
+    cluster.waitUntil(third::isDone);
+
+    assertThat(third.isCompletedExceptionally()).isEqualTo(hasOtherWrite);
+    assertThat(getVector(7)).containsExactly(hasOtherWrite ? 9 : 3);
+  }
+
   @Test
   void staleWritesSucceedInTheirOrderWhileAThreadBlocksOnEachInTurn() {
     ClientCore other = cluster.connect(ADDRESSES);
