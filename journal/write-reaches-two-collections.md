@@ -8,11 +8,13 @@ The requests of a large Java or Python call could also use both.
 **Fix.** The parts of a Java call share one route, which loses its fence at the first acknowledgment. A response names the target of an alias, and Python sends the rest of the call to that name.
 Until the first acknowledgment it has one attempt in flight. Naming the target is not enough if the response is lost, so the gateway first offers a dated retry to the name's former targets, whose fences refuse it unless it has begun there.
 
+With six Python and HTTP writers on three nodes and a switch every 0.3 s, 32 of 2,520 calls reached two collections on 0.7.0, and none of 2,609 now. None failed in either run.
+
 **Cost.** The first batch of a Python call through an alias runs alone. A dated retry takes one more round trip per former target that still exists, and needs its ID shards.
 
 So does every write with a `client_id` that lacks the prefix `dated-`, for 30 minutes after its gateway or Java client has learned the alias's target.
 
 **What remains.** After those 30 minutes, an undated retry is a new write in the new target. Without that bound, the writes of such callers would depend on the former targets for good.
-A delete by filter has no identity, so after a lost response its repetition runs on the current target.
+A delete by filter has no identity, so a repetition is a new call. Python therefore raises `OUTCOME_UNKNOWN` if the target has changed since an attempt without a response.
 
 **Test.** `WholeCallTest`, `test_alias_writes.py`.

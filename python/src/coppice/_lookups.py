@@ -95,6 +95,8 @@ def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
     target = WriteTarget(may_be_alias=True)
     deleted_count = 0
     renewal: TokenRenewal | None = None
+    # The alias's target for which the last token was issued, and that of an attempt with an unknown outcome.
+    token_target = uncertain_target = None
     attempts = transport.generate_attempts(lambda: renewal is None, lambda: deleted_count)
     for _ in attempts:
         request = ("POST", target.format_path("/v1/points/delete"), body, JSON_MEDIA_TYPE, timeout_s)
@@ -112,7 +114,16 @@ def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
         if target.alias_target and isinstance(failure.error, NotFoundError):
             # The alias has left the collection, which was then deleted.
             return delete_points(transport, fields)
+        if renewal is not None and (failure.is_unanswered or failure.fields.get("unknown_ids")):
+            uncertain_target = token_target
         renewal = failure.renewal
+        token_target = failure.fields.get("collection")
+        if uncertain_target and token_target not in (None, uncertain_target):
+            raise CoppiceError(
+                f"the delete may have begun in collection {uncertain_target}, but the alias now stands for "
+                f"{token_target}; repeat it with the name of the intended collection",
+                "OUTCOME_UNKNOWN",
+            )
         if not failure.is_transient:
             break
     raise failure.error
