@@ -20,6 +20,7 @@ final class CallerWait {
 
   private int blockedThreadCount;
   private boolean hasEnded;
+  private volatile boolean isAbandoned;
 
   CallerWait(LatestTokens latestTokens) {
     this.latestTokens = latestTokens;
@@ -60,6 +61,14 @@ final class CallerWait {
   synchronized void recordEnd() {
     updateState();
     hasEnded = true;
+  }
+
+  void recordAbandonment() {
+    isAbandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return isAbandoned;
   }
 
   /** The caller may keep the future of a write that has ended, but its tokens are of no use. */

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A future that reports when a caller starts or stops waiting for it or for one of its dependent
- * stages.
+ * stages. A caller that completes any of them, as {@code cancel} and {@code orTimeout} do, abandons
+ * the write. The JDK calls none of those methods when one stage completes another.
  */
 public class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
   final CallerWait callerWait;
@@ -47,6 +48,31 @@ public class ObservedFuture<T extends @Nullable Object> extends CompletableFutur
       block.run();
     } finally {
       waits.forEach(CallerWait::leaveWait);
+    }
+  }
+
+  @Override
+  public boolean cancel(boolean mayInterruptIfRunning) {
+    abandonWrite();
+    return super.cancel(mayInterruptIfRunning);
+  }
+
+  @Override
+  public boolean complete(T value) {
+    abandonWrite();
+    return super.complete(value);
+  }
+
+  @Override
+  public boolean completeExceptionally(Throwable failure) {
+    abandonWrite();
+    return super.completeExceptionally(failure);
+  }
+
+  /** It precedes the completion, after which the caller may change the write's arrays. */
+  private void abandonWrite() {
+    if (!isDone()) {
+      callerWait.recordAbandonment();
     }
   }
 

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a write, which renews its token only while a thread blocks on it or on a dependent
- * stage. Completing it early, as {@code cancel} and {@code orTimeout} do, ends the retries. After a
- * {@code get} that timed out or was interrupted, or the early completion of a dependent stage, the
- * write continues, but it yields to writes that start from then on.
+ * stage. Completing either early, as {@code cancel} and {@code orTimeout} do, ends the retries.
+ * After a {@code get} that timed out or was interrupted, or once another future has completed a
+ * dependent stage, the write continues, but it yields to writes that start from then on.
  */
 public final class WriteFuture extends ObservedFuture<@Nullable Void> implements WriteCaller {
   private final Executor ioThread;
@@ -39,7 +39,7 @@ public final class WriteFuture extends ObservedFuture<@Nullable Void> implements
 
   @Override
   public boolean isAbandoned() {
-    return isDone();
+    return callerWait.isAbandoned() || isDone();
   }
 
   @Override

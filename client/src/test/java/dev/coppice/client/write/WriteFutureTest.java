@@ -47,9 +47,23 @@ class WriteFutureTest {
   }
 
   @Test
-  void cancelOfADerivedFutureEndsTheWaitButNotTheWrite() {
+  void cancelOfADerivedFutureEndsTheWaitAndTheWrite() {
     derived.cancel(false);
     assertThat(hasWaitEnded()).isTrue();
+    assertThat(write.isAbandoned()).isTrue();
+  }
+
+  @Test
+  void timeoutOfADerivedFutureEndsTheWriteBeforeItsCallbacksRun() {
+    var isAbandoned = derived.handle((_, _) -> write.isAbandoned());
+    var _ = derived.orTimeout(1, MILLISECONDS);
+    assertThat(isAbandoned.join()).isTrue();
+  }
+
+  @Test
+  void writeContinuesAfterAnotherFutureHasCompletedAStage() {
+    derived.applyToEither(CompletableFuture.completedFuture(2), value -> value).cancel(false);
+    assertThatThrownBy(() -> derived.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
     assertThat(write.isAbandoned()).isFalse();
   }
 
