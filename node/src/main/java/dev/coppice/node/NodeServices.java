@@ -90,6 +90,7 @@ import dev.coppice.server.message.ReplicationMessage.LinkInquiry;
 import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
 import dev.coppice.server.message.ReplicationMessage.RaftBatch;
 import dev.coppice.server.message.ReplicationMessage.RecoveryNotice;
+import dev.coppice.server.message.ReplicationMessage.RelayedFounderRequest;
 import dev.coppice.server.message.ReplicationMessage.ReplacementNotice;
 import dev.coppice.server.message.ReplicationMessage.StopNotice;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
@@ -419,6 +420,8 @@ final class NodeServices implements GroupFactory {
               HandoffWarmUp.answerProbe(readiness, replicas.getServingCopy(readiness.label())));
       case PrepareGroup prepare -> replicas.getFounder().prepareGroup(prepare, request);
       case GroupInquiry inquiry -> replicas.getFounder().answerInquiry(inquiry, request);
+      case RelayedFounderRequest relayed ->
+          context.caller().relayRequest(relayed.nodeId(), relayed.request(), request);
       case CreateGroup create -> replicas.bootstrapGroup(create.placement());
       case CacheMessage cache -> caches.handleRequest(cache, request);
       case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.CollectionOptions;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.raft.RaftMessage.HaltNotice;
 import dev.coppice.server.message.ReplicationMessage.CreateGroup;
@@ -78,6 +80,43 @@ final class NewGroupTest {
             cluster.await(
                 () -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false)))
         .isFalse();
+  }
+
+  /** One of the links joins the two nodes that do not lead the directory. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void collectionIsCreatedBesideACutLink(int firstIndex) {
+    cluster.foundCluster(ADDRESSES, 3);
+    ClientCore client = cluster.connect(ADDRESSES);
+    List<String> ends = List.of(ADDRESSES.get(firstIndex), ADDRESSES.get((firstIndex + 1) % 3));
+    cluster.network.addRule(
+        (source, destination, _) ->
+            !source.equals(destination) && ends.containsAll(List.of(source, destination))
+                ? SimulatedNetwork.Rule.DROP
+                : 0,
+        MILLISECONDS.toNanos(100_000));
+    cluster.runSeconds(5);
+
+    cluster.await(
+        () -> client.changeCatalog(new CreateCollection("tiles", CollectionOptions.create(1))));
+    cluster.await(() -> client.getCollection("tiles").upsert(new long[] {1}, new float[1], null));
+  }
+
+  @Test
+  void voterBehindACutLinkStillRulesOutAProof() {
+    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
+    Placement placement = createPlacement(servers);
+    cluster.network.addRule(
+        (source, destination, _) ->
+            source.equals(ADDRESSES.get(1)) && destination.equals(ADDRESSES.get(2))
+                ? SimulatedNetwork.Rule.DROP
+                : 0,
+        MILLISECONDS.toNanos(100_000));
+    assertThat(call(servers.get(2), new PrepareGroup(placement))).isInstanceOf(FounderReply.class);
+
+    send(servers.get(1), new CreateGroup(placement));
+
+    assertThat(call(servers.get(2), new PrepareGroup(placement))).isInstanceOf(ErrorReply.class);
   }
 
   @Test

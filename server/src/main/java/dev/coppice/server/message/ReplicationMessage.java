@@ -72,13 +72,20 @@ public sealed interface ReplicationMessage extends NodeMessage {
    */
   record BatchStamp(long runId, long sequence, long recipientRunId, long recipientSequence) {}
 
+  /** A request that succeeds with a {@link FounderReply}. */
+  sealed interface FounderRequest extends ReplicationMessage {}
+
+  /** Asks the receiver to pass {@code request} to a node that the sender cannot reach. */
+  @Added
+  record RelayedFounderRequest(long nodeId, FounderRequest request) implements ReplicationMessage {}
+
   /** Asks a voter of a group that does not exist yet to send each voter a {@link GroupInquiry}. */
   @Added
-  record PrepareGroup(Placement placement) implements ReplicationMessage {}
+  record PrepareGroup(Placement placement) implements FounderRequest {}
 
   /** Succeeds if the node has no trace of the group whose first placement has {@code version}. */
   @Added
-  record GroupInquiry(long groupId, long version) implements ReplicationMessage {}
+  record GroupInquiry(long groupId, long version) implements FounderRequest {}
 
   /** The reply to a {@link PrepareGroup} or {@link GroupInquiry} that succeeds. */
   @Added

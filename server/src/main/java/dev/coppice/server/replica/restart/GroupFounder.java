@@ -3,17 +3,25 @@ package dev.coppice.server.replica.restart;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.NoReply;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.message.ReplicationMessage.FounderReply;
+import dev.coppice.server.message.ReplicationMessage.FounderRequest;
 import dev.coppice.server.message.ReplicationMessage.GroupInquiry;
 import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
+import dev.coppice.server.message.ReplicationMessage.RelayedFounderRequest;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /**
@@ -109,34 +117,71 @@ public final class GroupFounder {
 
   /** Passes true to {@code onDone} if each node, and no successor at its address, has agreed. */
   private static void callNodes(
-      NodeContext context, long[] nodeIds, Message request, Consumer<Boolean> onDone) {
-    var replies =
-        new Consumer<Boolean>() {
-          int pendingCount = nodeIds.length;
-          boolean isUnanimous = true;
-
-          @Override
-          public void accept(Boolean hasAgreed) {
-            isUnanimous &= hasAgreed;
-            if (--pendingCount == 0) {
-              onDone.accept(isUnanimous);
-            }
-          }
-        };
+      NodeContext context, long[] nodeIds, FounderRequest request, Consumer<Boolean> onDone) {
+    Consumer<Boolean> replies = combineReplies(nodeIds.length, Boolean::logicalAnd, onDone);
     for (long nodeId : nodeIds) {
-      String address = context.map().getAddress(nodeId);
-      if (address == null) {
-        replies.accept(false);
-      } else {
-        context
-            .rpc()
-            .call(
-                address,
-                request,
-                TIMEOUT_NANOS,
-                reply -> replies.accept(getAgreeingNodeId(reply) == nodeId));
-      }
+      callNode(
+          context,
+          nodeId,
+          request,
+          reply -> {
+            if (reply instanceof NoReply) {
+              relayRequest(context, nodeIds, new RelayedFounderRequest(nodeId, request), replies);
+            } else {
+              replies.accept(getAgreeingNodeId(reply) == nodeId);
+            }
+          });
     }
+  }
+
+  /**
+   * Passes true to {@code onDone} if the node has agreed through one of {@code voterNodeIds}. Such
+   * an answer is later than this node's start too, and so proves as much as a direct one.
+   */
+  private static void relayRequest(
+      NodeContext context,
+      long[] voterNodeIds,
+      RelayedFounderRequest request,
+      Consumer<Boolean> onDone) {
+    long[] relayNodeIds =
+        Arrays.stream(voterNodeIds)
+            .filter(nodeId -> nodeId != request.nodeId() && nodeId != context.nodeId())
+            .toArray();
+    if (relayNodeIds.length == 0
+        || context.map().getFeatureLevel() < FeatureLevel.VERSIONED_CATALOG) {
+      onDone.accept(false);
+      return;
+    }
+    Consumer<Boolean> replies = combineReplies(relayNodeIds.length, Boolean::logicalOr, onDone);
+    for (long nodeId : relayNodeIds) {
+      callNode(
+          context,
+          nodeId,
+          request,
+          reply -> replies.accept(getAgreeingNodeId(reply) == request.nodeId()));
+    }
+  }
+
+  private static void callNode(
+      NodeContext context, long nodeId, Message request, Consumer<Message> onReply) {
+    String address = context.map().getAddress(nodeId);
+    if (address == null) {
+      onReply.accept(new ErrorReply(ErrorCode.UNAVAILABLE, "no node has nodeId=" + nodeId));
+    } else {
+      context.rpc().call(address, request, TIMEOUT_NANOS, onReply);
+    }
+  }
+
+  /** Returns a consumer that passes the combination of {@code count} values to {@code onDone}. */
+  private static Consumer<Boolean> combineReplies(
+      int count, BinaryOperator<Boolean> combine, Consumer<Boolean> onDone) {
+    var values = new ArrayList<Boolean>();
+    return value -> {
+      values.add(value);
+      if (values.size() == count) {
+        onDone.accept(values.stream().reduce(combine).orElseThrow());
+      }
+    };
   }
 
   private static long getAgreeingNodeId(Message reply) {
