@@ -336,7 +336,8 @@ public final class CoppiceClient implements AutoCloseable {
 
   /**
    * Returns the result of each query, in order, or throws the first failure. The list may have any
-   * length: the timeout of a query starts when it is sent.
+   * length: the timeout of a query starts when it is sent. One that is refused for overload is sent
+   * again with fewer others.
    */
   public List<SearchResult> searchBatch(List<Query> queries) {
     return callBlocking(() -> searchBatchAsync(queries));

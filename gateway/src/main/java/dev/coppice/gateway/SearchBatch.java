@@ -27,9 +27,6 @@ final class SearchBatch {
   private static final int MIN_WINDOW_SIZE = 4;
   private static final Duration TARGET_LATENCY = Duration.ofMillis(25);
 
-  /** The filters of the searches in flight, which event loops may encode in one turn. */
-  private static final long FILTER_WINDOW_BYTES = 8 << 20;
-
   /** A result that takes this long has waited for a credit. */
   private static final long CONGESTED_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -60,7 +57,8 @@ final class SearchBatch {
       BooleanSupplier isCancelled,
       LongSupplier clock) {
     maxWindowSize =
-        Math.clamp(FILTER_WINDOW_BYTES / Math.max(1, maxFilterBytes), 1, Integer.MAX_VALUE);
+        Math.clamp(
+            SearchWindow.MAX_FILTER_BYTES / Math.max(1, maxFilterBytes), 1, Integer.MAX_VALUE);
     this.runSearch = runSearch;
     this.searches = searches;
     this.isCancelled = isCancelled;

@@ -150,6 +150,12 @@ public final class Filter {
     return binding.condition();
   }
 
+  /** Returns about the heap of the last result of {@link #bind}, or 0 if there was none. */
+  public long estimateBoundBytes() {
+    Binding binding = lastBinding;
+    return binding == null ? 0 : binding.condition().estimateBytes();
+  }
+
   /**
    * Returns false for a filter that consists only of empty lists, nested filters and ranges without
    * a bound.

@@ -7,6 +7,9 @@ import java.time.Duration;
  * target latency, and halves after a slower one. Thread-safe.
  */
 public final class SearchWindow {
+  /** The filters of the searches in flight, which event loops may encode in one turn. */
+  public static final long MAX_FILTER_BYTES = 8 << 20;
+
   private static final int MAX_SIZE = 256;
 
   /**
@@ -46,7 +49,13 @@ public final class SearchWindow {
   public synchronized void recordAnswer(long searchNumber, long latencyNanos) {
     if (latencyNanos < targetLatencyNanos) {
       size = Math.min(MAX_SIZE, size + 1);
-    } else if (searchNumber >= firstNumberOfSize) {
+    } else {
+      recordOverload(searchNumber);
+    }
+  }
+
+  public synchronized void recordOverload(long searchNumber) {
+    if (searchNumber >= firstNumberOfSize) {
       size = Math.max(minSize, size / 2);
       firstNumberOfSize = startedCount;
     }

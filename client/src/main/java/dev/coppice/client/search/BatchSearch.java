@@ -3,7 +3,10 @@ package dev.coppice.client.search;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.client.rpc.SearchWindow;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -11,11 +14,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * Runs any number of searches, with few enough in flight that they cannot overload a node. It ends
- * at the first failure. Confined to the client's I/O thread.
+ * Runs any number of searches, with few enough in flight that they cannot overload a node. A search
+ * that is refused for overload is repeated in a smaller window, unless it has run alone. Any other
+ * failure ends the batch. Confined to the client's I/O thread.
  */
 public final class BatchSearch {
   private final List<Query> queries;
@@ -24,8 +28,9 @@ public final class BatchSearch {
   private final LongSupplier clock;
   private final SearchResult[] results;
   private final CompletableFuture<List<SearchResult>> future = new CompletableFuture<>();
-  private int startedCount;
-  private int completedCount;
+  private final IntArrayFIFOQueue pendingIndexes = new IntArrayFIFOQueue();
+  private int openCount;
+  private long openFilterBytes;
 
   /** Prevents recursion when a search completes before it returns. */
   private boolean isStarting;
@@ -45,6 +50,7 @@ public final class BatchSearch {
                 .min(Comparator.naturalOrder())
                 .orElse(clientTimeout));
     results = new SearchResult[this.queries.size()];
+    IntStream.range(0, results.length).forEach(pendingIndexes::enqueue);
   }
 
   public CompletableFuture<List<SearchResult>> start() {
@@ -58,38 +64,53 @@ public final class BatchSearch {
     }
     isStarting = true;
     while (!future.isDone()
-        && startedCount < results.length
-        && startedCount - completedCount < window.getSize()) {
-      int index = startedCount++;
-      long searchNumber = window.recordStart();
-      long startNanos = clock.getAsLong();
+        && !pendingIndexes.isEmpty()
+        && openCount < window.getSize()
+        && openFilterBytes < SearchWindow.MAX_FILTER_BYTES) {
+      int index = pendingIndexes.dequeueInt();
       try {
-        var _ =
-            search
-                .apply(queries.get(index))
-                .whenComplete(
-                    (result, failure) -> {
-                      window.recordAnswer(searchNumber, clock.getAsLong() - startNanos);
-                      recordOutcome(index, result, failure);
-                    });
+        startSearch(index);
       } catch (RuntimeException e) {
         failBatch(index, e);
       }
     }
     isStarting = false;
-    if (completedCount == results.length) {
+    if (!future.isDone() && openCount == 0) {
       future.complete(List.of(results));
     }
   }
 
-  private void recordOutcome(int index, SearchResult result, @Nullable Throwable failure) {
-    if (failure != null) {
-      failBatch(index, CoppiceException.unwrapFailure(failure));
-      return;
-    }
-    results[index] = result;
-    completedCount++;
-    startSearches();
+  private void startSearch(int index) {
+    Query query = queries.get(index);
+    boolean isAlone = window.getSize() == 1;
+    long searchNumber = window.recordStart();
+    long startNanos = clock.getAsLong();
+    CompletableFuture<SearchResult> outcome = search.apply(query);
+    Filter filter = query.options().filter();
+    long filterBytes = filter == null ? 0 : filter.estimateBoundBytes();
+    openCount++;
+    openFilterBytes += filterBytes;
+    var _ =
+        outcome.whenComplete(
+            (result, failure) -> {
+              openCount--;
+              openFilterBytes -= filterBytes;
+              if (failure == null) {
+                window.recordAnswer(searchNumber, clock.getAsLong() - startNanos);
+                results[index] = result;
+              } else if (!isAlone && isOverload(failure)) {
+                window.recordOverload(searchNumber);
+                pendingIndexes.enqueueFirst(index);
+              } else {
+                failBatch(index, CoppiceException.unwrapFailure(failure));
+              }
+              startSearches();
+            });
+  }
+
+  private static boolean isOverload(Throwable failure) {
+    return CoppiceException.unwrapFailure(failure) instanceof CoppiceException e
+        && e.getCode() == ErrorCode.OVERLOADED;
   }
 
   private void failBatch(int index, Throwable failure) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
+import dev.coppice.payload.Fields;
+import dev.coppice.payload.Filter;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BatchSearchTest {
@@ -20,6 +23,9 @@ class BatchSearchTest {
   private static final List<SearchResult> RESULTS =
       QUERIES.stream().map(BatchSearchTest::createResult).toList();
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final CoppiceException overload =
+      new CoppiceException(ErrorCode.OVERLOADED, "too many searches");
 
   private long nowNanos;
 
@@ -83,6 +89,66 @@ class BatchSearchTest {
     var results = batch.start();
     while (!completions.isEmpty()) {
       nowNanos += TIMEOUT.toNanos() / 12;
+      completions.remove().run();
+    }
+    assertThat(results).isCompletedWithValue(RESULTS);
+  }
+
+  @Test
+  void repeatsSearchesThatTheBatchItselfHasOverloaded() {
+    var completions = new ArrayDeque<Runnable>();
+    var batch =
+        createBatch(
+            QUERIES,
+            query -> {
+              var result = new CompletableFuture<SearchResult>();
+              boolean isRefused = query.k() > 1000 && completions.size() > 3;
+              completions.add(
+                  isRefused
+                      ? () -> result.completeExceptionally(overload)
+                      : () -> result.complete(createResult(query)));
+              return result;
+            });
+    var results = batch.start();
+    while (!completions.isEmpty()) {
+      completions.remove().run();
+    }
+    assertThat(results).isCompletedWithValue(RESULTS);
+  }
+
+  @Test
+  void failsIfASingleSearchIsRefused() {
+    var open = new ArrayDeque<CompletableFuture<SearchResult>>();
+    var batch =
+        createBatch(
+            QUERIES,
+            _ -> {
+              open.add(new CompletableFuture<>());
+              return open.getLast();
+            });
+    var results = batch.start();
+    for (int count = 0; count < 10 && !open.isEmpty(); count++) {
+      open.remove().completeExceptionally(overload);
+    }
+    assertThat(results.exceptionNow()).hasMessageEndingWith(": too many searches");
+  }
+
+  @Test
+  void boundsTheBytesOfFiltersInFlight() {
+    Filter filter = Filter.hasId(LongStream.range(0, 100_000).toArray());
+    var completions = new ArrayDeque<Runnable>();
+    var batch =
+        createBatch(
+            QUERIES.stream().map(query -> query.withFilter(filter)).toList(),
+            query -> {
+              var _ = filter.bind(Fields.NONE);
+              var result = new CompletableFuture<SearchResult>();
+              completions.add(() -> result.complete(createResult(query)));
+              return result;
+            });
+    var results = batch.start();
+    while (!completions.isEmpty()) {
+      assertThat(completions).hasSizeLessThanOrEqualTo(11);
       completions.remove().run();
     }
     assertThat(results).isCompletedWithValue(RESULTS);
