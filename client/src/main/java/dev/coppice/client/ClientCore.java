@@ -231,12 +231,10 @@ public final class ClientCore {
 
   public CompletableFuture<@Nullable Void> changeCatalog(
       CatalogOperation operation, CatalogCaller caller) {
-    return shared
-        .catalog()
-        .runOperation(
-            operation,
-            caller,
-            scheduler.nanoTime() + Math.max(timeout.toNanos(), MIN_CHANGE_TIMEOUT_NANOS));
+    return router.changeCatalog(
+        operation,
+        caller,
+        scheduler.nanoTime() + Math.max(timeout.toNanos(), MIN_CHANGE_TIMEOUT_NANOS));
   }
 
   public CompletableFuture<List<CollectionInfo>> listCollections() {
@@ -244,7 +242,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<CollectionInfo> describeCollection() {
-    return shared.catalog().describeCollection(router.getName(), createDeadline());
+    return router.describeCollection(createDeadline());
   }
 
   long getClusterId() {

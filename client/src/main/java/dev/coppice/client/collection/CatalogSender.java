@@ -73,8 +73,17 @@ public final class CatalogSender {
   /** The same, but it fails with a {@link StaleChangeException} if it could be late. */
   public CompletableFuture<@Nullable Void> runOperation(
       CatalogOperation operation, CatalogCaller origin, long deadlineNanos) {
+    return runOperation(operation, origin, null, deadlineNanos);
+  }
+
+  /** The same, but it fails with {@code NOT_FOUND} unless its name stands for {@code expected}. */
+  CompletableFuture<@Nullable Void> runOperation(
+      CatalogOperation operation,
+      CatalogCaller origin,
+      @Nullable CollectionSpec expected,
+      long deadlineNanos) {
     operation.checkArguments();
-    var call = new Call(operation, origin, deadlineNanos, () -> false);
+    var call = new Call(operation, origin, expected, deadlineNanos, () -> false);
     call.sendRequest();
     return call.future;
   }
@@ -93,9 +102,19 @@ public final class CatalogSender {
                     .toList());
   }
 
-  public CompletableFuture<CollectionInfo> describeCollection(String name, long deadlineNanos) {
+  /** Fails with {@code NOT_FOUND} if {@code name} stands for another than {@code expected}. */
+  CompletableFuture<CollectionInfo> describeCollection(
+      String name, @Nullable CollectionSpec expected, long deadlineNanos) {
     return runOperation(new ReadCollections(name, false), deadlineNanos)
-        .thenApply(_ -> CollectionInfo.create(requireRecord(name), map.getCollections()));
+        .thenApply(
+            _ -> {
+              CollectionRecord record = requireRecord(name);
+              if (expected != null && record.getId() != expected.id()) {
+                throw new CoppiceException(
+                    ErrorCode.NOT_FOUND, "collection %s was deleted".formatted(name));
+              }
+              return CollectionInfo.create(record, map.getCollections());
+            });
   }
 
   /**
@@ -108,6 +127,7 @@ public final class CatalogSender {
         new Call(
             new ReadCollections(name, false),
             CatalogCaller.WAITING,
+            /* expected= */ null,
             deadlineNanos,
             () -> map.getCollections().resolveName(name) != null);
     call.sendRequest();
@@ -161,18 +181,25 @@ public final class CatalogSender {
     private final long deadlineNanos;
     private final BooleanSupplier isObsolete;
     private final CatalogCaller origin;
+    private final @Nullable CollectionSpec expected;
+
+    /** The name has stood for {@code expected} at this version. */
+    private long checkedVersion;
+
     private long startVersion;
     private long provenVersion;
 
     Call(
         CatalogOperation operation,
         CatalogCaller origin,
+        @Nullable CollectionSpec expected,
         long deadlineNanos,
         BooleanSupplier isObsolete) {
       this.operation = operation;
       this.deadlineNanos = deadlineNanos;
       this.isObsolete = isObsolete;
       this.origin = origin;
+      this.expected = expected;
       startVersion = origin.startVersion();
       provenVersion = origin.provenVersion();
     }
@@ -181,6 +208,8 @@ public final class CatalogSender {
       long remainingNanos = deadlineNanos - scheduler.nanoTime();
       if (remainingNanos <= 0) {
         future.completeExceptionally(createTimeoutError());
+      } else if (expected != null && checkedVersion != startVersion) {
+        checkCollection();
       } else if (!future.isDone()) {
         rpc.call(
             synchronizer.chooseAnyAddress(),
@@ -189,6 +218,22 @@ public final class CatalogSender {
             /* failureCount= */ 2,
             this::handleReply);
       }
+    }
+
+    /** The directory notices each change of the name after {@code startVersion} itself. */
+    private void checkCollection() {
+      var _ =
+          describeCollection(operation.name(), expected, deadlineNanos)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      checkedVersion = startVersion;
+                      sendRequest();
+                    } else {
+                      future.completeExceptionally(
+                          scheduler.nanoTime() < deadlineNanos ? failure : createTimeoutError());
+                    }
+                  });
     }
 
     /** Gives the directory a head start, and then asks the nodes too. */

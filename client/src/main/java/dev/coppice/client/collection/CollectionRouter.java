@@ -8,6 +8,7 @@ import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.cluster.NameBinding;
+import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -104,6 +105,20 @@ public final class CollectionRouter {
         .filter(record -> record.getId() != currentId)
         .filter(record -> record.names().stream().anyMatch(each -> each.name().equals(name)))
         .toList();
+  }
+
+  public CompletableFuture<CollectionInfo> describeCollection(long deadlineNanos) {
+    return catalog.describeCollection(name, fixedSpec, deadlineNanos);
+  }
+
+  /** Runs {@code operation}. A declaration on this router's name concerns its own collection. */
+  public CompletableFuture<@Nullable Void> changeCatalog(
+      CatalogOperation operation, CatalogCaller caller, long deadlineNanos) {
+    boolean isOwnDeclaration =
+        operation instanceof CatalogOperation.DeclareField && operation.name().equals(name);
+    // The default collection cannot be deleted.
+    boolean needsCheck = isOwnDeclaration && !name.equals(CollectionSpec.DEFAULT_NAME);
+    return catalog.runOperation(operation, caller, needsCheck ? fixedSpec : null, deadlineNanos);
   }
 
   /** Yields the record that the name stands for now, with all acknowledged fields. */

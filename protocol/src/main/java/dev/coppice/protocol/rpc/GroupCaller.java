@@ -3,10 +3,12 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
@@ -301,6 +303,18 @@ public final class GroupCaller {
   public boolean isRetired(long groupId) {
     Placement placement = map.getPlacement(groupId);
     return groupId == TreeNode.NO_OWNER || (placement != null && placement.isRetired());
+  }
+
+  /**
+   * Returns the deletion of an ID shard's collection instead of a redirect. The map can learn of it
+   * from another call, and the group then counts as retired.
+   */
+  Message explainRedirect(long groupId, Message reply) {
+    CollectionRecord record =
+        reply instanceof RedirectReply && Ids.isShard(groupId)
+            ? map.getCollections().findRecord(Ids.getCollectionId(groupId))
+            : null;
+    return record != null && record.isDeleted() ? new CollectionChanged(record) : reply;
   }
 
   /** Returns the error of a call that reached its deadline. */

@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
-import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
@@ -288,15 +285,8 @@ final class LeaderCall {
   }
 
   private void finishCall(Message reply, @Nullable String address) {
-    // The map can learn of a deletion from another call, and the group then counts as retired.
-    CollectionRecord record =
-        reply instanceof RedirectReply && Ids.isShard(groupId)
-            ? caller.map.getCollections().findRecord(Ids.getCollectionId(groupId))
-            : null;
     onDone.accept(
         new GroupCaller.Outcome(
-            record != null && record.isDeleted() ? new CollectionChanged(record) : reply,
-            address,
-            hasUnansweredAttempt));
+            caller.explainRedirect(groupId, reply), address, hasUnansweredAttempt));
   }
 }

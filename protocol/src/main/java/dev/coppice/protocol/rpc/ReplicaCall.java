@@ -364,7 +364,7 @@ final class ReplicaCall {
   private void finishCall(Message reply, @Nullable String address) {
     isDone = true;
     cancelTimer();
-    onDone.accept(chooseOutcome(reply, address));
+    onDone.accept(chooseOutcome(caller.explainRedirect(queue.groupId, reply), address));
   }
 
   /** Returns the outcome with {@code reply}, unless an earlier partial result is as complete. */
