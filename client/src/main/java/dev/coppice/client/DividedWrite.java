@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A write that exceeds the limits of one request. It is sent as consecutive requests, each with its
- * own timeout, and ends early only if no ID shard answers one of them.
+ * own timeout, and ends early only if no ID shard answers one of them. A row of an update or delete
+ * counts with its stored vector, which the ID shard logs.
  */
 final class DividedWrite {
   /** Well below a node's limits, so that a small cluster finishes a request within the timeout. */
@@ -19,6 +21,7 @@ final class DividedWrite {
   private static final int MAX_BYTES = 4 << 20;
 
   private final PointBatch points;
+  private final int dimension;
   private final Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest;
   private final CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
 
@@ -28,25 +31,42 @@ final class DividedWrite {
   private final LongArrayList refusedIds = new LongArrayList();
   private final LongArrayList unknownIds = new LongArrayList();
   private @Nullable WriteException lastFailure;
+  private boolean isStale = true;
 
   /** Prepares a write of validated points. */
   DividedWrite(
       PointBatch points, Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
-    this(points, points.findLastRows(), sendRequest);
+    this(points, points.findLastRows(), points.getRowLength(), sendRequest);
   }
 
   DividedWrite(
       PointBatch points,
       IntList rows,
+      int dimension,
       Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
     this.points = points;
     this.rows = rows;
+    this.dimension = dimension;
     this.sendRequest = sendRequest;
   }
 
+  /** Returns whether {@code points} need several requests in some collection that they fit. */
   static boolean exceedsRequestLimits(PointBatch points) {
-    return points.ids().length > MAX_ROW_COUNT
-        || (points.ids().length > 0 && points.getByteCount() > MAX_BYTES);
+    return exceedsRequestLimits(
+        points, points.vectors().length == 0 ? Limits.MAX_DIMENSION : points.getRowLength());
+  }
+
+  static boolean exceedsRequestLimits(PointBatch points, int dimension) {
+    long rowCount = points.ids().length;
+    long componentCount = Math.max(points.vectors().length, rowCount * dimension);
+    return rowCount > MAX_ROW_COUNT
+        || (rowCount > 0
+            && Float.BYTES * componentCount + Limits.countBytes(points.payloads()) > MAX_BYTES);
+  }
+
+  /** Returns the number of rows without payloads that one request holds. */
+  static int getMaxRowCount(int dimension) {
+    return Math.min(MAX_ROW_COUNT, MAX_BYTES / (Float.BYTES * dimension));
   }
 
   /** Throws if the first request is invalid. Each later failure lists the ids. */
@@ -91,8 +111,7 @@ final class DividedWrite {
     int maxIndex = Math.min(rows.size(), startIndex + MAX_ROW_COUNT);
     long byteCount = 0;
     for (int index = startIndex; index < maxIndex; index++) {
-      byteCount +=
-          (long) Float.BYTES * points.getRowLength() + points.getPayload(rows.getInt(index)).length;
+      byteCount += (long) Float.BYTES * dimension + points.getPayload(rows.getInt(index)).length;
       if (byteCount > MAX_BYTES && index > startIndex) {
         return index;
       }
@@ -105,6 +124,7 @@ final class DividedWrite {
     if (failure != null) {
       var e = (WriteException) CoppiceException.unwrapFailure(failure);
       lastFailure = e;
+      isStale &= e.isStale();
       refusedIds.addElements(refusedIds.size(), e.getRefusedIds());
       unknownIds.addElements(unknownIds.size(), e.getUnknownIds());
       mayContinue = e.hasShardReply();
@@ -127,7 +147,7 @@ final class DividedWrite {
                 refusedIds.size(), rows.size() - unsentIndex, unknownIds.size(), last.getMessage()),
         refusedIds.toLongArray(),
         unknownIds.toLongArray(),
-        /* isStale= */ false,
+        isStale && unsentIndex == rows.size(),
         /* hasShardReply= */ false,
         /* mayHaveEffect= */ refusedIds.size() < rows.size());
   }

@@ -84,8 +84,10 @@ final class FilteredDelete {
 
   private CompletableFuture<@Nullable Void> deleteFrom(
       CollectionRoute route, ShardLookups lookups, int shardIndex, long firstId) {
+    int rowCount =
+        Math.min(PAGE_ROW_COUNT, DividedWrite.getMaxRowCount(route.getSpec().dimension()));
     return lookups
-        .readPage(new ScrollRequest(shardIndex, condition, firstId, PAGE_ROW_COUNT, Projection.IDS))
+        .readPage(new ScrollRequest(shardIndex, condition, firstId, rowCount, Projection.IDS))
         .<@Nullable Void>thenCompose(
             page ->
                 deleteIds(route, page.points().ids())

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param points with normalized payloads
  * @param checksFields false if only the ID shards check the types of the payloads
  * @param checkedRecord the payloads have the types of its fields
- * @param dividedRows the last row of each id, if the call needs several requests
+ * @param dividedRows the last row of each id, if the call may need several requests
  */
 public record PreparedWrite(
     PointBatch points,

@@ -87,7 +87,7 @@ final class WriteRouter {
               .exceptionallyCompose(
                   failure ->
                       writeRoute.isFenced()
-                              && router.hasLaterFields(route)
+                              && (router.hasLaterFields(route) || router.isFenced(route))
                               && scheduler.nanoTime() < deadlineNanos
                           ? routeWrite(write, target, sender, deadlineNanos)
                           : failedFuture(router.dropDeletedEffects(route, failure)));
@@ -101,11 +101,13 @@ final class WriteRouter {
       RequestSender sender,
       long deadlineNanos) {
     IntList rows = write.dividedRows();
-    return rows == null
+    int dimension = route.getSpec().dimension();
+    return rows == null || !DividedWrite.exceedsRequestLimits(write.points(), dimension)
         ? sender.sendRequest(route, writeRoute, write.points(), deadlineNanos)
         : new DividedWrite(
                 write.points(),
                 rows,
+                dimension,
                 part -> sender.sendRequest(route, writeRoute, part, createDeadline()))
             .start();
   }

@@ -237,7 +237,7 @@ final class WriteSender {
                   conditional == null ? null : conditional.deleteCondition());
       var attempts = new ShardAttempts(shardIndex);
       new OrderedShardWrite(
-              createContext(this::recordResult),
+              createContext(result -> recordResult(result, attempts)),
               overlaps,
               collectionId,
               callNumber,
@@ -266,7 +266,7 @@ final class WriteSender {
           onDone);
     }
 
-    private void recordResult(ShardWrite.Result result) {
+    private void recordResult(ShardWrite.Result result, ShardAttempts attempts) {
       refusedIds.addAll(LongArrayList.wrap(result.refusedIds()));
       unknownIds.addAll(LongArrayList.wrap(result.unknownIds()));
       hasShardReply |=
@@ -278,7 +278,7 @@ final class WriteSender {
         isStale = result.isStale();
       }
       boolean isLast = --pendingShardCount == 0;
-      route.closePart();
+      route.closePart(attempts.allowsNewRoute(result));
       if (isLast) {
         finishWrite();
       }

@@ -14,21 +14,28 @@ import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
+import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
 import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.CollectionOptions;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests of one call reach one collection, and an invalid row refuses them all. */
@@ -89,6 +96,117 @@ final class WholeCallTest {
     assertThat(cluster.await(() -> delete)).isEqualTo(ids.length);
     assertThat(countPoints("blue")).isZero();
     assertThat(countPoints("default")).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"blue, false", "live, false", "blue, true"})
+  void fenceDoesNotFailAWriteWithARowThatALaterWriteHasReplaced(String name, boolean isField) {
+    ClientCore writer = client.getCollection(name);
+    CollectionSpec spec = cluster.await(() -> writer.learnRecords(List.of())).spec();
+    long otherId =
+        LongStream.range(1, 100)
+            .filter(id -> spec.findShardIndex(id) != spec.findShardIndex(0))
+            .findFirst()
+            .orElseThrow();
+    // The rows are sent in reverse order, so this drops only the request for otherId.
+    var requestCount = new AtomicInteger();
+    cluster.network.addRule(
+        (_, _, type) ->
+            type.equals("WriteRequest") && requestCount.getAndIncrement() == 0
+                ? SimulatedNetwork.Rule.DROP
+                : 0,
+        TimeUnit.SECONDS.toNanos(1));
+    PointBatch points =
+        PointBatch.create(
+            new long[] {0, otherId}, new float[2], Collections.nCopies(2, "{\"a\":1}"));
+    CompletableFuture<?> first =
+        cluster.startRequest(
+            () -> {
+              // Without a token, the request for id 0 is repeated after the later write has
+              // started.
+              CompletableFuture<?> write = startAsyncUpsert(writer, points);
+              var _ = startAsyncUpsert(writer, new PointBatch(new long[] {0}, new float[] {1}));
+              return write;
+            });
+    cluster.waitUntil(() -> requestCount.get() > 0);
+    cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+    changeCatalog(
+        isField
+            ? new DeclareField("blue", new Field("a", FieldType.INTEGER))
+            : new SetAlias("live", "default"));
+    assertThat(first).isNotDone();
+
+    cluster.await(() -> first);
+
+    assertThat(countPoints(name)).isEqualTo(2);
+    assertThat(cluster.await(() -> admin.getCollection("blue").get(0))).hasValue(new float[] {1});
+  }
+
+  private static CompletableFuture<?> startAsyncUpsert(ClientCore writer, PointBatch points) {
+    var caller =
+        new WriteCaller() {
+          @Override
+          public boolean mayStopWaitingUndetected() {
+            return true;
+          }
+        };
+    return writer.upsert(writer.prepareWrite(points, null, caller), null, caller);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fixedClientIgnoresTheCollectionThatHasTakenItsName(boolean isAlias) {
+    changeCatalog(new CreateCollection("tiles", CollectionOptions.create(1)));
+    ClientCore fixed = cluster.await(() -> client.getCollection("tiles").fixCollection());
+    cluster.await(
+        () -> fixed.changeCatalog(new DeclareField("tiles", new Field("lane", FieldType.INTEGER))));
+    changeCatalog(new DeleteCollection("tiles"));
+    changeCatalog(
+        isAlias
+            ? new SetAlias("tiles", "blue")
+            : new CreateCollection("tiles", CollectionOptions.create(2)));
+    var declaration = new DeclareField("tiles", new Field("drive", FieldType.INTEGER));
+
+    assertNotFound(() -> fixed.changeCatalog(declaration));
+    assertNotFound(fixed::describeCollection);
+    assertThat(cluster.await(admin.getCollection("tiles")::describeCollection).fields().list())
+        .isEmpty();
+  }
+
+  @Test
+  void fixedClientGetsNotFoundOnceItHasLearnedOfTheDeletion() {
+    changeCatalog(new CreateCollection("tiles", CollectionOptions.create(1)));
+    ClientCore fixed = cluster.await(() -> client.getCollection("tiles").fixCollection());
+    changeCatalog(new DeleteCollection("tiles"));
+    cluster.runSeconds(5);
+    cluster.await(client::listCollections);
+
+    assertNotFound(() -> fixed.get(1));
+  }
+
+  private <T> void assertNotFound(Supplier<CompletableFuture<T>> request) {
+    assertThatThrownBy(() -> cluster.await(request))
+        .cause()
+        .isInstanceOfSatisfying(
+            CoppiceException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.NOT_FOUND));
+  }
+
+  @Test
+  void deleteIsDividedByTheSizeOfTheStoredVectors() {
+    changeCatalog(new CreateCollection("wide", CollectionOptions.create(4096).withShardCount(1)));
+    ClientCore writer = client.getCollection("wide");
+    cluster.await(() -> writer.delete(new long[] {0}, null));
+    var requestCount = new AtomicInteger();
+    cluster.network.addRule(
+        (_, _, type) -> {
+          requestCount.addAndGet(type.equals("WriteRequest") ? 1 : 0);
+          return 0;
+        },
+        TimeUnit.SECONDS.toNanos(10));
+
+    cluster.await(() -> writer.delete(Arrays.copyOf(MANY_IDS, 4 * 256), null));
+
+    assertThat(requestCount).hasValue(4);
   }
 
   @Test

@@ -9,6 +9,7 @@ public final class ShardAttempts {
   final int shardIndex;
   private @Nullable FirstAttempt firstAttempt;
   private boolean mayHaveEffect;
+  private boolean isFenced;
 
   public ShardAttempts(int shardIndex) {
     this.shardIndex = shardIndex;
@@ -17,6 +18,19 @@ public final class ShardAttempts {
   /** Records that an attempt is unanswered, or has not refused all its rows. */
   void recordPossibleEffect() {
     mayHaveEffect = true;
+  }
+
+  /** Records that the shard has refused the request at a fence, which no attempt outlasts. */
+  void recordFence() {
+    isFenced = true;
+  }
+
+  /**
+   * Returns whether the request may be repeated on another route. If it has succeeded without an
+   * effect, then later writes of the same client have replaced all its rows.
+   */
+  public boolean allowsNewRoute(ShardWrite.Result result) {
+    return isFenced || (result.error() == null && !mayHaveEffect);
   }
 
   /** Returns the date for an attempt that is sent now with {@code token}. */

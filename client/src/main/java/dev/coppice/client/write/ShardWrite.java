@@ -193,6 +193,7 @@ public final class ShardWrite implements WriteWindows.Request {
 
   /** No attempt, answered or not, has an effect that outlasts the fence or the deletion. */
   private void refuseAsFenced(CollectionChanged change) {
+    attempts.recordFence();
     hasUnansweredAttempt = false;
     uncertainIds = NO_IDS;
     finishWrite(pendingIds, NO_IDS, Replies.toError(change), /* isStale= */ false);

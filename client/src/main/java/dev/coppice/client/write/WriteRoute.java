@@ -22,8 +22,8 @@ public final class WriteRoute {
   private long checkedRecordVersion;
   private int openPartCount;
 
-  /** The parts that have not ended at a fence. */
-  private int unfencedPartCount;
+  /** The parts that are open, or whose results rule out another route. */
+  private int boundPartCount;
 
   /** See {@link WritePrecondition}. The consecutive requests of a call share one instance. */
   public WriteRoute(long version, long checkedRecordVersion) {
@@ -61,19 +61,22 @@ public final class WriteRoute {
     return isFenceFinal.test(record);
   }
 
-  /** Returns whether every shard has refused its part at a fence. */
+  /** Returns whether every part has ended at a fence, or has yielded to later writes. */
   public boolean isFenced() {
-    return unfencedPartCount == 0;
+    return boundPartCount == 0;
   }
 
   /** Counts one more ID shard. All of a request are added before its first reply. */
   public void openPart() {
     openPartCount++;
-    unfencedPartCount++;
+    boundPartCount++;
   }
 
-  /** Call it when a shard's part has its result. */
-  public void closePart() {
+  /** Call it when a shard's part has its result; see {@link ShardAttempts#allowsNewRoute}. */
+  public void closePart(boolean allowsNewRoute) {
+    if (allowsNewRoute) {
+      boundPartCount--;
+    }
     openPartCount--;
     refuseIfAllFenced();
   }
@@ -96,7 +99,6 @@ public final class WriteRoute {
 
   private void refuseIfAllFenced() {
     if (fencedParts.size() == openPartCount) {
-      unfencedPartCount -= openPartCount;
       takeFencedParts().forEach(part -> part.refuse().run());
     }
   }

@@ -1,0 +1,11 @@
+# One update or delete of large points failed on an idle cluster
+
+Found by a tester (a model) of 0.7.0. One call stored 16,384 points of dimension 4,096. One `updatePayloads` of them then failed with `OVERLOADED` for 13,537 ids, and a delete did so in one of two runs.
+
+**Cause.** The clients sized a part by the bytes of its request. An update or delete has no vectors, but the ID shard logs the stored ones: 256 MiB instead of 4 within one timeout.
+
+**Fix.** A row of an update or delete counts with the collection's dimension, also in the pages of a delete by filter. A divided write reports `isStale()` as a single request does.
+
+**Cost.** Above dimension 64, a large update or delete takes more consecutive requests: as many as the upsert of its points.
+
+**Test.** `WholeCallTest.deleteIsDividedByTheSizeOfTheStoredVectors`.
