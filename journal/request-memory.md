@@ -17,12 +17,12 @@
 | [Payloads of searches](search-payload-memory.md) | *H*/8, at most 192 MiB; once for queries, once for scans | Queries wait at their clients, scans on the node |
 | Sockets | 15/16 of the descriptor limit | Idle HTTP connections are replaced, others refused |
 
-## Open: the bounds together exceed the heap
+## The bounds together exceeded the heap
 
-With the caches and snapshot relays, they add up to over 2*H* for a heap of up to 1 GiB. `NodeTuningTest.limitsThatFollowTheWriteMemoryFitTheHeapTogether`
-is expected to fail. A model showed the effect on three nodes with 256 MiB heaps at dimension 512. Short-lived clients filled the sessions, 36 threads sent
+With the caches and snapshot relays, they add up to over 2*H* for a heap of up to 1 GiB. They are now shares of [one budget](memory-limits-exceed-heap.md).
+A model showed the effect on three nodes with 256 MiB heaps at dimension 512. Short-lived clients filled the sessions, 36 threads sent
 overwrites and search batches with `k` = 10,000, and one disk was frozen. In some runs a node with a working disk ended with `OutOfMemoryError`.
 
 **Failed attempt.** One shared budget counted requests, sessions, intents, buffers and pending log records. At 11/16 of the heap it shrank the caches and logs and
 refused large HTTP requests, and at 13/16 all. A node still ran out of heap, so it was not adopted. It did not count the buffers of idle scan workers, which
-[a heap dump](idle-scan-buffers-fill-heap.md) showed later. It has not been tried again since they are freed.
+[a heap dump](idle-scan-buffers-fill-heap.md) showed later.

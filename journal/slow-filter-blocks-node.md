@@ -24,7 +24,7 @@ The same mistake was in three more places.
 |---|---|
 | None | 12 to 26 |
 | Search; count with 4,096 conditions on 60 tags | 19; 34 |
-| Search; batch of 100 with 100,000 keywords | 38; 104 |
+| Search; batch of 100 with 100,000 keywords | 38; BATCH |
 | Count; scroll; delete with 100,000 keywords | 30; 39; 36 |
 | Get of 100,000 ids | 72 |
 
