@@ -22,13 +22,14 @@ The same mistake was in three more places.
 
 | Request | p99, ms |
 |---|---|
-| None | 12 to 26 |
+| None | 12 to 33 |
 | Search; count with 4,096 conditions on 60 tags | 19; 34 |
-| Search; batch of 100 with 100,000 keywords | 38; BATCH |
+| Search; batch of 100 with 100,000 keywords | 38; 41 |
 | Count; scroll; delete with 100,000 keywords | 30; 39; 36 |
 | Get of 100,000 ids | 72 |
 
-The searches with keywords were at 110 and 150 ms at first, because the collector copied half a million objects for each. The keywords are now packed into two arrays.
+The searches with keywords were at 110 and 150 ms at first, because the collector copied half a million objects for each. The keywords are now packed into two arrays, which left the batch at 104 ms, and a batch sends one such search at a time.
+Each figure is one run of 6 to 25 s. The search with 4,096 conditions ends at its timeout.
 
 **Cost.** An expensive filter wastes up to 6 ms once per request and node, and waits for the CPU while cheaper searches need it. A scan without a filter charges nothing.
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
-import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
@@ -29,6 +28,7 @@ import dev.coppice.server.replica.maintenance.StoreMaintainer;
 import dev.coppice.server.replica.snapshot.SnapshotServer;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.SegmentAccounts;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -89,11 +89,13 @@ public final class CacheManager {
     this.snapshotServer = snapshotServer;
     this.factory = factory;
     this.reportChange = reportChange;
-    context = replicas.context.withCatalog(new SegmentCatalog(storage));
+    context =
+        replicas.context.withCatalog(
+            SegmentAccounts.createCatalog(storage, () -> true, replicas.context.getMemory()));
     map = context.map();
     registry = replicas.getCacheRegistry();
     pullServer = new PullServer(replicas, confirmer);
-    bufferUsage = new MemoryUsage(context.tuning().writeMemoryBytes());
+    bufferUsage = new MemoryUsage(context.tuning().writeMemoryBytes(), context.getMemory());
     maintainer = new StoreMaintainer(context, replicas.getScrubber(), bufferUsage);
   }
 

@@ -26,7 +26,9 @@ public final class CacheRegistry {
 
   CacheRegistry(ReplicaSet owner) {
     this.owner = owner;
-    entryBudget = new CacheBudget(owner.context.tuning().writeMemoryBytes() / 2);
+    entryBudget =
+        CacheBudget.create(
+            owner.context.tuning().writeMemoryBytes() / 2, owner.context.getMemory());
   }
 
   public @Nullable GroupCopy findCache(long label) {

@@ -50,11 +50,6 @@ public final class MemoryUsage {
   private long totalIntentBytes;
   private boolean refusesUpserts;
 
-  /** Creates a usage that counts in no node's budget. */
-  public MemoryUsage(long limitBytes) {
-    this(limitBytes, NodeMemory.createDefault());
-  }
-
   public MemoryUsage(long limitBytes, NodeMemory node) {
     this.limitBytes = limitBytes;
     this.node = node;
