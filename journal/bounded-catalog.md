@@ -13,7 +13,7 @@ By reading, a deletion also left its cells in the counts of `Stripes`.
 ## Limits
 
 `CatalogCapacity` estimates what the empty collections cost a node, and the directory refuses an addition beyond a quarter of any node's heap. A class histogram of a node with 4,100 empty
-replicas gave 12.2 KB for each, its share of the maps included. The estimate takes 14 KiB and adds the maps.
+replicas gave 12.2 KB for each, its share of the maps included. The estimate takes 14 KiB and adds the maps. For 1,000 collections with two ID shards it gives 60 KB each, and 57 KB were measured.
 
 | Option | Why it was or was not chosen |
 |---|---|
@@ -36,8 +36,11 @@ Histograms before and after 1,000 rounds of creation, write, search and deletion
 | Commit slots | Those of deleted collections are reused. The latest 4,096 stay, because two restored disks could otherwise serve a deleted collection. |
 | The deleted record, in seven maps, about 4 KB in all | `ForgottenCollections` replaces all but the latest 1,024 to 2,048. Keeping them all would take 8 GB after 2 million deletions. |
 | Removed member ids, in every checkpoint of the node | Dropped. The map shows the deletion. |
-| Routing trees that a late lookup had created again; token histories that a peer had sent again; leader hints; names of write tokens | Dropped |
+| Routing trees that a late lookup had created again; token histories that a peer or a slow follower had added again; leader hints; names of write tokens | Dropped |
 | The gateway's client of each name | At most 4,096 are cached. |
+
+After 10,025 such rounds a node had 44 MB of live heap, 354 mappings and files of 512 KiB in `/dev/shm`. The second half had added 1.7 KB per round: read queues, which expire after ten idle minutes, the bounded table of
+recent writes, and the slow followers' tokens, which were fixed after that run.
 
 A Java client of 0.7.0 skips the new fact. If it has not updated its map during 1,024 deletions, it can list a deleted collection until it connects again. Its requests to that collection fail.
 

@@ -145,8 +145,11 @@ public final class WriteOrder {
     for (long[] ids : acceptedIds) {
       recentWrites.allWrites.recordAcceptance(collectionId, logIndex, lastAppendCounter, ids);
     }
-    // The node's HTTP tokens then cover this batch, whichever node its writes came through.
-    recentWrites.getShardTokens().mergeToken(shardIndex, createToken(WriteToken.UNKNOWN_START));
+    // The node's HTTP tokens then cover this batch, whichever node its writes came through. A
+    // follower can apply one after the deletion of its collection has freed those tokens.
+    if (!map.getCollections().isDeleted(collectionId)) {
+      recentWrites.getShardTokens().mergeToken(shardIndex, createToken(WriteToken.UNKNOWN_START));
+    }
   }
 
   /** Records the rows that this replica did not get from a batch, up to {@code lastVersion}. */
