@@ -29,6 +29,9 @@ public final class Ids {
   private static final int INCARNATION_BITS = 22;
   private static final int CELL_NUMBER_BITS = 32;
 
+  /** The last version of a group's configuration that can add a member. */
+  public static final long MAX_INCARNATION = (1L << INCARNATION_BITS) - 1;
+
   private Ids() {}
 
   public static boolean isCell(long groupId) {
@@ -106,7 +109,7 @@ public final class Ids {
   }
 
   public static long getIncarnation(long memberId) {
-    return memberId & ((1L << INCARNATION_BITS) - 1);
+    return memberId & MAX_INCARNATION;
   }
 
   public static long[] getNodeIds(long[] memberIds) {

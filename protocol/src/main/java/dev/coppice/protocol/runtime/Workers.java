@@ -3,7 +3,10 @@ package dev.coppice.protocol.runtime;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Runs work off the owner thread. An exception from {@code work} stops the node. */
+/**
+ * Runs work off the owner thread. An exception from {@code work} stops the node, unless the work is
+ * advisory.
+ */
 public interface Workers {
   /** Separate queues, so that one kind of work does not delay another. */
   enum Lane {
@@ -40,6 +43,44 @@ public interface Workers {
 
   /** Runs {@code work} on {@code lane}, then {@code onDone} on the owner thread in a later turn. */
   <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone);
+
+  /**
+   * Like {@link #submit}, for work that no replicated state depends on. If it fails, that is
+   * reported, and {@code onFailed} runs instead of {@code onDone}.
+   */
+  default <T> void submitAdvisory(
+      Lane lane, String taskName, Supplier<T> work, Consumer<T> onDone, Runnable onFailed) {
+    this.<Runnable>submit(
+        lane,
+        () -> {
+          try {
+            T result = work.get();
+            return () -> onDone.accept(result);
+          } catch (RuntimeException | StackOverflowError failure) {
+            return () -> {
+              reportAdvisoryFailure(taskName, failure);
+              onFailed.run();
+            };
+          }
+        },
+        Runnable::run);
+  }
+
+  /** Runs advisory {@code work} now, on the owner thread. Reports a failure, and returns false. */
+  default boolean tryRunAdvisory(String taskName, Runnable work) {
+    try {
+      work.run();
+      return true;
+    } catch (RuntimeException | StackOverflowError failure) {
+      reportAdvisoryFailure(taskName, failure);
+      return false;
+    }
+  }
+
+  /** A real node logs {@code failure}. The default throws, so that it fails a simulation. */
+  default void reportAdvisoryFailure(String taskName, Throwable failure) {
+    throw new IllegalStateException(taskName + " has failed", failure);
+  }
 
   /** Returns how many tasks {@code lane} runs at once. */
   int getParallelism(Lane lane);

@@ -109,9 +109,13 @@ public final class DirectoryLeader implements LeaderRole {
     this.replica = replica;
     directory = (Directory) replica.getMachine();
     var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
-    var planner = new Planner(context.getSettings(), options, random);
     plannerRunner =
-        new PlannerRunner(context.workers(), planner, directory.map, directory.labelLimit);
+        new PlannerRunner(
+            context.workers(),
+            () -> new Planner(context.getSettings(), options, random),
+            this::requestCompleteReports,
+            directory.map,
+            directory.labelLimit);
     status = new DirectoryStatus(context, directory.map, plannerRunner);
     deltaPacer = new DeltaPacer(context.scheduler());
     failureDetector = new FailureDetector(context.nanoTime());
@@ -160,6 +164,11 @@ public final class DirectoryLeader implements LeaderRole {
   public void close() {
     isClosed = true;
     catalog.close();
+  }
+
+  private void requestCompleteReports() {
+    completelyReportedNodeIds.clear();
+    status.recordPlannerRestart();
   }
 
   private void proposeTicket(Ticket ticket, Request request) {

@@ -42,6 +42,7 @@ import java.util.function.Function;
  * and starts a rebuild if the same queries show a gain. It holds only soft state.
  */
 final class TreeEstimator {
+  private static final String TASK_NAME = "the estimate of a tree";
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(30);
   private static final long START_RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final int MAX_START_ATTEMPT_COUNT = 100;
@@ -63,7 +64,6 @@ final class TreeEstimator {
   private final NodeContext context;
   private final EstimateTree order;
   private final int collectionId;
-  private final int dimension;
   private final long startImportId;
 
   /** Any thread may call it. */
@@ -72,6 +72,7 @@ final class TreeEstimator {
   private final Consumer<TreeEstimate> onEnded;
   private List<QueryBall> queries = List.of();
   private double cost;
+  private boolean isEnded;
 
   TreeEstimator(
       NodeContext context,
@@ -83,12 +84,12 @@ final class TreeEstimator {
     this.isClosed = isClosed;
     this.onEnded = onEnded;
     collectionId = Ids.getCollectionId(order.groupId());
-    dimension = getTree().getDimension();
     startImportId = getImport().id();
   }
 
   void start() {
-    new SampleCollector(0, RebuildPlanner.QUERY_COUNT, this::measureCost).sendRequests();
+    runIfOpen(
+        () -> new SampleCollector(0, RebuildPlanner.QUERY_COUNT, this::measureCost).sendRequests());
   }
 
   private RoutingTree getTree() {
@@ -115,7 +116,7 @@ final class TreeEstimator {
   }
 
   private int computeSampleSize() {
-    long rowBytes = 2L * Float.BYTES * dimension + PLAN_BYTES_PER_ROW;
+    long rowBytes = 2L * Float.BYTES * getTree().getDimension() + PLAN_BYTES_PER_ROW;
     boolean isDedicated =
         context.map().getActivePlacements().stream()
             .noneMatch(each -> each.groupId() != Ids.DIRECTORY && each.hasNode(context.nodeId()));
@@ -137,7 +138,8 @@ final class TreeEstimator {
                     tree, concatenatePoints(samples), pointCount, order.maxPointCount(), random)
                 .map(
                     plan ->
-                        new CostedPlan(plan, RebuildPlanner.computeCost(dimension, plan, queries))),
+                        new CostedPlan(
+                            plan, RebuildPlanner.computeCost(tree.getDimension(), plan, queries))),
         result -> {
           if (result.isPresent()
               && (order.isForced() || cost >= RebuildPlanner.MIN_COST_RATIO * result.get().cost)) {
@@ -197,11 +199,13 @@ final class TreeEstimator {
    */
   private <T> void runOnTree(
       Function<RoutingTree, Optional<T>> task, Consumer<Optional<T>> onDone) {
+    int dimension = getTree().getDimension();
     List<TreeNode> nodes = getTree().getNodes();
     context
         .workers()
-        .submit(
+        .submitAdvisory(
             Workers.Lane.CLASSIFICATION,
+            TASK_NAME,
             () -> {
               var pool = new ForkJoinPool(1);
               ForkJoinTask<Optional<T>> result =
@@ -214,7 +218,8 @@ final class TreeEstimator {
               }
               return result.join();
             },
-            result -> runIfOpen(() -> onDone.accept(result)));
+            result -> runIfOpen(() -> onDone.accept(result)),
+            this::failEstimate);
   }
 
   private void callCell(LeaderRequest request, Consumer<Message> onReply) {
@@ -228,12 +233,19 @@ final class TreeEstimator {
   }
 
   private void runIfOpen(Runnable task) {
-    if (!isClosed.getAsBoolean()) {
-      task.run();
+    if (!isEnded
+        && !isClosed.getAsBoolean()
+        && !context.workers().tryRunAdvisory(TASK_NAME, task)) {
+      failEstimate();
     }
   }
 
+  private void failEstimate() {
+    runIfOpen(() -> endEstimate(TreeEstimate.Outcome.FAILED, cost));
+  }
+
   private void endEstimate(TreeEstimate.Outcome outcome, double plannedCost) {
+    isEnded = true;
     onEnded.accept(new TreeEstimate(order.groupId(), outcome, cost, plannedCost));
   }
 

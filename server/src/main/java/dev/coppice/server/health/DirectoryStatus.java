@@ -44,13 +44,13 @@ public final class DirectoryStatus {
   private final NodeContext context;
   private final ClusterMap map;
   private final PlannerRunner plannerRunner;
-  private final long startNanos;
   private final Long2ObjectMap<Observation> observationsByNodeId = new Long2ObjectOpenHashMap<>();
   private final Long2LongMap reportNanosByNodeId = new Long2LongOpenHashMap();
   private final SampleHistory history = new SampleHistory();
   private Long2LongMap leaderlessSinceNanos = new Long2LongOpenHashMap();
   private StatusBatch requests = new StatusBatch();
   private @Nullable ClusterHealth health;
+  private long startNanos;
   private long lastEvaluationNanos;
 
   public DirectoryStatus(NodeContext context, ClusterMap map, PlannerRunner plannerRunner) {
@@ -70,6 +70,12 @@ public final class DirectoryStatus {
   public void recordReport(long nodeId, NodeLoad load, NodeHealth nodeHealth) {
     observationsByNodeId.put(nodeId, new Observation(load, nodeHealth));
     reportNanosByNodeId.put(nodeId, context.nanoTime());
+  }
+
+  /** Gives a new planner the time to collect reports that it has after an election. */
+  public void recordPlannerRestart() {
+    startNanos = context.nanoTime();
+    leaderlessSinceNanos = new Long2LongOpenHashMap();
   }
 
   /** Queues a request for the next evaluation. */
@@ -97,6 +103,7 @@ public final class DirectoryStatus {
           return nowNanos - sinceNanos >= ELECTION_TIMEOUT_NANOS;
         };
     plannerRunner.inspectPlanner(
+        StatusBatch.TASK_NAME,
         (planner, mapCopy) -> {
           var view =
               new DirectoryView(
@@ -119,6 +126,11 @@ public final class DirectoryStatus {
             builder.findSample().ifPresent(history::addSample);
             sendReplies.run();
           };
+        },
+        () -> {
+          lastEvaluationNanos = nowNanos;
+          health = null;
+          batch.failRequests();
         });
   }
 

@@ -84,8 +84,9 @@ public final class StatusSurvey {
     Problem problem = ProblemFinder.createDirectoryProblem(context.rpc());
     context
         .workers()
-        .submit(
+        .submitAdvisory(
             Workers.Lane.COPY,
+            StatusBatch.TASK_NAME,
             () -> {
               mapCopy.learnFacts(nodes);
               mapCopy.learnFacts(records);
@@ -94,6 +95,7 @@ public final class StatusSurvey {
                   new StatusBuilder(
                       mapCopy, treeNodeCount, observations, DirectoryView.NONE, problem));
             },
-            Runnable::run);
+            Runnable::run,
+            batch::failRequests);
   }
 }

@@ -25,9 +25,12 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Moves a group's membership to a target, one safe change at a time, on the leader. */
 final class Reconfigurer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Reconfigurer.class);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(60);
 
@@ -113,6 +116,13 @@ final class Reconfigurer {
     Configuration current = raft.getConfiguration();
     if (!raft.canReconfigure()) {
       return false;
+    }
+    if (!canCreateMembers(current, target)) {
+      LOGGER.error(
+          "{} cannot add a member after {} changes of its membership",
+          Ids.formatGroup(replica.getGroupId()),
+          current.version());
+      return true;
     }
     long[] learners = getTargetLearners(current);
     if (!Arrays.equals(learners, current.learners())) {
@@ -273,13 +283,23 @@ final class Reconfigurer {
     }
   }
 
+  /** Returns whether a member id is left for each node of {@code target} that needs one. */
+  static boolean canCreateMembers(Configuration current, Reconfigure target) {
+    return current.version() < Ids.MAX_INCARNATION || findNewNodeIds(current, target).length == 0;
+  }
+
+  private static long[] findNewNodeIds(Configuration current, Reconfigure target) {
+    var memberNodeIds = new LongOpenHashSet(Ids.getNodeIds(current.getMembers()));
+    return LongStream.concat(
+            Arrays.stream(target.voterNodeIds()), Arrays.stream(target.learnerNodeIds()))
+        .filter(memberNodeIds::add)
+        .toArray();
+  }
+
   /** Returns the learners that stay, then a new member for each target node that has none. */
   private long[] getTargetLearners(Configuration current) {
-    var memberNodeIds = new LongOpenHashSet(Ids.getNodeIds(current.getMembers()));
     LongStream newMembers =
-        LongStream.concat(
-                Arrays.stream(target.voterNodeIds()), Arrays.stream(target.learnerNodeIds()))
-            .filter(memberNodeIds::add)
+        Arrays.stream(findNewNodeIds(current, target))
             .map(nodeId -> Ids.createMemberId(nodeId, current.version() + 1));
     return LongStream.concat(
             Arrays.stream(current.learners())

@@ -1,12 +1,16 @@
 package dev.coppice.server.runtime;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.sun.management.OperatingSystemMXBean;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.protocol.runtime.Workers.Lane;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,6 +27,8 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final ScopedValue<Boolean> IS_LOW_PRIORITY = ScopedValue.newInstance();
 
+  private static final long FAILURE_LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
+
   private final EventLoop loop;
   private final int coreCount;
   private final ExecutorService scanPool;
@@ -37,6 +43,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService backupPool;
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+  private final Map<String, Long> failureLogNanosByTaskName = new HashMap<>();
   private volatile boolean isClosed;
   private long loopCpuNanos;
   private long loopTurnNanos;
@@ -126,6 +133,16 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     }
   }
 
+  @Override
+  public void reportAdvisoryFailure(String taskName, Throwable failure) {
+    long nowNanos = System.nanoTime();
+    Long lastLogNanos = failureLogNanosByTaskName.get(taskName);
+    if (lastLogNanos == null || nowNanos - lastLogNanos >= FAILURE_LOG_INTERVAL_NANOS) {
+      failureLogNanosByTaskName.put(taskName, nowNanos);
+      LOGGER.error("Cancelled {} after an internal error", taskName, failure);
+    }
+  }
+
   private static void executeUnlessClosed(Executor executor, Runnable task) {
     try {
       executor.execute(task);
@@ -185,6 +202,8 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     // Their filters would otherwise run on, because no timer cancels them any more.
     longScanPool.shutdownNow();
     longLookupPool.shutdownNow();
+    // An upload may be waiting for a target that hangs.
+    backupPool.shutdownNow();
     List.of(
             scanPool,
             longScanPool,
