@@ -17,6 +17,8 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
@@ -385,6 +387,10 @@ final class ImportTest {
 
     assertThat(test.awaitResult(test.startImporter())).isTrue();
 
+    // An idle cache learns of the fill with its next pull, which any read starts.
+    var search = new SearchRequest(new float[3], 10_000, false, 5000);
+    var reply = (SearchReply) test.cluster.await(() -> test.cluster.call(host.address, search));
+    assertThat(reply.ids()).hasSize(test.expectedById.size());
     test.checkPoints();
     assertThat(emptyCache.isClosed()).isTrue();
   }

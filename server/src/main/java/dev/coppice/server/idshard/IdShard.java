@@ -208,7 +208,12 @@ public final class IdShard implements StateMachine {
 
   /** Returns whether a repair has rebuilt the shard, and lost sessions that have not expired. */
   public boolean hasLostSessions() {
-    return lastVersion >= ShardRepair.createFirstVersion(1) && sessions.isWithinFirstRetention();
+    return wasRebuilt() && sessions.isWithinFirstRetention();
+  }
+
+  /** Returns whether any repair has replaced the shard's group. Only that loses its sessions. */
+  public boolean wasRebuilt() {
+    return lastVersion >= ShardRepair.createFirstVersion(1);
   }
 
   /** Returns whether a request without a date may be the retry of one whose session is gone. */

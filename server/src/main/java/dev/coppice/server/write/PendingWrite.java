@@ -459,7 +459,8 @@ public final class PendingWrite implements IdReservations.Attempt {
   private boolean mayBeForgotten() {
     FirstAttempt first = precondition.getFirstAttempt();
     return first.mayHaveEffect()
-        && (first.recoveryVersion() < context.map().getRecovery().version()
+        && ((view.getShard().wasRebuilt()
+                && first.recoveryVersion() < context.map().getRecovery().version())
             || view.getShard().getSessions().mayHaveForgotten(first.startMillis()));
   }
 
