@@ -238,6 +238,7 @@ final class WriteSender {
       var attempts = new ShardAttempts(shardIndex);
       new OrderedShardWrite(
               createContext(result -> recordResult(result, attempts)),
+              attempts,
               overlaps,
               collectionId,
               callNumber,

@@ -9,7 +9,9 @@ import dev.coppice.client.PreparedWrite;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.write.ObservedFuture;
 import dev.coppice.client.write.WriteCaller;
+import dev.coppice.client.write.WriteFuture;
 import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Filter;
@@ -103,19 +105,8 @@ final class WholeCallTest {
   void fenceDoesNotFailAWriteWithARowThatALaterWriteHasReplaced(String name, boolean isField) {
     ClientCore writer = client.getCollection(name);
     CollectionSpec spec = cluster.await(() -> writer.learnRecords(List.of())).spec();
-    long otherId =
-        LongStream.range(1, 100)
-            .filter(id -> spec.findShardIndex(id) != spec.findShardIndex(0))
-            .findFirst()
-            .orElseThrow();
-    // The rows are sent in reverse order, so this drops only the request for otherId.
-    var requestCount = new AtomicInteger();
-    cluster.network.addRule(
-        (_, _, type) ->
-            type.equals("WriteRequest") && requestCount.getAndIncrement() == 0
-                ? SimulatedNetwork.Rule.DROP
-                : 0,
-        TimeUnit.SECONDS.toNanos(1));
+    long otherId = findIdOfOtherShard(spec);
+    dropRequestOfLastRow();
     PointBatch points =
         PointBatch.create(
             new long[] {0, otherId}, new float[2], Collections.nCopies(2, "{\"a\":1}"));
@@ -128,7 +119,6 @@ final class WholeCallTest {
               var _ = startAsyncUpsert(writer, new PointBatch(new long[] {0}, new float[] {1}));
               return write;
             });
-    cluster.waitUntil(() -> requestCount.get() > 0);
     cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
     changeCatalog(
         isField
@@ -140,6 +130,53 @@ final class WholeCallTest {
 
     assertThat(countPoints(name)).isEqualTo(2);
     assertThat(cluster.await(() -> admin.getCollection("blue").get(0))).hasValue(new float[] {1});
+  }
+
+  @Test
+  void fencedWriteWhoseCallerDoesNotWaitYetBlocksNoEarlierOne() {
+    ClientCore writer = client.getCollection("live");
+    long otherId = findIdOfOtherShard(cluster.await(() -> writer.learnRecords(List.of())).spec());
+    long startNanos = cluster.events.getNowNanos();
+    // Neither caller has a token, so each request that arrives before the switch is stale.
+    WriteFuture firstCaller = writer.createWriteFuture(cluster.clientProcess);
+    WriteFuture secondCaller = writer.createWriteFuture(cluster.clientProcess);
+    var first =
+        cluster.startRequest(
+            () -> writer.upsert(new long[] {0}, new float[] {1}, null, firstCaller));
+    cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+    dropRequestOfLastRow();
+    var second =
+        cluster.startRequest(
+            () -> writer.upsert(new long[] {otherId, 0}, new float[] {2, 2}, null, secondCaller));
+    cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+    changeCatalog(new SetAlias("live", "default"));
+
+    ObservedFuture.runWaiting(List.of(firstCaller), () -> cluster.await(() -> first));
+    ObservedFuture.runWaiting(List.of(secondCaller), () -> cluster.await(() -> second));
+
+    // The dropped request is repeated after 4 s, long before the timeout.
+    assertThat(cluster.events.getNowNanos() - startNanos).isLessThan(TimeUnit.SECONDS.toNanos(7));
+    assertThat(cluster.await(() -> writer.get(0))).hasValue(new float[] {2});
+    assertThat(countPoints("default")).isEqualTo(2);
+    assertThat(countPoints("blue")).isZero();
+  }
+
+  private static long findIdOfOtherShard(CollectionSpec spec) {
+    return LongStream.range(1, 100)
+        .filter(id -> spec.findShardIndex(id) != spec.findShardIndex(0))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Drops the next write request. A write sends that of its last row first. */
+  private void dropRequestOfLastRow() {
+    var requestCount = new AtomicInteger();
+    cluster.network.addRule(
+        (_, _, type) ->
+            type.equals("WriteRequest") && requestCount.getAndIncrement() == 0
+                ? SimulatedNetwork.Rule.DROP
+                : 0,
+        TimeUnit.SECONDS.toNanos(1));
   }
 
   private static CompletableFuture<?> startAsyncUpsert(ClientCore writer, PointBatch points) {

@@ -44,6 +44,7 @@ public final class OrderedShardWrite {
           "this client has started a later write of the ids, which this one must not replace");
 
   private final ShardWrite.Context context;
+  private final ShardAttempts attempts;
   private final OverlappingWrites overlaps;
   private final int collectionId;
   private final long callNumber;
@@ -78,12 +79,14 @@ public final class OrderedShardWrite {
 
   public OrderedShardWrite(
       ShardWrite.Context context,
+      ShardAttempts attempts,
       OverlappingWrites overlaps,
       int collectionId,
       long callNumber,
       long[] allIds,
       Sender sender) {
     this.context = context;
+    this.attempts = attempts;
     this.overlaps = overlaps;
     this.collectionId = collectionId;
     this.callNumber = callNumber;
@@ -208,6 +211,8 @@ public final class OrderedShardWrite {
       waitingIds.clear();
       retriedIds.forEach((long id) -> overlaps.resumeRow(collectionId, id, callNumber));
       sendRows(retriedIds.toLongArray());
+    } else if (!waitingIds.isEmpty() && blocksFencedPart()) {
+      context.route().holdFencedPart(this::checkWaitingRows, this::refuseAsFenced);
     } else if (!waitingIds.isEmpty()) {
       waitingIds.forEach((long id) -> overlaps.addListener(collectionId, id, listener));
       timer =
@@ -221,6 +226,25 @@ public final class OrderedShardWrite {
     } else {
       reportResult();
     }
+  }
+
+  /**
+   * Returns whether another part waits at a fence while this one waits for the caller, who may be
+   * blocked on an earlier write of that part's ids. This part has stored nothing, so it can count
+   * as fenced too.
+   */
+  private boolean blocksFencedPart() {
+    return staleError != null
+        && uncertainIds.isEmpty()
+        && !context.hasCallerIdentity()
+        && context.route().hasFencedPart();
+  }
+
+  private void refuseAsFenced() {
+    attempts.recordFence();
+    waitingIds.forEach((long id) -> failRow(id));
+    waitingIds.clear();
+    reportResult();
   }
 
   /** Does nothing during an attempt, which ends with a check. */

@@ -87,6 +87,10 @@ public final class WriteRoute {
     takeFencedParts().forEach(part -> part.resume().run());
   }
 
+  boolean hasFencedPart() {
+    return !fencedParts.isEmpty();
+  }
+
   /** Runs one of the two actions, now or later. */
   void holdFencedPart(Runnable resume, Runnable refuse) {
     if (version == 0 && checkedRecordVersion == 0) {
