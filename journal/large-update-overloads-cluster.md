@@ -4,8 +4,9 @@ Found by a tester (a model) of 0.7.0. One call stored 16,384 points of dimension
 
 **Cause.** The clients sized a part by the bytes of its request. An update or delete has no vectors, but the ID shard logs the stored ones: 256 MiB instead of 4 within one timeout.
 
-**Fix.** A row of an update or delete counts with the collection's dimension, also in the pages of a delete by filter. A divided write reports `isStale()` as a single request does.
+**Fix.** A row of an update or delete counts with the collection's dimension, also in the pages of a delete by filter. Python asks for the dimension of a named collection if a call has over 256 ids, and assumes 4,096 if the directory does not answer within 1 s.
+A divided write in Java reports `isStale()` as a single request does.
 
 **Cost.** Above dimension 64, a large update or delete takes more consecutive requests: as many as the upsert of its points.
 
-**Test.** `WholeCallTest.deleteIsDividedByTheSizeOfTheStoredVectors`.
+**Tests.** `WholeCallTest.deleteIsDividedByTheSizeOfTheStoredVectors` and `test_updates_and_deletes_are_divided_by_the_stored_vectors`.

@@ -42,6 +42,8 @@ class ScriptedServer(ThreadingHTTPServer):
         self.received_tokens: list[str] = []
         self.delay_s = 0.0
         self.token_date = ""
+        # With None, a request for a collection's settings gets no answer.
+        self.collection_dimension: int | None = None
 
     def connect_client(self, concurrency: int = 1) -> coppice.Client:
         url = f"127.0.0.1:{self.server_port}"
@@ -55,7 +57,12 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     server: ScriptedServer
 
     def do_GET(self) -> None:
-        self.send_reply(200, b'{"settings": {"dimension": 1}, "nodes": []}')
+        if not self.path.startswith("/v1/collections/"):
+            self.send_reply(200, b'{"settings": {"dimension": 1}, "nodes": []}')
+        elif self.server.collection_dimension:
+            info: dict[str, Any] = {"name": "tiles", "metric": "euclidean", "fields": {}, "aliases": []}
+            info |= {"dimension": self.server.collection_dimension, "shard_count": 1, "partition_key": None}
+            self.send_reply(200, json.dumps(info).encode())
 
     def do_POST(self) -> None:
         self.server.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
@@ -245,6 +252,17 @@ def test_only_a_large_write_is_divided_among_streams(server: ScriptedServer, id_
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+@pytest.mark.parametrize(("dimension", "request_count"), [(2, 1), (2048, 2), (None, 4)])
+def test_updates_and_deletes_are_divided_by_the_stored_vectors(
+    server: ScriptedServer, dimension: int | None, request_count: int
+) -> None:
+    server.collection_dimension = dimension
+    client = server.connect_client().get_collection("tiles")
+    client.delete(np.arange(1024))
+    client.update_payloads(np.arange(1024), [{"a": 1}] * 1024)
+    assert len(server.bodies) == 2 * request_count
+
+
 def test_forked_process_gets_its_own_client_id(server: ScriptedServer) -> None:
     client = server.connect_client()
     child = multiprocessing.get_context("fork").Process(target=client.delete, args=(1,))

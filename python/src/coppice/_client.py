@@ -18,9 +18,9 @@ from numpy.typing import ArrayLike, NDArray
 
 from coppice import _binary, _collections, _lookups, _searcher
 from coppice._arguments import MAX_DIMENSION, MAX_ID, convert_ids, convert_integer, convert_vectors, parse_ids
-from coppice._call_scope import apply_timeout
+from coppice._call_scope import CallScope, apply_timeout, get_scope
 from coppice._collections import CollectionInfo
-from coppice._errors import InvalidArgumentError, NotFoundError
+from coppice._errors import CoppiceError, InvalidArgumentError, NotFoundError
 from coppice._lookups import Points
 from coppice._payloads import Payloads, encode_payloads, measure_payloads, merge_repeated_ids
 from coppice._process_local import ProcessLocal
@@ -39,6 +39,11 @@ _MAX_DISCOVERY_INTERVAL_S = 30.0
 _PERIODIC_DISCOVERY_INTERVAL_PER_NODE_S = 2.0
 _MIN_PERIODIC_DISCOVERY_INTERVAL_S = 20.0
 _DISCOVERY_TIMEOUT_S = 1.0
+_DIMENSION_TIMEOUT_S = 1.0
+
+
+def _compute_batch_size(dimension: int) -> int:
+    return min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // dimension)
 
 
 class Client:
@@ -154,7 +159,7 @@ class Client:
             batch_texts = None if texts is None else [texts[row] for row in rows.tolist()]
             return _binary.encode_upsert(id_array[rows], matrix[rows], client_id, sequence, batch_texts)
 
-        batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // matrix.shape[1])
+        batch_size = _compute_batch_size(matrix.shape[1])
         sizes = None if texts is None else measure_payloads(texts)
         self._writer.write(Write("/v1/points/upsert", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch, sizes))
 
@@ -179,10 +184,9 @@ class Client:
 
         missing_ids: list[str] = []
         sizes = measure_payloads(texts)
+        batch_size = self._find_stored_batch_size(len(id_array))
         self._writer.write(
-            Write(
-                "/v1/points/payload", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch, sizes, missing_ids
-            )
+            Write("/v1/points/payload", JSON_MEDIA_TYPE, id_array, batch_size, encode_batch, sizes, missing_ids)
         )
         return np.unique(parse_ids(missing_ids))
 
@@ -219,7 +223,8 @@ class Client:
             fields = {"ids": id_array[rows].tolist(), "client_id": client_id, "sequence": sequence}
             return json.dumps(fields).encode()
 
-        self._writer.write(Write("/v1/points/delete", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch))
+        batch_size = self._find_stored_batch_size(len(id_array))
+        self._writer.write(Write("/v1/points/delete", JSON_MEDIA_TYPE, id_array, batch_size, encode_batch))
         return None
 
     @apply_timeout
@@ -462,6 +467,16 @@ class Client:
 
     def _has_allowed_scheme(self, url: str) -> bool:
         return url.startswith("https://" if self._requires_tls else ("http://", "https://"))
+
+    def _find_stored_batch_size(self, id_count: int) -> int:
+        """Returns the ids per batch of an update or a delete, for each of which an ID shard logs the stored vector."""
+        dimension = self._dimension
+        if dimension is None and id_count > _compute_batch_size(MAX_DIMENSION):
+            # A write needs no directory, so it waits only briefly for that.
+            scope = CallScope(get_scope().limit_timeout(4 * _DIMENSION_TIMEOUT_S) / 4)
+            with suppress(CoppiceError):
+                dimension = scope.run_function(self.describe_collection).dimension
+        return _compute_batch_size(dimension or MAX_DIMENSION)
 
     @property
     def _transport(self) -> Transport:
