@@ -169,6 +169,15 @@ def test_request_leaves_a_paused_node_within_the_timeout(start_node: NodeFactory
     assert (nodes[1].write_count > 0) == (row_count > 0)
 
 
+def test_call_leaves_a_paused_node_within_its_own_timeout(start_node: NodeFactory) -> None:
+    nodes = [start_node(OWN_ID) for _ in range(2)]
+    client = coppice.Client([node.url for node in nodes], concurrency=2)
+    nodes[0].is_running.clear()
+    for _ in range(2):
+        client.upsert(1, np.zeros(1024), timeout_s=4)
+    assert nodes[1].write_count == 2
+
+
 def test_request_leaves_a_paused_node_for_one_that_has_failed_recently(start_node: NodeFactory) -> None:
     paused, restarted = start_node(OWN_ID), start_node(OWN_ID)
     client = coppice.Client([paused.url, restarted.url], timeout_s=8, concurrency=2)

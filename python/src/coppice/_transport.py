@@ -158,7 +158,7 @@ class Transport:
             yield scope.limit_node_timeout(min(NODE_TIMEOUT_S, max(deadline - time.monotonic(), 0.001)))
             if count_completed() > completed_count:
                 deadline = time.monotonic() + self.get_retry_timeout_s()
-                backoff_s = min(backoff_s, self.timeout_s / 4)
+                backoff_s = min(backoff_s, max(self.get_retry_timeout_s() / 4, _FIRST_BACKOFF_S))
             if not scope.has_deadline and time.monotonic() + 2 * backoff_s >= deadline:
                 return
             if needs_backoff():
@@ -249,7 +249,7 @@ class Transport:
             return _describe_exception(url, cause)
 
     def _create_liveness_check(self, url: str) -> LivenessCheck:
-        interval_s = min(max(self.timeout_s / 8, _MIN_LIVENESS_INTERVAL_S), _RESPONSE_MARGIN_S)
+        interval_s = min(max(self.get_retry_timeout_s() / 8, _MIN_LIVENESS_INTERVAL_S), _RESPONSE_MARGIN_S)
 
         def is_alive() -> bool:
             # Without another node to ask, waiting is the only option; one that has failed recently may

@@ -182,8 +182,7 @@ final class Endpoints {
       throw ClusterConnector.createNotReadyException();
     }
     if (node.isIsolated()) {
-      throw new CoppiceException(
-          ErrorCode.UNAVAILABLE, "the node reaches no majority of any of its groups");
+      throw ClusterConnector.createIsolatedException();
     }
     if (node.isSlow()) {
       throw new CoppiceException(ErrorCode.UNAVAILABLE, "the node stalls or loses packets");

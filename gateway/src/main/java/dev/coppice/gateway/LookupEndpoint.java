@@ -142,7 +142,7 @@ final class LookupEndpoint {
 
   private <T> CompletableFuture<T> callCollection(
       Request request, Function<Cluster, CompletableFuture<T>> call) {
-    return connector.callCollection(request.getCollectionName(), call);
+    return connector.callShards(request.getCollectionName(), call);
   }
 
   private static Response createResponse(

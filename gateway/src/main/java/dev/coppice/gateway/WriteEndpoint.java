@@ -66,7 +66,7 @@ final class WriteEndpoint {
   /** Starts again if the name turns out to stand for another collection. */
   private CompletableFuture<Response> routeWrite(Request request, Write write, Executor executor) {
     return connector
-        .callCollection(
+        .callShards(
             request.getCollectionName(), cluster -> startWrite(request, write, cluster, executor))
         .exceptionallyComposeAsync(
             failure ->

@@ -450,6 +450,22 @@ class HttpApiTest {
   }
 
   @Test
+  void isolatedNodeRefusesLookupsAndWritesAtOnce() throws IOException {
+    cluster.isIsolated = true;
+
+    for (Reply reply :
+        List.of(
+            call("GET /v1/points/1", ""),
+            call("POST /v1/points/get", "{'ids':[1]}"),
+            call("POST /v1/points/count", "{}"),
+            call("POST /v1/points/scroll", "{}"),
+            call("POST /v1/points/delete", "{'ids':[1]}"))) {
+      assertThat(reply.status()).isEqualTo(503);
+      assertThat(reply.getText()).contains("the node reaches no majority");
+    }
+  }
+
+  @Test
   void countsOnlyServerErrorsOfDataRequestsAsFailures() throws IOException {
     call("GET /v1/points/1", "");
     cluster.isReady = false;

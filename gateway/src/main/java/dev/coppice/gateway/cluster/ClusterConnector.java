@@ -26,6 +26,22 @@ public final class ClusterConnector implements AutoCloseable {
     return new CoppiceException(ErrorCode.UNAVAILABLE, "the node is not ready; try another node");
   }
 
+  public static CoppiceException createIsolatedException() {
+    return new CoppiceException(
+        ErrorCode.UNAVAILABLE, "the node reaches no majority of any of its groups");
+  }
+
+  /**
+   * As {@link #callCollection}, for a call that needs ID shards. A node that is cut off refuses it,
+   * so that the caller has its time for another node.
+   */
+  public <T> CompletableFuture<T> callShards(
+      String name, Function<Cluster, CompletableFuture<T>> call) {
+    return node.isIsolated()
+        ? CompletableFuture.failedFuture(createIsolatedException())
+        : callCollection(name, call);
+  }
+
   /** See {@link Cluster#callCollection}. It fails with {@code UNAVAILABLE} without a cluster. */
   public <T> CompletableFuture<T> callCollection(
       String name, Function<Cluster, CompletableFuture<T>> call) {
