@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.coppice.client.Query;
 import dev.coppice.simulation.MeteredCluster.Second;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** More demand than a whole cluster can serve, from many clients. */
 class OverloadTest {
   private static final int CLIENT_COUNT = 100;
+
+  /** A small overload: 2.4% of the capacity. */
+  private static final int EXCESS_QUERY_RATE = 400;
 
   /** A client waits for half of its timeout before it concludes that an overload lasts. */
   private static final int DETECTION_SECONDS = 7;
@@ -92,19 +96,30 @@ class OverloadTest {
         maxP99Millis <= 50, "known issue: maxP99Millis=%.1f exceeds 50".formatted(maxP99Millis));
   }
 
-  /** The overload lasts longer than a query may wait, but its backlog does not. */
+  /**
+   * The overload lasts longer than a query may wait, but its backlog does not. The capacity depends
+   * on the placement, so the rate follows the answers.
+   */
   @Test
   void failsNoQueryInASmallOverload() {
     startCluster(/* clientCount= */ 8, /* costFactor= */ 2, /* seed= */ 8);
     nearDeviation = 0.1;
     sendQueries(() -> search(/* isFar= */ false));
     queryRate = 17_000;
-    Second overload = cluster.runPeriod(6);
+    var periods = new ArrayList<Second>();
+    double backlogCount = 0;
+    for (int second = 1; second <= 6; second++) {
+      periods.add(cluster.runSecond());
+      long answerCount = periods.getLast().answerCount();
+      backlogCount += queryRate - (double) answerCount;
+      queryRate = (double) answerCount + EXCESS_QUERY_RATE * (second + 1) - backlogCount;
+    }
+    assertThat(periods.getLast().p99Millis()).as("a backlog has formed").isGreaterThan(500);
+    assertThat(periods.stream().mapToLong(Second::answerCount).sum()).isGreaterThan(90_000);
     queryRate = 1000;
-    Second recovery = cluster.runPeriod(2);
+    periods.add(cluster.runPeriod(2));
 
-    assertThat(overload.p99Millis()).as("a backlog has formed").isGreaterThan(500);
-    assertThat(List.of(overload, recovery))
+    assertThat(periods)
         .allMatch(period -> period.failedQueryCount() == 0 && period.p99Millis() < 2500);
   }
 
