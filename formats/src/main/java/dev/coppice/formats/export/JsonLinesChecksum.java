@@ -28,9 +28,13 @@ public final class JsonLinesChecksum {
   private final CRC32C checksum = new CRC32C();
   private boolean isChecksumExpected;
 
-  /** Returns whether {@code key} describes the export, and not the point of its line. */
-  public static boolean isExportKey(String key) {
-    return key.equals(VERSION_KEY) || key.equals(SOURCE_KEY) || key.equals(CHECKSUM_KEY);
+  /**
+   * Returns whether {@code key} describes the export, and not the point of its line.
+   *
+   * @param hasVersion whether that line has {@link #VERSION_KEY}
+   */
+  public static boolean isExportKey(String key, boolean hasVersion) {
+    return key.equals(VERSION_KEY) || key.equals(CHECKSUM_KEY) || (hasVersion && key.equals(SOURCE_KEY));
   }
 
   /** Returns the source that the start of a file records. */
@@ -87,7 +91,7 @@ public final class JsonLinesChecksum {
 
   private static IllegalArgumentException createError(String cause) {
     return new IllegalArgumentException(
-        "the export is %s; to import an edited export, remove the keys %s and %s"
-            .formatted(cause, VERSION_KEY, CHECKSUM_KEY));
+        "the export is %s; to import an edited export, remove the keys %s, %s and %s"
+            .formatted(cause, VERSION_KEY, SOURCE_KEY, CHECKSUM_KEY));
   }
 }

@@ -178,6 +178,11 @@ public final class JsonLinesParser {
     }
     int versionIndex = keys.indexOf(JsonLinesChecksum.VERSION_KEY);
     int checksumIndex = keys.indexOf(JsonLinesChecksum.CHECKSUM_KEY);
+    int sourceIndex = versionIndex < 0 ? -1 : payloadKeys.indexOf(JsonLinesChecksum.SOURCE_KEY);
+    if (sourceIndex >= 0) {
+      payloadKeys.remove(sourceIndex);
+      payloadValues.remove(sourceIndex);
+    }
     // The checksum covers the ids.
     boolean isVerified = !options.ignoresIds();
     if (isVerified && versionIndex >= 0) {
@@ -228,7 +233,7 @@ public final class JsonLinesParser {
             isIdRoot(key)
                 ? options.payloads().columns().stream().anyMatch(key::equalsIgnoreCase)
                     || (key.equalsIgnoreCase(PayloadLayout.PAYLOAD_NAME) && columns.isStored(key))
-                : columns.isStored(key) && !JsonLinesChecksum.isExportKey(key));
+                : columns.isStored(key) && !JsonLinesChecksum.isExportKey(key, /* hasVersion= */ false));
   }
 
   /** Returns whether the id is the value of the top-level {@code key}, or lies inside it. */
@@ -263,12 +268,13 @@ public final class JsonLinesParser {
     String idPath = idIndex == Columns.NONE ? null : keys.get(idIndex);
     var unusedKeys = new ArrayList<String>();
     String unusedPrefix = null;
+    boolean hasVersion = keys.contains(JsonLinesChecksum.VERSION_KEY);
     for (String key : keys) {
       String rootKey = StringUtils.substringBefore(key, '.');
       boolean isUsed =
           (idPath != null && (idPath + ".").startsWith(key + "."))
               || (isIdRoot(rootKey) && isStored(rootKey))
-              || JsonLinesChecksum.isExportKey(key);
+              || JsonLinesChecksum.isExportKey(key, hasVersion);
       // The key of an object stands for its fields, which follow it.
       if (!isUsed && (unusedPrefix == null || !key.startsWith(unusedPrefix))) {
         unusedKeys.add(key);

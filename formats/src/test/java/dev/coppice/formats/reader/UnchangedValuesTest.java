@@ -123,6 +123,21 @@ class UnchangedValuesTest {
   }
 
   @Test
+  void exportSourceIsReservedOnlyBesideExportVersion() throws IOException {
+    String row = "{\"id\":1,\"vector\":[1,2,3],\"export_source\":\"crm\"}\n";
+    String emptyExport = "{\"export_source\":\"0\",\"export_version\":1,\"export_checksum\":0}\n";
+    Path path = writeFile("a.jsonl", emptyExport + row);
+    for (String options : List.of("--store-other-columns", "--payload-columns export_source")) {
+      assertThat(readPayloads(List.of(path), options))
+          .containsExactly("{\"export_source\":\"crm\"}");
+    }
+    assertRejected(path, parseOptions(""), "'export_source' would not be stored");
+
+    writeFile("a.jsonl", row.replace("}", ",\"export_version\":1}"));
+    assertThat(readPayloads(List.of(path), "--row-ids --store-other-columns")).containsExactly("{}");
+  }
+
+  @Test
   void allFilesNeedTheSameComponents() throws IOException {
     List<Path> paths =
         List.of(
