@@ -140,6 +140,25 @@ def test_arrow_columns_are_input(points: Client) -> None:
     assert points.count_points(match("time", time)) == 1
 
 
+@pytest.mark.parametrize("duration", [np.timedelta64(5, "ns"), np.array([5], "timedelta64[Y]")])
+def test_a_numpy_duration_is_refused(points: Client, duration: object) -> None:
+    with pytest.raises(InvalidArgumentError, match="timedelta64"):
+        points.upsert([1], [[1, 0]], [{"age": duration}])
+    with pytest.raises(InvalidArgumentError, match="missing value"):
+        points.count_points({"must": [{"key": "job", "range": {"gte": 1, "lt": np.timedelta64("NaT", "ns")}}]})
+
+
+def test_arrow_maps_become_objects(points: Client) -> None:
+    map_type = pa.map_(pa.string(), pa.int8())
+    maps = pa.array([{"a": 1}], map_type)
+    table = pa.table({"tags": maps, "nested": pa.array([[{"b": 2}]], pa.list_(map_type))})
+    points.upsert([1], [[1, 0]], table)
+    points.upsert([2], [[1, 0]], maps)
+    assert points.get_points([1, 2]).payloads == [{"tags": {"a": 1}, "nested": [{"b": 2}]}, {"a": 1}]
+    with pytest.raises(InvalidArgumentError, match="duplicate"):
+        points.upsert([3], [[1, 0]], pa.array([[("a", 1), ("a", 2)]], map_type))
+
+
 def test_a_scroll_keeps_its_position_and_its_collection(cluster: LocalCluster, points: Client) -> None:
     upsert_jobs(points, range(1, 102), 1)
     assert list_ids(points, limit=7) == list(range(1, 102))

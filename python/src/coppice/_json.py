@@ -42,7 +42,7 @@ def is_nan(value: object) -> bool:
 
 
 def is_missing(value: object) -> bool:
-    if isinstance(value, np.datetime64):
+    if isinstance(value, np.datetime64 | np.timedelta64):
         return bool(np.isnat(value))
     return value is None or is_nan(value) or type(value).__name__ in ("NAType", "NaTType")
 
@@ -82,7 +82,8 @@ def _convert_value(value: Any) -> Any:
         return str(value)
     if isinstance(value, np.ndarray):
         return list(value)
-    if isinstance(value, np.bool_ | np.integer | np.float16 | np.float32):
+    # NumPy counts a duration as an integer, whose value has no unit.
+    if isinstance(value, np.bool_ | np.integer | np.float16 | np.float32) and not isinstance(value, np.timedelta64):
         return value.item()
     if isinstance(value, Mapping):
         return dict(value)

@@ -70,11 +70,34 @@ def _iterate_rows(payloads: Any) -> tuple[int, Iterable[Any]]:
 
 def _list_rows(table: Any) -> list[Any]:
     if hasattr(table, "column_names"):
-        return _join_columns(table.column_names, [column.to_pylist() for column in table.columns], len(table))
+        return _join_columns(table.column_names, [_list_arrow_values(column) for column in table.columns], len(table))
     if hasattr(table, "iloc"):
         # By column, because a row of a frame with a float column would round its integers.
-        return _join_columns(list(table.columns), [column.tolist() for _, column in table.items()], len(table))
-    return list(table.to_pylist())
+        return _join_columns(list(table.columns), [_list_series(column) for _, column in table.items()], len(table))
+    return _list_arrow_values(table)
+
+
+def _list_series(series: Any) -> list[Any]:
+    if _has_map(getattr(series.dtype, "pyarrow_dtype", None)):
+        return _list_arrow_values(series.array.__arrow_array__())
+    return list(series.tolist())
+
+
+def _list_arrow_values(array: Any) -> list[Any]:
+    """Returns maps as dictionaries, where Arrow's default is a list of pairs."""
+    if not _has_map(getattr(array, "type", None)):
+        return list(array.to_pylist())
+    try:
+        return list(array.to_pylist(maps_as_pydicts="strict"))
+    except (KeyError, TypeError) as error:
+        raise InvalidArgumentError(
+            f"payloads has the type {array.type}, which needs unique scalar keys and pyarrow 20 or later: {error}"
+        ) from None
+
+
+def _has_map(arrow_type: object) -> bool:
+    """The name of a nested type includes those of its children."""
+    return "map<" in str(arrow_type)
 
 
 def _join_columns(names: list[Any], columns: list[list[Any]], row_count: int) -> list[dict[str, Any]]:

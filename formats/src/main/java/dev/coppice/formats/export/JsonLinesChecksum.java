@@ -34,7 +34,9 @@ public final class JsonLinesChecksum {
    * @param hasVersion whether that line has {@link #VERSION_KEY}
    */
   public static boolean isExportKey(String key, boolean hasVersion) {
-    return key.equals(VERSION_KEY) || key.equals(CHECKSUM_KEY) || (hasVersion && key.equals(SOURCE_KEY));
+    return key.equals(VERSION_KEY)
+        || key.equals(CHECKSUM_KEY)
+        || (hasVersion && key.equals(SOURCE_KEY));
   }
 
   /** Returns the source that the start of a file records. */

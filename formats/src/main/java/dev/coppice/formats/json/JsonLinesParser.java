@@ -233,7 +233,8 @@ public final class JsonLinesParser {
             isIdRoot(key)
                 ? options.payloads().columns().stream().anyMatch(key::equalsIgnoreCase)
                     || (key.equalsIgnoreCase(PayloadLayout.PAYLOAD_NAME) && columns.isStored(key))
-                : columns.isStored(key) && !JsonLinesChecksum.isExportKey(key, /* hasVersion= */ false));
+                : columns.isStored(key)
+                    && !JsonLinesChecksum.isExportKey(key, /* hasVersion= */ false));
   }
 
   /** Returns whether the id is the value of the top-level {@code key}, or lies inside it. */

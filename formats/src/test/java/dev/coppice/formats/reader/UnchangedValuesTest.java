@@ -134,7 +134,8 @@ class UnchangedValuesTest {
     assertRejected(path, parseOptions(""), "'export_source' would not be stored");
 
     writeFile("a.jsonl", row.replace("}", ",\"export_version\":1}"));
-    assertThat(readPayloads(List.of(path), "--row-ids --store-other-columns")).containsExactly("{}");
+    assertThat(readPayloads(List.of(path), "--row-ids --store-other-columns"))
+        .containsExactly("{}");
   }
 
   @Test
