@@ -7,6 +7,9 @@ Found by a tester (a model) of 0.7.0. One call stored 16,384 points of dimension
 **Fix.** A row of an update or delete counts with the collection's dimension, also in the pages of a delete by filter. Python asks for the dimension of a named collection if a call has over 256 ids, and assumes 4,096 if the directory does not answer within 1 s.
 A divided write in Java reports `isStale()` as a single request does.
 
-**Cost.** Above dimension 64, a large update or delete takes more consecutive requests: as many as the upsert of its points.
+An update of 6,000 points with payloads of 64 KiB still failed after that, for 3,499 ids. The client cannot know stored payloads, and sending refused rows again would not settle those with an unknown outcome.
+So a Java update starts with 256 rows, and sizes each further request for a quarter of the timeout, at most four times as large as the last.
 
-**Tests.** `WholeCallTest.deleteIsDividedByTheSizeOfTheStoredVectors` and `test_updates_and_deletes_are_divided_by_the_stored_vectors`.
+**Cost.** An update of 16,384 small points takes four requests instead of one. Above dimension 64, a large update or delete takes more consecutive requests: as many as the upsert of its points.
+
+**Tests.** `WholeCallTest.deleteIsDividedByTheSizeOfTheStoredVectors`, `updateIsDividedByTheLatencyOfItsRequests` and `test_updates_and_deletes_are_divided_by_the_stored_vectors`.

@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import dev.coppice.client.write.UpdateSizer;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -22,6 +23,10 @@ final class DividedWrite {
 
   private final PointBatch points;
   private final int dimension;
+
+  /** Null unless the write is a payload update. */
+  private final @Nullable UpdateSizer sizer;
+
   private final Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest;
   private final CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
 
@@ -36,17 +41,19 @@ final class DividedWrite {
   /** Prepares a write of validated points. */
   DividedWrite(
       PointBatch points, Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
-    this(points, points.findLastRows(), points.getRowLength(), sendRequest);
+    this(points, points.findLastRows(), points.getRowLength(), /* sizer= */ null, sendRequest);
   }
 
   DividedWrite(
       PointBatch points,
       IntList rows,
       int dimension,
+      @Nullable UpdateSizer sizer,
       Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
     this.points = points;
     this.rows = rows;
     this.dimension = dimension;
+    this.sizer = sizer;
     this.sendRequest = sendRequest;
   }
 
@@ -59,9 +66,13 @@ final class DividedWrite {
   static boolean exceedsRequestLimits(PointBatch points, int dimension) {
     long rowCount = points.ids().length;
     long componentCount = Math.max(points.vectors().length, rowCount * dimension);
-    return rowCount > MAX_ROW_COUNT
+    return rowCount > (isUpdate(points) ? UpdateSizer.MIN_ROW_COUNT : MAX_ROW_COUNT)
         || (rowCount > 0
             && Float.BYTES * componentCount + Limits.countBytes(points.payloads()) > MAX_BYTES);
+  }
+
+  static boolean isUpdate(PointBatch points) {
+    return points.vectors().length == 0 && !points.payloads().isEmpty();
   }
 
   /** Returns the number of rows without payloads that one request holds. */
@@ -77,6 +88,9 @@ final class DividedWrite {
 
   private void sendFrom(int startIndex) {
     int endIndex = findEndIndex(startIndex);
+    if (sizer != null) {
+      sizer.recordStart(endIndex - startIndex);
+    }
     CompletableFuture<@Nullable Void> request;
     try {
       request = sendRequest.apply(points.selectRows(rows.subList(startIndex, endIndex)));
@@ -108,7 +122,9 @@ final class DividedWrite {
   }
 
   private int findEndIndex(int startIndex) {
-    int maxIndex = Math.min(rows.size(), startIndex + MAX_ROW_COUNT);
+    int maxRowCount =
+        sizer == null ? MAX_ROW_COUNT : Math.min(MAX_ROW_COUNT, sizer.getMaxRowCount());
+    int maxIndex = Math.min(rows.size(), startIndex + maxRowCount);
     long byteCount = 0;
     for (int index = startIndex; index < maxIndex; index++) {
       byteCount += (long) Float.BYTES * dimension + points.getPayload(rows.getInt(index)).length;
@@ -120,6 +136,9 @@ final class DividedWrite {
   }
 
   private void handleOutcome(@Nullable Throwable failure, int endIndex) {
+    if (sizer != null) {
+      sizer.recordEnd(/* hasFailed= */ failure != null);
+    }
     boolean mayContinue = true;
     if (failure != null) {
       var e = (WriteException) CoppiceException.unwrapFailure(failure);

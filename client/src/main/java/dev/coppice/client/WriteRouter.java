@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.collection.CollectionRouter;
+import dev.coppice.client.write.UpdateSizer;
 import dev.coppice.client.write.WriteRoute;
 import dev.coppice.client.write.WriteTarget;
 import dev.coppice.client.write.WrongTargetException;
@@ -108,6 +109,9 @@ final class WriteRouter {
                 write.points(),
                 rows,
                 dimension,
+                DividedWrite.isUpdate(write.points())
+                    ? new UpdateSizer(scheduler::nanoTime, timeout)
+                    : null,
                 part -> sender.sendRequest(route, writeRoute, part, createDeadline()))
             .start();
   }

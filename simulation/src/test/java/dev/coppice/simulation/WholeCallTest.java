@@ -26,6 +26,8 @@ import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.CollectionOptions;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -244,6 +246,41 @@ final class WholeCallTest {
     cluster.await(() -> writer.delete(Arrays.copyOf(MANY_IDS, 4 * 256), null));
 
     assertThat(requestCount).hasValue(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "2000, 8"})
+  void updateIsDividedByTheLatencyOfItsRequests(int delayMillis, int expectedCount) {
+    changeCatalog(new CreateCollection("tiles", CollectionOptions.create(1).withShardCount(1)));
+    ClientCore writer =
+        cluster
+            .await(
+                () ->
+                    ClientCore.connect(
+                        cluster.clientProcess,
+                        cluster.createClientTransport(),
+                        ADDRESSES,
+                        Duration.ofSeconds(7)))
+            .getCollection("tiles");
+    cluster.await(() -> writer.delete(new long[] {0}, null));
+    var replyCount = new AtomicInteger();
+    cluster.network.addRule(
+        (_, _, type) -> {
+          if (!type.equals("WriteReply")) {
+            return 0;
+          }
+          replyCount.incrementAndGet();
+          return TimeUnit.MILLISECONDS.toNanos(delayMillis);
+        },
+        TimeUnit.SECONDS.toNanos(60));
+    long[] ids = Arrays.copyOf(MANY_IDS, 8 * 256);
+    PointBatch updates =
+        PointBatch.create(ids, new float[0], Collections.nCopies(ids.length, "{\"a\":1}"));
+
+    cluster.await(
+        () -> writer.updatePayloads(updates, null, WriteCaller.WAITING, new LongOpenHashSet()));
+
+    assertThat(replyCount).hasValue(expectedCount);
   }
 
   @Test
