@@ -8,6 +8,7 @@ import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.PayloadOptions;
+import dev.coppice.formats.reader.ImportCheckpoint;
 import dev.coppice.formats.reader.PointSource;
 import dev.coppice.formats.reader.SourceSummary;
 import java.io.IOException;
@@ -159,7 +160,8 @@ public final class ImportCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     try (CoppiceClient client = connection.connect();
         PointSource source =
-            PointSource.open(
+            ImportCheckpoint.openInput(
+                checkpointFile,
                 files,
                 fileOptions.toReadOptions(
                     client.getSettings().dimension(),

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -42,8 +43,10 @@ public final class Columns {
 
   private final ReadOptions options;
   private final Set<String> ignoredNames = new LinkedHashSet<>();
+  private final List<String> pathNames;
   private final List<String> optionalNames;
   private final Set<String> foundPayloadNames = new HashSet<>();
+  private final Set<String> storedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private List<String> componentNames = List.of();
   private @Nullable IdColumn idColumn;
   private boolean isHeaderMissing;
@@ -52,10 +55,14 @@ public final class Columns {
     this(options, List.of());
   }
 
-  /** The columns {@code optionalNames} go into the payloads if the file has them. */
-  public Columns(ReadOptions options, List<String> optionalNames) {
-    this.options = options;
-    this.optionalNames = optionalNames;
+  /** The file's path stores the columns {@code pathNames}, so the file may lack them. */
+  public Columns(ReadOptions options, List<String> pathNames) {
+    this.options = options.withPayloads(options.payloads().withoutColumns(pathNames));
+    this.pathNames = pathNames;
+    optionalNames =
+        options.payloads().columns().stream()
+            .filter(column -> pathNames.stream().anyMatch(column::equalsIgnoreCase))
+            .toList();
   }
 
   public ReadOptions getOptions() {
@@ -88,6 +95,17 @@ public final class Columns {
 
   void addPayloadName(String name) {
     foundPayloadNames.add(name);
+  }
+
+  /** Returns whether some row stores the column {@code name} of {@link #pathNames}. */
+  public boolean hasStoredColumn(String name) {
+    return storedNames.contains(name);
+  }
+
+  void addStoredColumn(String name) {
+    if (pathNames.stream().anyMatch(name::equalsIgnoreCase)) {
+      storedNames.add(name);
+    }
   }
 
   public boolean isHeaderMissing() {

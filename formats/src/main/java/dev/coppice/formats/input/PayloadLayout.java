@@ -84,6 +84,7 @@ public final class PayloadLayout {
         }
       }
     }
+    streamColumns().mapToObj(names::get).forEach(columns::addStoredColumn);
   }
 
   /** Returns the columns that {@link #createPayload} reads. */

@@ -24,7 +24,11 @@ final class MultiFileReader implements PointSource {
   /** The ids are the row indexes, counted across all files. */
   private final boolean hasRowIds;
 
-  MultiFileReader(Path directory, InputPaths.Selection selection, ReadOptions options)
+  MultiFileReader(
+      Path directory,
+      InputPaths.Selection selection,
+      ReadOptions options,
+      boolean readsSharedDirectories)
       throws IOException {
     if (options.idsFile() != null) {
       throw new IllegalArgumentException(directory + ": --ids applies only to a single file");
@@ -35,7 +39,11 @@ final class MultiFileReader implements PointSource {
             .gather(
                 Gatherers.mapConcurrent(
                     Runtime.getRuntime().availableProcessors(),
-                    path -> openReader(path, directory, options)))
+                    path ->
+                        openReader(
+                            path,
+                            new PathColumns(path, directory, options, readsSharedDirectories),
+                            options)))
             .filter(file -> file.getRowCount() > 0)
             .toList();
     if (files.isEmpty()) {
@@ -128,10 +136,9 @@ final class MultiFileReader implements PointSource {
     }
   }
 
-  private static PointReader openReader(Path path, Path directory, ReadOptions options) {
+  private static PointReader openReader(Path path, PathColumns pathColumns, ReadOptions options) {
     try {
-      var reader =
-          new PointReader(path, new PathColumns(path, directory, options), /* allowsEmpty= */ true);
+      var reader = new PointReader(path, pathColumns, /* allowsEmpty= */ true);
       if (reader.getRowCount() > 0 && !reader.hasDeclaredIds() && !options.ignoresIds()) {
         throw new IllegalArgumentException(
             path

@@ -92,6 +92,7 @@ public final class PointReader implements PointSource {
       FileContent content = openContent(format);
       matrix = content.vectors();
       payloads = content.payloads();
+      pathColumns.readValues(columns);
       options.checkDimension(matrix.columnCount());
       selectIds(content.ids(), format);
       if (!allowsEmpty && matrix.rowCount() > 0) {

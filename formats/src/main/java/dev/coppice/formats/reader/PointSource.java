@@ -17,9 +17,34 @@ public interface PointSource extends Closeable {
    * and checks its structure.
    */
   static PointSource open(Path path, ReadOptions options) throws IOException {
+    return open(List.of(path), options);
+  }
+
+  /** Opens one path of any kind, or several files in the given order. */
+  static PointSource open(List<Path> paths, ReadOptions options) throws IOException {
+    return open(paths, options, /* readsSharedDirectories= */ true);
+  }
+
+  /**
+   * Without {@code readsSharedDirectories}, it ignores each directory {@code KEY=VALUE} that all
+   * files share.
+   */
+  static PointSource open(List<Path> paths, ReadOptions options, boolean readsSharedDirectories)
+      throws IOException {
+    if (paths.size() != 1) {
+      return new MultiFileReader(
+          InputPaths.findCommonDirectory(paths),
+          new InputPaths.Selection(paths, List.of()),
+          options,
+          readsSharedDirectories);
+    }
+    Path path = paths.getFirst();
     boolean isGlob = InputPaths.isGlob(path);
     if (!isGlob && !Files.isDirectory(path)) {
-      return new PointReader(path, new PathColumns(path, path, options), /* allowsEmpty= */ false);
+      return new PointReader(
+          path,
+          new PathColumns(path, path, options, readsSharedDirectories),
+          /* allowsEmpty= */ false);
     }
     InputPaths.Selection selection =
         isGlob ? InputPaths.expandGlob(path, options) : InputPaths.listTables(path, options);
@@ -30,17 +55,8 @@ public interface PointSource extends Closeable {
       throw new IllegalArgumentException(
           path + ": --row-ids needs the files as separate arguments, which give their order");
     }
-    return new MultiFileReader(isGlob ? InputPaths.findGlobRoot(path) : path, selection, options);
-  }
-
-  /** Opens one path of any kind, or several files in the given order. */
-  static PointSource open(List<Path> paths, ReadOptions options) throws IOException {
-    return paths.size() == 1
-        ? open(paths.getFirst(), options)
-        : new MultiFileReader(
-            InputPaths.findCommonDirectory(paths),
-            new InputPaths.Selection(paths, List.of()),
-            options);
+    return new MultiFileReader(
+        isGlob ? InputPaths.findGlobRoot(path) : path, selection, options, readsSharedDirectories);
   }
 
   long getRowCount();

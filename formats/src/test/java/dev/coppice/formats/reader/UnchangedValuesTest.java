@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.PointBatch;
+import dev.coppice.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +67,6 @@ class UnchangedValuesTest {
           a.csv   | id,name,color,v/1,Red chair,red,"[1,2,3]"   | --header | pass --vector-column NAME
           a.csv   | id,v,Count/1,"[1,2,3]",7                    | --vector-column v --store-other-columns | differs from a declared field only in case
           k=%FC/a.csv | id,x,y,z/1,1,2,3                        | --payload-columns k | is not valid UTF-8
-          k=7/a.csv   | id,x,y,z,k/1,1,2,3,8                    | --payload-columns k | different values
           """)
   void refusesWhatItWouldChange(String name, String lines, String options, String expectedMessage)
       throws IOException {
@@ -118,6 +118,76 @@ class UnchangedValuesTest {
       assertThat(readPayloads(paths, "--store-other-columns")).containsOnly("{\"count\":7}");
       try (PointSource source = PointSource.open(paths, parseOptions(""))) {
         assertThat(source.getSummary().ignoredColumns()).containsExactly("count");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          month=01      | "month":1              | --store-other-columns   | {"month":1}   | month=01
+          k=7           | "k":null               | --payload-columns k     | {"k":null}    | k=7
+          count=all     | "count":8              | --payload-columns count | {"count":8}   | count=all
+          lat=52        | "lat":52.5,"lon":13.25 | --geo-column at=lat,lon | {"at":{"lat":52.5,"lon":13.25}} | lat=52
+          payload=full  | "k":1                  | --store-other-columns   | {"k":1}       | payload
+          k=1/k=2       | "a":1                  | --store-other-columns   | {"k":"2","a":1} | k=1
+          """)
+  void sharedDirectoryYieldsToTheColumnsOfTheFile(
+      String parent, String members, String options, String expected, String ignoredName)
+      throws IOException {
+    Path path =
+        writeFile(parent + "/a.jsonl", "{\"id\":1,\"vector\":[1,2,3],%s}".formatted(members));
+    assertThat(readPayloads(List.of(path), options)).containsExactly(expected);
+    try (PointSource source = PointSource.open(path, parseOptions(options))) {
+      assertThat(source.getSummary().ignoredColumns()).containsExactly(ignoredName);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"01, 1", "1, 1.5e0", "1, 1.0", "True, true", "7, 8", "7, null", "7, \"07\""})
+  void partitionMustAgreeWithItsColumnByValue(String name, String json) throws IOException {
+    writeFile(
+        "k=%s/a.jsonl".formatted(name), "{\"id\":1,\"vector\":[1,2,3],\"k\":%s}".formatted(json));
+    if (List.of("1", "1.0", "true").contains(json)) {
+      assertThat(readPayloads(List.of(directory), "--payload-columns k"))
+          .containsExactly("{\"k\":%s}".formatted(json));
+    } else {
+      assertRefusedPartition();
+    }
+  }
+
+  @Test
+  void partitionThatDiffersFromACsvColumnIsRefused() throws IOException {
+    writeFile("k=7/a.csv", "id,x,y,z,k\n1,1,2,3,8");
+    assertRefusedPartition();
+  }
+
+  private void assertRefusedPartition() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readPayloads(List.of(directory), "--payload-columns k"))
+        .withMessageContaining("different values");
+  }
+
+  @Test
+  void resumedImportReadsSharedDirectoriesAsItsFirstRunDid() throws IOException {
+    List<Path> files = List.of(writeFile("run=3/a.jsonl", "{\"id\":1,\"vector\":[1,2,3]}"));
+    Path oldPath =
+        writeFile(
+            "old.json",
+            """
+            {"version":1,"cluster_id":"1","row_count":1,"input_checksum":5,"stored_row_count":0}
+            """);
+    Path newPath = directory.resolve("new.json");
+    for (Path path : List.of(oldPath, newPath)) {
+      Json.writeFile(path, ImportCheckpoint.open(path, 1, 0, 1, 5).withStoredRowCount(1));
+      try (PointSource source =
+          ImportCheckpoint.openInput(path, files, parseOptions("--store-other-columns"))) {
+        var payloads = new ArrayList<String>();
+        source.forEachBatch(0, batch -> payloads.add(batch.getPayloadJson(0)));
+        assertThat(payloads).containsExactly(path.equals(oldPath) ? "{}" : "{\"run\":\"3\"}");
       }
     }
   }
