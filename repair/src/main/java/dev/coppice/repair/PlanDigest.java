@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -16,7 +17,11 @@ final class PlanDigest {
   static String compute(Survey plan) {
     List<?> actions =
         plan.getGroups().stream()
-            .filter(group -> group.action() != Action.WAIT || group.isWaiting())
+            .filter(
+                group ->
+                    group.action() != Action.WAIT
+                        || group.isWaiting()
+                        || LongArrayList.wrap(plan.getLostGroupIds()).contains(group.groupId()))
             .map(
                 group ->
                     List.of(

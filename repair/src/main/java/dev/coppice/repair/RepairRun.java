@@ -142,8 +142,9 @@ final class RepairRun {
     if (!next.isDataAtRisk()) {
       return null;
     }
-    for (long groupId : next.getGroupIds(Action.REBUILD)) {
-      if (previous.getCompleteGroupIds().contains(groupId)
+    for (long groupId : next.getLostGroupIds()) {
+      if ((previous.getCompleteGroupIds().contains(groupId)
+              || !LongArrayList.wrap(previous.getLostGroupIds()).contains(groupId))
           && !next.getCompleteGroupIds().contains(groupId)) {
         return "risks the data of " + Ids.formatGroup(groupId);
       }
@@ -246,7 +247,7 @@ final class RepairRun {
     }
     state = RecoveryReport.State.RUNNING;
     if (survey.isBlockedByOpenSwitch()) {
-      return evictAndRebuild(survey).thenCompose(_ -> waitForGroups(survey));
+      return evictAndRebuild(survey).thenCompose(_ -> waitAfterEviction(survey));
     }
     return resumeGroups(survey)
         .thenCompose(_ -> waitForGroups(survey))
@@ -257,6 +258,18 @@ final class RepairRun {
   private CompletableFuture<Void> waitForGroups(Survey survey) {
     return caller.forEach(
         LongArrayList.wrap(survey.getGroupIds(Action.WAIT)), caller::waitForQuorum);
+  }
+
+  /** Ends the run if a group needs a rebuild, because that needs a new plan. */
+  private CompletableFuture<Void> waitAfterEviction(Survey survey) {
+    for (long groupId : survey.getLostGroupIds()) {
+      if (!survey.hasUsableMajority(groupId)) {
+        throw RepairCaller.createFailure(
+            "the absent nodes are evicted, and %s must be rebuilt"
+                .formatted(Ids.formatGroup(groupId)));
+      }
+    }
+    return waitForGroups(survey);
   }
 
   private CompletableFuture<Void> evictAndRebuild(Survey survey) {

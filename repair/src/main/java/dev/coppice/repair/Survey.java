@@ -74,6 +74,7 @@ final class Survey {
   private final Set<String> conflictingAddresses = new TreeSet<>();
   private final Set<ClusterHistory> histories = new LinkedHashSet<>();
   private Set<Long> completeGroupIds = Set.of();
+  private long[] lostGroupIds = {};
   private Recovery recovery = Recovery.NONE;
   private List<NodeRecord> absentNodes = List.of();
   private List<UnavailableGroup> groups = List.of();
@@ -193,6 +194,18 @@ final class Survey {
         .toArray();
   }
 
+  /** Returns the groups that the plan rebuilds, or whose rebuild its eviction may require. */
+  long[] getLostGroupIds() {
+    return lostGroupIds;
+  }
+
+  /** Returns whether the present replicas of an unavailable group can serve without a rebuild. */
+  boolean hasUsableMajority(long groupId) {
+    return !recovery.isRebuilding(groupId)
+        && !isHalted(groupId)
+        && countVoters(getPlacement(groupId)).hasMajority();
+  }
+
   /** Returns the unavailable groups whose present replicas have every commit. */
   Set<Long> getCompleteGroupIds() {
     return completeGroupIds;
@@ -236,9 +249,7 @@ final class Survey {
         getHolders(groupId).stream().map(Holder::replica).filter(ReplicaState::isWaiting).toList();
     return !waiting.isEmpty()
         && waiting.stream().allMatch(ReplicaState::awaitsDemotedVoters)
-        && !recovery.isRebuilding(groupId)
-        && !isHalted(groupId)
-        && countVoters(getPlacement(groupId)).hasMajority();
+        && hasUsableMajority(groupId);
   }
 
   /**
@@ -446,19 +457,6 @@ final class Survey {
    * ever released: an ID shard on restored disks would assign its lost versions again.
    */
   private void classifyGroups() {
-    if (isBlockedByOpenSwitch()) {
-      groups =
-          unavailableGroupIds.stream()
-              .map(
-                  id ->
-                      new UnavailableGroup(
-                          id,
-                          Action.WAIT,
-                          "the absent coordinator of an earlier recovery may have evicted its"
-                              + " voters"))
-              .toList();
-      return;
-    }
     completeGroupIds =
         unavailableGroupIds.stream().filter(this::areAllCommitsPresent).collect(Collectors.toSet());
     Set<Integer> lossyCollectionIds =
@@ -482,7 +480,35 @@ final class Survey {
                         map.getCollections().formatPrefix(group.groupId()) + group.reason(),
                         group.isWaiting()))
             .toList();
-    findDataRisks(getGroupIds(Action.REBUILD));
+    lostGroupIds = getGroupIds(Action.REBUILD);
+    if (isBlockedByOpenSwitch()) {
+      deferActions();
+    }
+    findDataRisks(lostGroupIds);
+  }
+
+  /**
+   * Leaves each action to the next run, because the end of the open switch may make it unnecessary.
+   * The eviction is final, so this plan has the risks of rebuilding all those groups.
+   */
+  private void deferActions() {
+    lostGroupIds =
+        groups.stream()
+            .filter(group -> group.action() != Action.WAIT)
+            .mapToLong(UnavailableGroup::groupId)
+            .toArray();
+    groups =
+        groups.stream()
+            .map(
+                group ->
+                    new UnavailableGroup(
+                        group.groupId(),
+                        Action.WAIT,
+                        group.action() == Action.WAIT
+                            ? "the absent coordinator of an earlier recovery may have evicted its"
+                                + " voters"
+                            : group.reason() + "; the next run may have to rebuild it"))
+            .toList();
   }
 
   private void findDataRisks(long[] lostIds) {

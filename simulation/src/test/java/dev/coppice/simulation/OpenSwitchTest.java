@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.client.RecoveryOptions;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.message.RecoveryCall.PrepareHistory;
@@ -62,6 +63,25 @@ final class OpenSwitchTest {
     cluster.waitUntil(() -> servers.getFirst().isEvicted);
     ClientCore reader = cluster.connect(ADDRESSES.subList(1, 4));
     assertThat(cluster.await(() -> reader.get(7))).isPresent();
+  }
+
+  /** Only one of the absent nodes returns, so the plan evicts the other one too. */
+  @Test
+  void nextRepairReportsTheGroupsThatItsEvictionLeavesWithoutAMajority() {
+    assertThat(tryUpsert()).isTrue();
+    crashAt(SwitchHistory.class);
+    servers.get(3).kill();
+    List<String> seeds = ADDRESSES.subList(1, 3);
+    ClientCore client = cluster.connect(seeds);
+
+    RecoveryReport refusal =
+        cluster.await(() -> client.recoverGroups(new RecoveryOptions(false, true, false), _ -> {}));
+
+    assertThat(refusal.evictedNodes()).containsExactly(COORDINATOR, ADDRESSES.get(3));
+    assertThat(refusal.dataRisks()).isNotEmpty();
+    assertThat(refusal.error()).contains("--accept-data-loss", "Nothing was changed");
+    assertThat(cluster.runRepair(seeds).error()).contains("must be rebuilt");
+    assertThat(cluster.runRepair(seeds).error()).isEmpty();
   }
 
   /** The other present node stores a {@link PrepareHistory}, but gets no {@link SwitchHistory}. */
