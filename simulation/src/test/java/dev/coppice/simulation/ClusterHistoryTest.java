@@ -280,7 +280,7 @@ final class ClusterHistoryTest {
     RecoveryReport report = cluster.runRepair(SEEDS);
 
     assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);
-    assertThat(report.isDataAtRisk()).isTrue();
+    assertThat(report.dataRisks()).contains(DataRisk.CELL_AND_SHARD);
     cluster.waitForReadOnlyPeriod();
     ClientCore client = cluster.connect(SEEDS);
     upsertPoint(client, 300);

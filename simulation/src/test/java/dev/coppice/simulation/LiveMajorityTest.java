@@ -223,7 +223,7 @@ final class LiveMajorityTest {
 
     RecoveryReport report = runRecovery(returned, /* acceptsDataLoss= */ false);
 
-    assertThat(report.isDataAtRisk()).isTrue();
+    assertThat(report.dataRisks()).contains(DataRisk.CELL_AND_SHARD);
     assertThat(report.state()).isEqualTo(State.FAILED);
     assertThat(report.error()).contains("--accept-data-loss", "Nothing was changed");
     assertThat(report.steps()).isEmpty();
