@@ -3,7 +3,7 @@
 Each file records one design decision or one bug: the problem, the options, and the reason for the choice. It describes the code of its time;
 [docs/](../README.md#documentation) describes the current release, and [known issues](../docs/known-issues.md) lists what is still open.
 
-**Removed** names a mechanism that the entry describes and that 0.7.0 no longer has. The rest of such an entry may still hold.
+**Removed** names a mechanism that the entry describes and that the current release no longer has. The rest of such an entry may still hold.
 
 ## Design decisions
 
@@ -225,6 +225,13 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [`export --resume` reported success for a stale or unrestorable backup](resume-reports-stale-backup.md)
 - [An export failed if its consumer needed over 60 s for a batch](slow-export-consumer.md)
 - [A split wrote a purged vector to the log again](split-rewrites-purged-vector.md)
+- [A backup exited with 0, but could not be restored](backup-inherits-damage.md)
+- [`export` replaced the export of another collection](export-replaces-other-collection.md)
+- [`import` dropped a JSON key named `export_source`](export-source-key-dropped.md)
+- [A restore changed the cluster, and then failed on a field](restore-fails-halfway.md)
+- [A restore fell back to an older backup](restore-falls-back-to-older-backup.md)
+- [A short S3 outage, or renewed credentials, failed a backup or a restore](s3-faults-fail-backup-commands.md)
+- [`prune` could not delete the objects of another user](shared-target-cannot-be-pruned.md)
 
 ### Full, slow and damaged disks
 
@@ -290,6 +297,22 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [`import` gave wrong reasons for refusing valid files](unusual-storage-misreported.md)
 - [`import` refused valid PyArrow files](valid-parquet-refused.md)
 - [A gzip file with zero padding was refused](zero-padded-gzip-refused.md)
+- [A CSV payload number with grouped digits was stored 1,000 times too small](csv-payload-digit-grouping.md)
+- [`import` accepted a CSV row that lacked fields](csv-short-row-accepted.md)
+- [Two common styles of CSV hid rows from filters](csv-style-hides-field.md)
+- [`import` of a Delta table stored deleted rows](delta-table-revives-rows.md)
+- [A glob skipped files whose names start with an underscore](glob-skips-underscore-files.md)
+- [For JSON, a payload option that matched nothing was ignored](json-payload-key-in-no-row.md)
+- [Without a UTF-8 locale, commands changed text](locale-changes-text.md)
+- [`import` refused an export with a long payload key](long-key-refused-by-import.md)
+- [`import` of 20,000 files crashed the JVM](many-files-crash-import.md)
+- [`import` dropped a duration's unit, and invented a time zone](parquet-arrow-types-misread.md)
+- [A null in a Parquet map was stored as another entry's number](parquet-map-null-misread.md)
+- [`import` swapped the components of a second file](reordered-components-accepted.md)
+- [The check of row numbers compared only raw vectors](row-id-check-ignores-stored-form.md)
+- [A `KEY=VALUE` directory above a file made `import` refuse it](shared-directory-refuses-file.md)
+- [`import` dropped a partition column that all its files shared](shared-partition-column-dropped.md)
+- [`import` stored U+FFFD for bytes that are not UTF-8](text-is-not-utf8.md)
 
 ### Java client
 
@@ -300,6 +323,12 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Java: a divided write stopped at an overloaded part](divided-write-stops-at-overload.md)
 - [Concurrent divided writes stalled the Java client](divided-writes-stall-client.md)
 - [A Java upsert of 100,000 rows failed where 100,001 succeeded](undivided-large-write.md)
+- [A batch of cheap and then expensive queries overloaded an idle cluster](batch-of-large-filters.md)
+- [A write went on after a stage of its future was cancelled](cancelled-stage-keeps-writing.md)
+- [A large Java upsert threw a plain error after it had stored rows](divided-write-hides-stored-rows.md)
+- [A fixed client declared a field on another collection](fixed-client-uses-name.md)
+- [Reconnecting clients prolonged an outage without end](reconnect-storm.md)
+- [Java: a wrapped write replaced another client's later one](wrapped-future-renews-token.md)
 
 ### Joining, addresses and draining
 
@@ -322,6 +351,9 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A restored `init` marker founded a second cluster](restored-seed-founds-second-cluster.md) **Removed:** the `init` marker.
 - [A returned seed never rejoined, and `recover` split the cluster](returned-seed-splits-cluster.md)
 - [A name that was stale for 2 s kept the cluster unavailable](stale-name-pins-wrong-node.md)
+- [One cut link blocked every creation of a collection](cut-link-blocks-new-groups.md)
+- [A drain removed voters that the majority needed](drain-removes-needed-voter.md)
+- [A new collection had one voter](new-collection-has-one-voter.md)
 
 ### Memory and descriptors
 
@@ -340,6 +372,12 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Slow readers used up the direct memory](slow-readers-halt-node.md)
 - [A returning node ran out of heap while it copied its replicas](snapshot-relay-heap.md)
 - [A node with a small heap could not replay its own WAL](wal-tail-prevents-start.md)
+- [The catalog grew until the cluster stopped](bounded-catalog.md)
+- [Caches could exceed a container's memory limit](caches-exceed-container.md)
+- [The first filter on a newly declared field ended the node](columns-of-new-fields-fill-heap.md)
+- [Parquet files with large payloads exhausted the heap of `import` and `export`](parquet-payloads-exhaust-heap.md)
+- [Concurrent gets ended a node](replies-of-gets-fill-heap.md)
+- [Batches with one large filter ended a node during an outage](shared-filter-bound-per-search.md)
 
 ### Python client
 
@@ -367,6 +405,15 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Python: a write gave up although its batch made progress](python-write-ignores-progress.md)
 - [Python: writes failed with `STALE_WRITE_TOKEN` on healthy groups](python-write-token-livelock.md)
 - [Python 3.14: an interrupt left a lock of the client held](python314-interrupt-deadlocks-client.md)
+- [A Python call with a short timeout never left a paused node](call-timeout-disables-probes.md)
+- [A node that was cut off held requests until they failed](cut-off-node-holds-requests.md)
+- [Python: an asynchronous write that timed out before its start listed no ids](python-async-timeout-lists-no-ids.md)
+- [Python stored durations without their unit, and maps as lists](python-changes-durations-and-maps.md)
+- [Python: one oversized payload update refused 40,000 valid ones](python-invalid-row-refuses-others.md)
+- [Python: paging a matrix search restarted the rows that had ended](python-matrix-paging-restarts-rows.md)
+- [Python: a matrix search with payloads was too large for any heap](python-matrix-search-too-large.md)
+- [Python: rows of a matrix search got the profiles of other rows](python-profile-rows-misaligned.md)
+- [The Python client rounded payload numbers](python-rounds-payload-digits.md)
 
 ### Rebalancing and hotspots
 
@@ -375,6 +422,10 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [An oversized cell of one-hot vectors did not split](one-hot-cell-does-not-split.md)
 - [The planner gave one cell 529 replicas](planner-orders-too-many-replicas.md) **Removed:** read replicas.
 - [Planning a drop of balls threw if the cell's only leaf was the root](root-counts-as-unused-ball.md)
+- [An exception in advisory work halted each directory leader in turn](advisory-work-halts-nodes.md)
+- [Caches grew until the memory was full](caches-feed-overload.md)
+- [7,000 leader transfers after an import](leader-transfers-after-import.md)
+- [Changes of cache sets cost the directory its leader](map-changes-flood-directory.md)
 
 ### `recover` and eviction
 
@@ -418,6 +469,16 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [`recover --trust-disks` skipped a lossless rebuild](trust-disks-skips-lossless-rebuild.md)
 - [A returning node exited after `recover --trust-disks` on restored disks](trusted-disks-repeat-term.md)
 - [Verifying large files can outlast the membership lease (open)](verification-outlasts-membership-lease.md)
+- [Crashes during the switch of a history could lose later writes](crashes-during-history-switch.md)
+- [Query loops answered before the eviction check](query-loops-skip-eviction-check.md)
+- [`recover` called the loss of a collection lossless](recover-drops-collection-without-warning.md)
+- [`recover --yes` executed a plan that nobody had seen, and evicted running nodes](recover-executes-unseen-plan.md)
+- [`recover` silently kept a write that was never committed](recover-keeps-uncommitted-write.md)
+- [`recover` published the rows of an aborted import](recover-publishes-aborted-import.md)
+- [A rebuilt directory gave a lost collection's id to a new one](recover-reuses-collection-id.md)
+- [`recover` restored points whose delete a present replica had applied](recover-revives-deletes-outside-a-region.md)
+- [`recover` skipped the open intents of a shard with 1,000 membership changes](recover-skips-intents-after-membership-changes.md)
+- [The repair of a cell made retries to intact ID shards unknown](repair-of-a-cell-fails-retries.md)
 
 ### Searches
 
@@ -436,6 +497,10 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A search by id omitted its own point](search-by-id-omits-point.md)
 - [Searches never reached the only node that reached all their cells](search-ignores-bridging-node.md)
 - [A search showed an unacknowledged point, and a later search did not](unacknowledged-write-reverts.md)
+- [A failed pass left unconfirmed neighbors in the result](failed-pass-keeps-neighbors.md)
+- [Counts with a long list failed, and reported a lost majority](large-filter-per-shard.md)
+- [The last voter of a lost cell repeated each search until its timeout](last-voter-repeats-search.md)
+- [A few filtered searches stopped a whole cluster](slow-filter-blocks-node.md)
 
 ### Snapshots
 
@@ -464,6 +529,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [The rolling restart test failed on a busy machine](rolling-change-outlasts-load.md)
 - [Two seeds failed through the simulator's own mistakes](simulator-misjudges-two-seeds.md)
 - [The simulator and chaos trusted disks, which hid waits](trusted-disks-hid-waits.md)
+- [The test of a small overload depended on its placement](small-overload-test.md)
 
 ### Upgrades
 
@@ -513,3 +579,14 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A write that started after a lost majority ended as unknown](write-after-lost-majority-is-unknown.md)
 - [A large write stopped at its first failed batch](write-stops-at-lost-cell.md)
 - [A write 30 s into a cell's outage was admitted](write-to-waiting-cell-not-refused.md)
+- [An alias switch failed a delete by filter halfway](alias-switch-fails-delete-by-filter.md)
+- [A delayed write changed the next target of an alias](delayed-write-follows-alias.md)
+- [A delete by filter went on after its caller had closed the connection](delete-by-filter-outlives-caller.md)
+- [An alias switch failed pipelined writes that share ids](fence-fails-pipelined-writes.md)
+- [One update or delete of large points failed on an idle cluster](large-update-overloads-cluster.md)
+- [A late or refused change of the catalog applied](late-catalog-changes.md)
+- [A missing value as a bound widened a delete](missing-bound-widens-delete.md)
+- [A write got 500 beside the deletion of a collection](token-resolved-on-wrong-thread.md)
+- [A retry without a date applied twice](undated-retry-applies-twice.md)
+- [One write stored rows in two collections](write-reaches-two-collections.md)
+- [A request with one wrong type got 400, and stored the other rows](wrong-type-is-partly-stored.md)
