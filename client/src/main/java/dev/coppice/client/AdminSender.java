@@ -191,6 +191,10 @@ final class AdminSender {
 
   private void sendPlan(
       BulkPlan plan, long retryDeadlineNanos, CompletableFuture<@Nullable Void> future) {
+    if (isCollectionDeleted()) {
+      future.completeExceptionally(createDeletionError());
+      return;
+    }
     if (!isUndivided()) {
       future.complete(null); // The root's last owner may have retired.
       return;
@@ -281,6 +285,12 @@ final class AdminSender {
   /** Yields the number of cells that own a leaf, after a sync of the map. */
   CompletableFuture<Integer> countLeafOwners() {
     return syncMap()
+        .thenRun(
+            () -> {
+              if (isCollectionDeleted()) {
+                throw createDeletionError();
+              }
+            })
         .thenApply(
             _ ->
                 (int)
@@ -298,6 +308,15 @@ final class AdminSender {
   /** Imports and exports use a client whose collection is fixed. */
   private CollectionSpec getCollection() {
     return requireNonNull(router.getLastRecord()).spec();
+  }
+
+  /** The tree of a deleted collection is one leaf without an owner, which never answers. */
+  private boolean isCollectionDeleted() {
+    return map.getCollections().isDeleted(getCollection().id());
+  }
+
+  private RuntimeException createDeletionError() {
+    return Replies.createDeletionError(requireNonNull(router.getLastRecord())).toException();
   }
 
   private int toClusterIndex(int shardIndex) {

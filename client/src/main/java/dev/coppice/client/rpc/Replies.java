@@ -35,8 +35,7 @@ public final class Replies {
               ErrorCode.UNAVAILABLE,
               "an alias has left collection %s during the request, or a field was declared"
                   .formatted(record.name()))
-          : new ErrorReply(
-              ErrorCode.NOT_FOUND, "collection %s was deleted".formatted(record.name()));
+          : createDeletionError(record);
     }
     if (reply instanceof ErrorReply error && error.message().endsWith(UNSUPPORTED_SUFFIX)) {
       return new ErrorReply(
@@ -49,6 +48,11 @@ public final class Replies {
         : new ErrorReply(
             ErrorCode.UNAVAILABLE,
             "the node did not serve the request: " + reply.getClass().getSimpleName());
+  }
+
+  public static ErrorReply createDeletionError(CollectionRecord record) {
+    return new ErrorReply(
+        ErrorCode.NOT_FOUND, "collection %s was deleted".formatted(record.name()));
   }
 
   /** Returns whether a repetition of the request would get the same error. */
