@@ -24,7 +24,8 @@ import picocli.CommandLine.Spec;
     description = {
       "Remove deleted and overwritten vectors and payloads from the files of every node, and wait"
           + " for that.",
-      "It also deletes the files that nodes have set aside as damaged. It fails if a node is down.",
+      "It also deletes the files that nodes have set aside as damaged. It fails if a node is down,"
+          + " or a group stays unavailable.",
       "It waits for running exports and backups, however slow they are. It never erases backups."
     },
     footer = "  coppice purge --seeds db1:7400")
@@ -80,6 +81,13 @@ final class PurgeCommand implements Callable<Integer> {
               .formatted(node.address()));
     }
     PurgeReply reply = client.purgeNode(node.address(), purgeId);
+    if (reply.isBlocked()) {
+      throw new CoppiceException(
+          ErrorCode.UNAVAILABLE,
+          ("node %s cannot purge %s: a majority is missing, the replica is halted, or the disk is"
+                  + " full. The nodes go on purging all other groups; see `coppice status`")
+              .formatted(node.address(), reply.pendingStep()));
+    }
     return reply.isDone() ? "" : "%s is at %s".formatted(node.address(), reply.pendingStep());
   }
 }

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class HandoffPurgeTest {
   private static final long DONOR_LABEL = 1 << 20;
@@ -112,6 +114,45 @@ final class HandoffPurgeTest {
 
     assertThat(doneCount).as("consecutive polls at which all nodes were done").isEqualTo(2);
     purgeNodes(servers);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void haltedCellDoesNotBlockThePurgeOfOtherGroups(boolean hasOpenIntent) {
+    cluster.settings = new ClusterSettings(2, 1, 250, /* isBalancerEnabled= */ false);
+    List<String> addresses = List.of("a", "b", "c");
+    List<Server> servers = cluster.foundCluster(addresses, 1);
+    ClientCore client = cluster.connect(addresses);
+    for (int id = 1; id < POINT_COUNT - 1; id++) {
+      upsertPoint(client, id, createVector(id));
+    }
+    long[] nodeIds = servers.stream().mapToLong(Server::getNodeId).toArray();
+    var split = new Split(Ids.FIRST_LABEL, SplitCause.SIZE, DONOR_LABEL, nodeIds, new long[0]);
+    var _ = cluster.call(findLeader(servers, Ids.FIRST_LABEL).address, new OperationOrder(split));
+    cluster.runSeconds(20);
+    // The vectors of 0 and of POINT_COUNT - 1 belong to different cells.
+    var tree = servers.getFirst().node.getContext().map().getTree(0);
+    boolean isFirstInDonor = tree.findLeaf(createVector(0), 0).owner() == DONOR_LABEL;
+    int healthyId = isFirstInDonor ? POINT_COUNT - 1 : 0;
+    int haltedId = isFirstInDonor ? 1 : POINT_COUNT - 2;
+    upsertPoint(client, POINT_COUNT, createVector(healthyId));
+    upsertPoint(client, POINT_COUNT, createVector(isFirstInDonor ? POINT_COUNT - 2 : 1));
+    cluster.haltGroups(addresses, DONOR_LABEL);
+    if (hasOpenIntent) {
+      var _ =
+          cluster.startRequest(
+              () -> client.upsert(new long[] {POINT_COUNT + 1}, createVector(haltedId), null));
+      cluster.runSeconds(1);
+    }
+    assertThat(servers).allMatch(HandoffPurgeTest::hasOverwrittenVector);
+
+    var request = new PurgeRequest(1);
+    servers.forEach(server -> cluster.await(() -> cluster.call(server.address, request)));
+    cluster.runSeconds(90);
+
+    assertThat(servers).noneMatch(HandoffPurgeTest::hasOverwrittenVector);
+    assertThat(cluster.await(() -> cluster.call("a", request)))
+        .isEqualTo(new PurgeReply(false, Ids.formatGroup(DONOR_LABEL), /* isBlocked= */ true));
   }
 
   private void upsertPoint(ClientCore client, long id, float[] vector) {

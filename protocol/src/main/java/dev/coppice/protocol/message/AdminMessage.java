@@ -70,8 +70,14 @@ public sealed interface AdminMessage extends ClientMessage {
     }
   }
 
-  /** The progress of one node's purge. */
-  record PurgeReply(boolean isDone, String pendingStep) implements AdminMessage {}
+  /**
+   * The progress of one node's purge.
+   *
+   * @param isBlocked whether only replicas that keep failing are left; {@code pendingStep} names
+   *     them
+   */
+  record PurgeReply(boolean isDone, String pendingStep, @Added boolean isBlocked)
+      implements AdminMessage {}
 
   /** Starts or cancels moving all replicas off the node at {@code address}. */
   record DrainRequest(String address, boolean isDraining) implements AdminMessage {}

@@ -1,7 +1,11 @@
 package dev.coppice.server.replica.maintenance;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Ids;
@@ -15,28 +19,46 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.WeakHashMap;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Removes the vectors that were deleted or overwritten before a purge began from the files of a
  * node: first from the segments of one replica after another, then from the WAL. A purge begins
  * once a day and on request, because merges and checkpoints alone may never rewrite a file.
+ *
+ * <p>A replica that fails or waits delays no other. The WAL is then purged without it, and again
+ * after it.
  */
 public final class Purger {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Purger.class);
+
   /** Less than a day, so that a daily downtime does not cover every purge. */
   private static final long INTERVAL_NANOS = HOURS.toNanos(23);
 
   private static final long MIN_UPTIME_NANOS = HOURS.toNanos(1);
 
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+  private static final long STALLED_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(1000);
   private static final long QUIET_PERIOD_MILLIS = 20_000;
   private static final long REQUESTER_TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
   private static final int MAX_REMEMBERED_ID_COUNT = 64;
+  private static final int MAX_NAMED_GROUP_COUNT = 10;
+
+  /** After a replica has waited this long, the next one starts. */
+  private static final long START_DELAY_NANOS = SECONDS.toNanos(1);
+
+  /** After a replica has waited this long, the WAL is purged without it. */
+  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /** After a replica has failed for this long, a requester stops waiting. */
+  private static final long FAILURE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   private final ReplicaSet replicas;
   private final NodeContext context;
@@ -51,10 +73,17 @@ public final class Purger {
   /** The segment files that no store used when the last replica had been purged. */
   private final LongSet obsoleteFileIds = new LongOpenHashSet();
 
-  private @Nullable ReplicaPurge replicaPurge;
+  private final Map<StateMachine, ReplicaPurge> replicaPurges = new LinkedHashMap<>();
+  private final Map<StateMachine, Long> firstFailureNanos = new WeakHashMap<>();
 
-  /** The first sequence of the log files that may stay; 0 while replicas are being purged. */
+  /** The first sequence of the log files that may stay; 0 if the log must be expired again. */
   private long logBoundary;
+
+  /** Whether a replica has been unpurged since {@link #logBoundary} was set. */
+  private boolean isLogBoundaryPartial;
+
+  private long completedLogBoundary;
+  private String blockedGroups = "";
 
   private boolean deletesQuarantine;
   private boolean isRunning;
@@ -89,7 +118,7 @@ public final class Purger {
                             .map()
                             .getCollections()
                             .isDeleted(Ids.getCollectionId(replica.getGroupId())))) {
-      return new PurgeReply(false, "the removal of a deleted collection");
+      return new PurgeReply(false, "the removal of a deleted collection", /* isBlocked= */ false);
     }
     lastRequestNanos = context.nanoTime();
     if (purgeIds.add(purgeId)) {
@@ -101,7 +130,9 @@ public final class Purger {
     } else if (!findUnpurgedReplicas().isEmpty()) {
       startPolling();
     }
-    return new PurgeReply(!isRunning, isRunning ? pendingStep : "");
+    return blockedGroups.isEmpty()
+        ? new PurgeReply(!isRunning, isRunning ? pendingStep : "", /* isBlocked= */ false)
+        : new PurgeReply(false, blockedGroups, /* isBlocked= */ true);
   }
 
   /**
@@ -153,7 +184,9 @@ public final class Purger {
     replicas.getCacheRegistry().dropAll();
     purgeTimeMillis = context.scheduler().currentTimeMillis();
     purgedMachines.clear();
-    replicaPurge = null;
+    replicaPurges.clear();
+    firstFailureNanos.clear();
+    blockedGroups = "";
     logBoundary = 0;
     startPolling();
   }
@@ -167,41 +200,111 @@ public final class Purger {
   }
 
   private void poll() {
-    if (advanceReplicas() && advanceFiles()) {
-      finishPurge();
-    } else {
-      context.scheduler().schedule(POLL_INTERVAL_NANOS, this::poll);
+    advanceReplicas();
+    List<Replica> remaining = findUnpurgedReplicas();
+    startNextReplica(remaining);
+    blockedGroups = "";
+    isLogBoundaryPartial |= !remaining.isEmpty();
+    long delayNanos = POLL_INTERVAL_NANOS;
+    if (remaining.stream().allMatch(this::isStalled) && advanceFiles(!remaining.isEmpty())) {
+      if (remaining.isEmpty()) {
+        finishPurge();
+        return;
+      }
+      finishPartialPurge(remaining);
+      delayNanos = STALLED_POLL_INTERVAL_NANOS;
+    }
+    context.scheduler().schedule(delayNanos, this::poll);
+  }
+
+  /** Any number of replicas may wait, but only one rewrites at a time. */
+  private void advanceReplicas() {
+    if (replicaPurges.values().stream().anyMatch(ReplicaPurge::isRewriting)) {
+      return;
+    }
+    for (ReplicaPurge purge : List.copyOf(replicaPurges.values())) {
+      ReplicaPurge.Progress progress = purge.advancePurge();
+      StateMachine machine = purge.getMachine();
+      if (progress == ReplicaPurge.Progress.DONE) {
+        replicaPurges.remove(machine);
+        purgedMachines.put(machine, purge.getTransferCount());
+        firstFailureNanos.remove(machine);
+        logBoundary = 0;
+      } else if (progress == ReplicaPurge.Progress.FAILED) {
+        replicaPurges.remove(machine);
+        firstFailureNanos.putIfAbsent(machine, context.nanoTime());
+        retryNanos = context.nanoTime() + RETRY_DELAY_NANOS;
+      } else if (purge.isRewriting()) {
+        return;
+      }
     }
   }
 
-  /** Returns whether every replica is purged. */
-  private boolean advanceReplicas() {
-    if (replicaPurge != null) {
-      ReplicaPurge.Progress progress = replicaPurge.advancePurge();
-      if (progress == ReplicaPurge.Progress.RUNNING) {
-        return false;
-      }
-      if (progress == ReplicaPurge.Progress.DONE) {
-        purgedMachines.put(replicaPurge.getMachine(), replicaPurge.getTransferCount());
-      } else {
-        retryNanos = context.nanoTime() + RETRY_DELAY_NANOS;
-      }
-      replicaPurge = null;
+  /** The replicas that have failed come last, and in random order. */
+  private void startNextReplica(List<Replica> remaining) {
+    if (replicaPurges.values().stream().anyMatch(each -> each.getWaitNanos() < START_DELAY_NANOS)) {
+      return;
     }
-    if (context.nanoTime() < retryNanos) {
-      return false;
+    Map<Boolean, List<Replica>> byFailure =
+        remaining.stream()
+            .filter(replica -> !replicaPurges.containsKey(replica.getMachine()))
+            .collect(
+                partitioningBy(replica -> firstFailureNanos.containsKey(replica.getMachine())));
+    boolean isRetry = requireNonNull(byFailure.get(false)).isEmpty();
+    List<Replica> candidates = requireNonNull(byFailure.get(isRetry));
+    if (candidates.isEmpty() || (isRetry && context.nanoTime() < retryNanos)) {
+      return;
     }
-    List<Replica> remaining = findUnpurgedReplicas();
-    if (remaining.isEmpty()) {
-      return true;
-    }
-    // At random, so that a group without a majority does not hold up the others.
-    Replica replica = remaining.get(context.scheduler().getRandom().nextInt(remaining.size()));
+    Replica replica = candidates.get(context.scheduler().getRandom().nextInt(candidates.size()));
     pendingStep =
         "%s, one of %d replicas".formatted(Ids.formatGroup(replica.getGroupId()), remaining.size());
-    replicaPurge = new ReplicaPurge(replicas, replica);
-    logBoundary = 0;
-    return false;
+    replicaPurges.put(
+        replica.getMachine(), new ReplicaPurge(replicas, replica, () -> logBoundary = 0));
+  }
+
+  /** Returns whether the other replicas' files should not wait for {@code replica}. */
+  private boolean isStalled(Replica replica) {
+    ReplicaPurge purge = replicaPurges.get(replica.getMachine());
+    return firstFailureNanos.containsKey(replica.getMachine())
+        || (purge != null && purge.getWaitNanos() >= STALL_TIMEOUT_NANOS);
+  }
+
+  /** Completes the purge of all but the {@code stalled} replicas, and reports those. */
+  private void finishPartialPurge(List<Replica> stalled) {
+    pendingStep = formatGroups(stalled);
+    long nowNanos = context.nanoTime();
+    blockedGroups =
+        formatGroups(
+            stalled.stream()
+                .filter(
+                    replica ->
+                        nowNanos - firstFailureNanos.getOrDefault(replica.getMachine(), nowNanos)
+                            >= FAILURE_TIMEOUT_NANOS)
+                .toList());
+    if (completedLogBoundary != logBoundary) {
+      completedLogBoundary = logBoundary;
+      LOGGER.warn("The purge is complete except for {}, and will go on trying", pendingStep);
+      context
+          .workers()
+          .submit(
+              Workers.Lane.LOG,
+              () -> {
+                replicas.store.getSegments().completeDeletions(false);
+                return true;
+              },
+              _ -> {});
+    }
+  }
+
+  private static String formatGroups(List<Replica> groups) {
+    String names =
+        groups.stream()
+            .limit(MAX_NAMED_GROUP_COUNT)
+            .map(replica -> Ids.formatGroup(replica.getGroupId()))
+            .collect(joining(", "));
+    return groups.size() > MAX_NAMED_GROUP_COUNT
+        ? "%s and %d more".formatted(names, groups.size() - MAX_NAMED_GROUP_COUNT)
+        : names;
   }
 
   private List<Replica> findUnpurgedReplicas() {
@@ -216,8 +319,9 @@ public final class Purger {
   }
 
   /** Returns whether the old log files and the replaced segment files are gone. */
-  private boolean advanceFiles() {
-    if (logBoundary == 0) {
+  private boolean advanceFiles(boolean isPartial) {
+    if (logBoundary == 0 || (isLogBoundaryPartial && !isPartial)) {
+      isLogBoundaryPartial = isPartial;
       replicas.getSpools().closeAll();
       logBoundary = replicas.store.expireLog();
       obsoleteFileIds.addAll(LongSet.of(replicas.store.getSegments().listFileIds()));

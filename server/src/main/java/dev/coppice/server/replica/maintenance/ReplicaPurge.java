@@ -1,5 +1,7 @@
 package dev.coppice.server.replica.maintenance;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.PointStore;
@@ -21,21 +23,32 @@ final class ReplicaPurge {
     FAILED
   }
 
+  /** An ID shard's intent for an unavailable cell stays open for as long as that outage. */
+  private static final long OPEN_WORK_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
   private final ReplicaSet replicas;
   private final Replica replica;
   private final StateMachine machine;
+  private final Runnable onRewritten;
 
   /** Null until the replica has applied every acknowledged write. */
   private @Nullable BooleanSupplier hasOpenWorkEnded;
 
-  /** Null until no open intent or handoff holds a removed row. */
+  /** The stores that are being rewritten, or null during a wait. */
   private @Nullable List<PointStore> stores;
 
+  /** Whether no open intent or handoff held a removed row when {@link #stores} was set. */
+  private boolean isFinalPass;
+
+  private boolean hasRunEarlyPass;
+  private long lastProgressNanos;
   private long transferCount;
   private boolean isRewriting;
   private boolean hasFailed;
 
-  ReplicaPurge(ReplicaSet replicas, Replica replica) {
+  ReplicaPurge(ReplicaSet replicas, Replica replica, Runnable onRewritten) {
+    this.onRewritten = onRewritten;
+    lastProgressNanos = replicas.context.nanoTime();
     this.replicas = replicas;
     this.replica = replica;
     machine = replica.getMachine();
@@ -55,16 +68,32 @@ final class ReplicaPurge {
     return transferCount;
   }
 
+  boolean isRewriting() {
+    return isRewriting;
+  }
+
+  /** Returns for how long this purge has done nothing but wait. */
+  long getWaitNanos() {
+    return isRewriting ? 0 : replicas.context.nanoTime() - lastProgressNanos;
+  }
+
   Progress advancePurge() {
     if (hasFailed || replica.isClosed() || !replica.getMachine().equals(machine)) {
       return Progress.FAILED;
     }
-    if (isRewriting || hasOpenWorkEnded == null || !hasOpenWorkEnded.getAsBoolean()) {
+    if (isRewriting || hasOpenWorkEnded == null) {
       return Progress.RUNNING;
     }
     if (stores == null) {
-      transferCount = machine.getTransferCount();
-      machine.dropRemovedVectors();
+      isFinalPass = hasOpenWorkEnded.getAsBoolean();
+      if (isFinalPass) {
+        transferCount = machine.getTransferCount();
+        machine.dropRemovedVectors();
+      } else if (hasRunEarlyPass
+          || getWaitNanos() < OPEN_WORK_TIMEOUT_NANOS
+          || machine.defersLargeRewrites()) {
+        return Progress.RUNNING;
+      }
       stores = machine.getStores();
       stores.forEach(PointStore::beginPurge);
     }
@@ -74,7 +103,13 @@ final class ReplicaPurge {
         return Progress.RUNNING;
       }
     }
-    return Progress.DONE;
+    if (isFinalPass) {
+      return Progress.DONE;
+    }
+    hasRunEarlyPass = true;
+    stores = null;
+    onRewritten.run();
+    return Progress.RUNNING;
   }
 
   private void startRewrite(PointStore store) {
@@ -91,6 +126,7 @@ final class ReplicaPurge {
             () -> StoreMaintainer.tryRun(task),
             failure -> {
               isRewriting = false;
+              lastProgressNanos = replicas.context.nanoTime();
               hasFailed = failure.isPresent();
               store.finishMaintenance(task);
               if (failure.orElse(null) instanceof CorruptSegmentException corruption) {
