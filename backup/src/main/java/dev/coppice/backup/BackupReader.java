@@ -2,6 +2,7 @@ package dev.coppice.backup;
 
 import dev.coppice.backup.format.CollectionBackup;
 import dev.coppice.backup.format.DamagedBackupException;
+import dev.coppice.backup.format.Layer;
 import dev.coppice.backup.format.PointHasher;
 import dev.coppice.backup.format.Repository;
 import dev.coppice.backup.format.ShardCursor;
@@ -67,9 +68,14 @@ public final class BackupReader {
   }
 
   private void readShard(ShardBackup shard, long skippedCount, Consumer<PointBatch> consumer) {
-    var cursor =
-        new ShardCursor(
-            repository, repository.readIndex(shard.index()).layers(), /* readsContent= */ true);
+    List<Layer> layers = repository.readIndex(shard.index()).layers();
+    CursorBudget.PROCESS_BUDGET.runWithinBudget(
+        layers, () -> readLayers(shard, layers, skippedCount, consumer));
+  }
+
+  private void readLayers(
+      ShardBackup shard, List<Layer> layers, long skippedCount, Consumer<PointBatch> consumer) {
+    var cursor = new ShardCursor(repository, layers, /* readsContent= */ true);
     long position = 0;
     for (; position < skippedCount; position++) {
       advanceCursor(cursor);

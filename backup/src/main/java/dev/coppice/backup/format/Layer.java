@@ -24,6 +24,10 @@ public record Layer(List<Chunk> chunks) {
     return Chunk.KEY_BYTES + (long) Float.BYTES * dimension + payload.length;
   }
 
+  public int getMaxChunkBytes() {
+    return chunks.stream().mapToInt(chunk -> chunk.object().byteCount()).max().orElse(0);
+  }
+
   public long getByteCount() {
     return chunks.stream().mapToLong(chunk -> chunk.object().byteCount()).sum();
   }
