@@ -3,6 +3,7 @@ package dev.coppice.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.coppice.backup.store.CancellableOpener;
 import dev.coppice.backup.store.Targets;
 import dev.coppice.client.ClientOptions;
 import dev.coppice.gateway.HttpServer;
@@ -194,7 +195,7 @@ public final class NodeProcess implements AutoCloseable {
             options.cpuCapacity(),
             MachineId.read(),
             MachineId.computeSocketId(options.listenAddress()),
-            Targets::openStore);
+            new CancellableOpener(Targets::openStore));
     Runnable onEvicted =
         () -> {
           loop.close();

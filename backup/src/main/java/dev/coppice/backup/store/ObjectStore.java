@@ -1,6 +1,7 @@
 package dev.coppice.backup.store;
 
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,14 @@ public interface ObjectStore extends AutoCloseable {
   /** Opens the store of a target, or throws {@link IllegalArgumentException}. */
   interface Opener {
     ObjectStore openStore(String target);
+
+    /**
+     * Opens a store whose blocked calls fail once {@code isCancelled} returns true. The default
+     * suits only stores that never block.
+     */
+    default ObjectStore openStore(String target, BooleanSupplier isCancelled) {
+      return openStore(target);
+    }
   }
 
   /** Stores the first {@code byteCount} of {@code bytes}, atomically and durably. */

@@ -203,7 +203,7 @@ public final class BackupService {
      */
     private ShardUpload openUpload() {
       if (upload == null) {
-        store = opener.openStore(message.target());
+        store = opener.openStore(message.target(), () -> isAbandoned);
         var repository = new Repository(store);
         BackupStart start = repository.readStart(message.backupId());
         if (start == null || start.clusterId() != clusterId) {
