@@ -16,7 +16,7 @@ final class CursorBudget {
 
   CursorBudget(long heapBytes) {
     this.heapBytes = heapBytes;
-    totalKibibytes = (int) Math.min(Integer.MAX_VALUE, heapBytes / 3 >> 10);
+    totalKibibytes = (int) Math.min(Integer.MAX_VALUE, heapBytes / 3 / 1024);
     freeKibibytes = new Semaphore(totalKibibytes, /* fair= */ true);
   }
 
