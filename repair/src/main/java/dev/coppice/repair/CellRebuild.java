@@ -180,7 +180,7 @@ final class CellRebuild {
         new SurvivorMerge(
             caller, collection, ownership, assignment, shardIndexes, this::stageMergedRows);
     return merge
-        .run(survivors, survey.getCompleteGroupIds())
+        .run(survivors, survey)
         .thenAccept(watermarks::addAll)
         .thenRun(() -> merge.reportDoubts(onStep))
         .exceptionallyCompose(

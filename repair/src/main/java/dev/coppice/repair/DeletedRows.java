@@ -4,7 +4,9 @@ import dev.coppice.index.Row;
 import dev.coppice.server.message.RecoveryResult.Tombstones;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -15,7 +17,7 @@ final class DeletedRows {
   record Tombstone(long id, long version) {}
 
   private final Long2LongMap versionsById = new Long2LongOpenHashMap();
-  private boolean isComplete = true;
+  private final Set<RowSource> truncatedSources = new HashSet<>();
 
   /**
    * {@code selectNeeded} keeps the memory from growing with the deletes that an ID shard proves.
@@ -32,7 +34,9 @@ final class DeletedRows {
             RowReader.readTombstones(caller, cell)
                 .thenCompose(
                     tombstones -> {
-                      isComplete &= tombstones.isComplete();
+                      if (!tombstones.isComplete()) {
+                        truncatedSources.add(cell);
+                      }
                       return selectNeeded.apply(toList(tombstones));
                     })
                 .thenAccept(
@@ -45,9 +49,9 @@ final class DeletedRows {
     return versionsById.getOrDefault(row.id(), -1L) >= row.version();
   }
 
-  /** Returns whether every cell had a tombstone of each delete that it has applied. */
-  boolean isComplete() {
-    return isComplete;
+  /** Returns the replicas that lack the tombstones of some deletes that they have applied. */
+  Set<RowSource> getTruncatedSources() {
+    return truncatedSources;
   }
 
   private static List<Tombstone> toList(Tombstones tombstones) {

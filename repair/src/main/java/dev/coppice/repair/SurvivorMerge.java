@@ -6,7 +6,9 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.Fact.RetiredCells;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.repair.DeletedRows.Tombstone;
 import dev.coppice.repair.RowHolder.Kind;
 import dev.coppice.repair.RowHolder.Observation;
@@ -22,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,6 +39,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +73,15 @@ final class SurvivorMerge {
   /** The lost ID shards whose latest survivor may lack commits. */
   private final Set<Integer> incompleteShardIndexes = new HashSet<>();
 
+  /** The replicas of cells that have every commit of their group. */
+  private final Set<RowSource> completeSources = new HashSet<>();
+
+  /** Whether a cell has retired before this run, and its tombstones with it. */
+  private boolean hasRetiredCell;
+
   private final IdSample unconfirmedIds =
       new IdSample(
-          "Points that no cell's replica confirms, and whose delete a cell may have forgotten");
+          "Points that no current replica confirms, and whose delete a cell may have forgotten");
   private final IdSample uncommittedIds =
       new IdSample(
           "Writes and deletes that have taken effect, although their ID shard may never have"
@@ -96,13 +106,13 @@ final class SurvivorMerge {
     cells = new CellSurvivors(ownership.getTree(collection), collection);
   }
 
-  /**
-   * Passes the selected rows to {@code onRows}, and yields the watermarks of the lost shards.
-   *
-   * @param completeGroupIds the groups whose latest survivor has every commit
-   */
-  CompletableFuture<List<Watermark>> run(
-      List<RowSource.Halted> survivors, Set<Long> completeGroupIds) {
+  /** Passes the selected rows to {@code onRows}, and yields the watermarks of the lost shards. */
+  CompletableFuture<List<Watermark>> run(List<RowSource.Halted> survivors, Survey survey) {
+    Set<Long> completeGroupIds = survey.getCompleteGroupIds();
+    hasRetiredCell =
+        streamRetiredLabels()
+            .filter(collection::hasGroup)
+            .anyMatch(label -> !LongArrayList.wrap(survey.getLostGroupIds()).contains(label));
     Arrays.stream(shardIndexes)
         .filter(index -> !completeGroupIds.contains(Ids.getShardGroupId(index)))
         .forEach(incompleteShardIndexes::add);
@@ -127,6 +137,12 @@ final class SurvivorMerge {
                     this::readHolder))
         .thenCompose(_ -> forEachPage(List.copyOf(openWritesById.keySet()), this::mergeOpenWrites))
         .thenApply(_ -> mergeWatermarks());
+  }
+
+  private LongStream streamRetiredLabels() {
+    ClusterMap map = caller.context.map();
+    return Stream.concat(map.getRetiredCells().stream(), map.summarizeRetiredCells().stream())
+        .flatMapToLong(RetiredCells::streamLabels);
   }
 
   /** Lists the ids whose state the survivors could not prove. Call it after {@link #run}. */
@@ -169,6 +185,9 @@ final class SurvivorMerge {
   }
 
   private CompletableFuture<?> addCell(RowSource source, boolean hasAllCommits) {
+    if (hasAllCommits) {
+      completeSources.add(source);
+    }
     return RowReader.inspectSurvivor(caller, source, CellSurvivor.class)
         .thenAccept(
             cell -> {
@@ -364,10 +383,19 @@ final class SurvivorMerge {
     return row;
   }
 
+  /**
+   * An outdated replica of a cell confirms nothing: the point may have moved to any other cell, and
+   * been deleted there. It only shows that this replica has not applied such a delete.
+   */
   private void recordIfUnconfirmed(Row row, List<Observation> observations) {
-    if (!deletedRows.isComplete()
-        && incompleteShardIndexes.contains(findShardIndex(row.id()))
-        && !isInCell(row, observations)) {
+    Set<RowSource> sources =
+        observations.stream()
+            .filter(each -> each.hasRow(row))
+            .map(each -> each.holder().source)
+            .collect(Collectors.toSet());
+    if (incompleteShardIndexes.contains(findShardIndex(row.id()))
+        && Collections.disjoint(completeSources, sources)
+        && (hasRetiredCell || !sources.containsAll(deletedRows.getTruncatedSources()))) {
       unconfirmedIds.add(row.id());
     }
   }

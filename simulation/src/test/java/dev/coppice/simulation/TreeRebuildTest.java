@@ -11,6 +11,7 @@ import dev.coppice.geometry.partition.LeafAssignment;
 import dev.coppice.geometry.partition.RebuildPlan;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.message.Operation.DrainLeaves;
+import dev.coppice.planner.message.Operation.Merge;
 import dev.coppice.planner.message.Operation.Reconfigure;
 import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -153,10 +154,43 @@ final class TreeRebuildTest {
     RecoveryReport report =
         repairAfterDeleteAndForwarding(/* isLeftCellLost= */ true, /* laterDeleteCount= */ 20_480);
 
-    assertThat(report.steps()).anyMatch(step -> step.endsWith("forgotten: 1, with the ids 3"));
+    assertThat(report.steps()).anyMatch(step -> step.endsWith("forgotten: 2, with the ids 2, 3"));
     long[] foundIds = searchAll();
     assertThat(foundIds).contains(OUTER_IDS);
     KnownIssue.expectFailure(() -> assertThat(foundIds).doesNotContain(INNER_IDS));
+  }
+
+  /** The remaining replicas of the point's old cell and of its ID shard are equally outdated. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairListsAMovedPointWhoseTombstoneIsGone(boolean isMerge) {
+    dropMessages(servers, Set.of("OperationOrder"), servers, SECONDS.toNanos(60));
+    placeGroup(LEFT_LABEL, 0, 1, 4);
+    placeGroup(rightLabel, 2, 3, 0);
+    placeGroup(SHARD, 0, 1, 4);
+    cluster.await(() -> client.upsert(INNER_IDS, INNER_VECTOR, null));
+    cluster.runSeconds(2);
+    servers.getLast().kill();
+    cluster.await(() -> client.upsert(INNER_IDS, new float[] {100}, null));
+    cluster.await(() -> client.delete(INNER_IDS, null));
+    if (isMerge) {
+      mergeRightCellIntoLeft();
+    } else {
+      upsertAndDeletePoints(20_480, 100);
+    }
+
+    RecoveryReport report = repairWithOutdatedNode();
+
+    assertThat(report.steps()).anyMatch(step -> step.matches(".*forgotten: .* ids (.*, )?3"));
+  }
+
+  private void mergeRightCellIntoLeft() {
+    var _ =
+        cluster.call(
+            ReplicaFinder.findLeader(servers, rightLabel).address,
+            new OperationOrder(new Merge(rightLabel, LEFT_LABEL)));
+    cluster.runSeconds(10);
+    assertThat(getTree(servers.get(2)).findLeaf(new float[] {100}).owner()).isEqualTo(LEFT_LABEL);
   }
 
   private RecoveryReport repairAfterDeleteAndForwarding(
@@ -169,16 +203,24 @@ final class TreeRebuildTest {
     cluster.runSeconds(2);
     servers.getLast().kill();
     cluster.await(() -> client.delete(INNER_IDS, null));
-    var vectors = new float[512];
-    Arrays.fill(vectors, -100);
-    long[] ids = LongStream.range(100, 100 + vectors.length).toArray();
-    for (int count = 0; count < laterDeleteCount; count += ids.length) {
-      cluster.await(() -> client.upsert(ids, vectors, null));
-      cluster.await(() -> client.delete(ids, null));
-    }
+    upsertAndDeletePoints(laterDeleteCount, -100);
     startRebuild();
     drainLeftCell();
     cluster.runSeconds(1);
+    return repairWithOutdatedNode();
+  }
+
+  private void upsertAndDeletePoints(int pointCount, float coordinate) {
+    var vectors = new float[512];
+    Arrays.fill(vectors, coordinate);
+    long[] ids = LongStream.range(100, 100 + vectors.length).toArray();
+    for (int count = 0; count < pointCount; count += ids.length) {
+      cluster.await(() -> client.upsert(ids, vectors, null));
+      cluster.await(() -> client.delete(ids, null));
+    }
+  }
+
+  private RecoveryReport repairWithOutdatedNode() {
     servers.subList(0, 2).forEach(Server::kill);
     cluster.start(ADDRESSES.getLast(), ADDRESSES, servers.getLast().disk);
     cluster.runSeconds(5);
