@@ -6,6 +6,7 @@ import dev.coppice.backup.format.CollectionBackup;
 import dev.coppice.backup.format.DamagedBackupException;
 import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
+import dev.coppice.backup.format.UnreadableObjectException;
 import dev.coppice.client.backup.BackupSender;
 import dev.coppice.client.backup.CatalogEntry;
 import dev.coppice.protocol.cluster.CollectionRecord;
@@ -115,7 +116,7 @@ public final class BackupCreator {
         if (manifest != null && manifest.start().clusterId() == clusterId) {
           return manifest;
         }
-      } catch (DamagedBackupException e) {
+      } catch (DamagedBackupException | UnreadableObjectException e) {
         LOGGER.warn("Ignoring backup {}: {}", BackupIds.formatId(id), e.getMessage());
       }
     }

@@ -1,10 +1,13 @@
 package dev.coppice.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.coppice.backup.format.BackupIds;
 import dev.coppice.backup.format.BackupStart;
 import dev.coppice.backup.format.DamagedBackupException;
 import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
+import dev.coppice.backup.format.UnreadableObjectException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -16,10 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start null if it is unreadable
  * @param manifest null unless the backup is complete and that is readable
- * @param damage why the start or the manifest is unreadable or missing, or empty
+ * @param failure why the start or the manifest is damaged, unreadable or missing, if one is
  */
 public record BackupInfo(
-    long id, @Nullable BackupStart start, @Nullable Manifest manifest, String damage) {
+    long id,
+    @Nullable BackupStart start,
+    @Nullable Manifest manifest,
+    @Nullable UncheckedIOException failure) {
   /** Reads the backups of {@code listing}, the oldest first, and omits those that are gone. */
   public static List<BackupInfo> readAll(Repository repository, Repository.Listing listing) {
     return Requests.runAll(
@@ -36,11 +42,12 @@ public record BackupInfo(
   public static Manifest selectManifest(Repository repository, long id) {
     Repository.Listing listing = repository.listBackups();
     if (id != BackupIds.NONE) {
-      boolean isMarked = listing.markedIds().contains(id);
+      boolean isMarked =
+          listing.markedIds().contains(id) && !listing.orphanedMarkerIds().contains(id);
       Manifest manifest =
           isMarked || listing.startedIds().contains(id) ? repository.readManifest(id) : null;
       if (manifest == null && isMarked) {
-        throw new DamagedBackupException(describeMissing(Repository.getManifestKey(id)));
+        throw createMissingError(Repository.getManifestKey(id));
       }
       if (manifest == null) {
         throw new IllegalArgumentException(
@@ -69,10 +76,16 @@ public record BackupInfo(
           "the target has backups of several clusters; select one with --backup");
     }
     BackupInfo newest = backups.getLast();
-    if (!newest.damage().isEmpty()) {
+    UncheckedIOException failure = newest.failure();
+    if (failure instanceof UnreadableObjectException) {
+      throw new UnreadableObjectException(
+          "the newest backup, %s, is unreadable: %s; try again, or select a backup with --backup"
+              .formatted(BackupIds.formatId(newest.id()), failure.getMessage()));
+    }
+    if (failure != null) {
       throw new DamagedBackupException(
           "the newest backup, %s, is damaged: %s; select a backup with --backup"
-              .formatted(BackupIds.formatId(newest.id()), newest.damage()));
+              .formatted(BackupIds.formatId(newest.id()), failure.getMessage()));
     }
     return selectManifest(repository, newest.id());
   }
@@ -84,35 +97,36 @@ public record BackupInfo(
     boolean hasStart = listing.startedIds().contains(id) || repository.hasStart(id);
     BackupInfo backup = read(repository, id);
     boolean lacksManifest =
-        backup == null || (backup.manifest() == null && backup.damage().isEmpty());
+        backup == null || (backup.manifest() == null && backup.failure() == null);
     // A prune deletes the marker first, so one that remains rules that out.
     if (isMarked && (!hasStart || lacksManifest) && repository.hasMarker(id)) {
       String key = hasStart ? Repository.getManifestKey(id) : Repository.getStartKey(id);
-      return new BackupInfo(id, backup == null ? null : backup.start(), null, describeMissing(key));
+      return new BackupInfo(
+          id, backup == null ? null : backup.start(), null, createMissingError(key));
     }
     return hasStart ? backup : null;
   }
 
-  private static String describeMissing(String key) {
-    return "object %s is missing".formatted(key);
+  private static DamagedBackupException createMissingError(String key) {
+    return new DamagedBackupException("object %s is missing".formatted(key));
   }
 
+  /** A bad sector or an archived object must not keep the other backups from being used. */
   private static @Nullable BackupInfo read(Repository repository, long id) {
-    String damage = "";
+    UncheckedIOException failure = null;
     try {
       Manifest manifest = repository.readManifest(id);
       if (manifest != null) {
-        return new BackupInfo(id, manifest.start(), manifest, "");
+        return new BackupInfo(id, manifest.start(), manifest, null);
       }
-    } catch (UncheckedIOException e) {
-      // A bad sector or an archived object must not keep the other backups from being used.
-      damage = String.valueOf(e.getMessage());
+    } catch (DamagedBackupException | UnreadableObjectException e) {
+      failure = e;
     }
     try {
       BackupStart start = repository.readStart(id);
-      return start == null ? null : new BackupInfo(id, start, null, damage);
-    } catch (DamagedBackupException e) {
-      return new BackupInfo(id, null, null, String.valueOf(e.getMessage()));
+      return start == null ? null : new BackupInfo(id, start, null, failure);
+    } catch (DamagedBackupException | UnreadableObjectException e) {
+      return new BackupInfo(id, null, null, requireNonNullElse(failure, e));
     }
   }
 }

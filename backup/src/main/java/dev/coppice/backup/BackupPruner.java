@@ -8,10 +8,12 @@ import dev.coppice.backup.format.DamagedBackupException;
 import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
 import dev.coppice.backup.format.ShardIndex;
+import dev.coppice.backup.format.UnreadableObjectException;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.ShardBackup;
 import dev.coppice.protocol.message.StoredObject;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -66,7 +68,7 @@ public final class BackupPruner {
     for (BackupInfo backup : backups.reversed()) {
       BackupStart start = backup.start();
       if (start != null) {
-        boolean isUnfinished = backup.manifest() == null && backup.damage().isEmpty();
+        boolean isUnfinished = backup.manifest() == null && backup.failure() == null;
         int newerCount = newerCountsByClusterId.getOrDefault(start.clusterId(), 0);
         if (newerCount >= (isUnfinished ? 1 : keepCount)) {
           expiredIds.add(backup.id());
@@ -86,6 +88,7 @@ public final class BackupPruner {
       Set<Long> selectedIds = selectIds.apply(backups);
       var garbage = new Garbage(listing, repository.listData());
       var damageById = new LinkedHashMap<String, String>();
+      var readErrorsById = new LinkedHashMap<String, String>();
       for (BackupInfo backup : backups) {
         try {
           if (!selectedIds.contains(backup.id())) {
@@ -93,6 +96,11 @@ public final class BackupPruner {
           }
         } catch (DamagedBackupException e) {
           damageById.put(BackupIds.formatId(backup.id()), String.valueOf(e.getMessage()));
+        } catch (UnreadableObjectException e) {
+          if (backup.failure() == null) {
+            throw e;
+          }
+          readErrorsById.put(BackupIds.formatId(backup.id()), String.valueOf(e.getMessage()));
         }
       }
       if (!damageById.isEmpty()) {
@@ -103,6 +111,13 @@ public final class BackupPruner {
                       damageById.firstEntry().getValue(), String.join(",", damageById.keySet())));
         }
         continue;
+      }
+      if (!readErrorsById.isEmpty()) {
+        throw new UnreadableObjectException(
+            "%s; the backup may be intact, so try again. Only if it is permanently unreadable, delete it with --backup %s"
+                .formatted(
+                    readErrorsById.firstEntry().getValue(),
+                    String.join(",", readErrorsById.keySet())));
       }
       for (BackupInfo backup : backups) {
         if (selectedIds.contains(backup.id())) {
@@ -136,20 +151,19 @@ public final class BackupPruner {
       this.sizesByKey = sizesByKey;
       dataKeys = new TreeSet<>(sizesByKey.keySet());
       manifestIds = new TreeSet<>(listing.manifestIds());
-      orphanedMarkerIds = new TreeSet<>(listing.markedIds());
-      orphanedMarkerIds.removeAll(listing.getExistingIds());
+      orphanedMarkerIds = listing.orphanedMarkerIds();
     }
 
     /** Throws if the backup is damaged: the ones to be deleted may be the last intact ones. */
     void keepBackup(BackupInfo backup) {
       keptIds.add(backup.id());
       manifestIds.remove(backup.id());
-      BackupStart start = backup.start();
+      UncheckedIOException failure = backup.failure();
       Manifest manifest = backup.manifest();
-      if (start == null || !backup.damage().isEmpty()) {
-        throw new DamagedBackupException(backup.damage());
+      if (failure != null) {
+        throw failure;
       } else if (manifest == null) {
-        keepUnfinished(start);
+        keepUnfinished(requireNonNull(backup.start()));
       } else {
         keepObjects(manifest);
       }

@@ -125,11 +125,15 @@ final class BackupCluster {
 
   /** The command uses {@code commandStore}, and the nodes use {@link #store}. */
   Manifest createBackup(ObjectStore commandStore) {
+    return createBackup(commandStore, /* isFull= */ false);
+  }
+
+  Manifest createBackup(ObjectStore commandStore, boolean isFull) {
     long clusterId = servers.getFirst().node.getClusterId();
     Manifest manifest =
         new BackupCreator(
                 new Repository(commandStore), "target", clusterId, this::callCluster, random)
-            .createBackup(/* isFull= */ false, 0, (_, _) -> {});
+            .createBackup(isFull, 0, (_, _) -> {});
     var expected = new TreeMap<String, Map<Long, String>>();
     pointsByName.forEach((name, points) -> expected.put(name, new TreeMap<>(points)));
     expectedByBackupId.put(manifest.start().id(), expected);

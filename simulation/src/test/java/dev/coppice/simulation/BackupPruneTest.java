@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.backup.BackupInfo;
 import dev.coppice.backup.BackupPruner;
 import dev.coppice.backup.format.BackupIds;
+import dev.coppice.backup.format.DamagedBackupException;
 import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
 import dev.coppice.protocol.message.CoppiceException;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -213,6 +215,92 @@ final class BackupPruneTest {
         .isEqualTo(Collections.max(initialIds));
     assertThat(new BackupPruner(repository).keepNewest(1).deletedIds()).containsExactly(oldId);
     assertThat(failureCount.get()).isPositive();
+  }
+
+  @Test
+  void archivedBackupBlocksNoOtherAndCanBeDeleted() {
+    long oldId = Collections.max(initialIds);
+    long id = cluster.createBackup(store, /* isFull= */ true).start().id();
+    failReads(BackupIds.formatId(oldId));
+    var repository = new Repository(store);
+
+    assertThat(BackupInfo.readAll(repository, repository.listBackups())).hasSize(3);
+    assertThat(BackupInfo.selectManifest(repository, BackupIds.NONE).start().id()).isEqualTo(id);
+    new BackupPruner(repository).deleteBackups(initialIds);
+    checkNoGarbage(id);
+  }
+
+  @Test
+  void readErrorIsNotReportedAsDamage() {
+    failReads(Repository.getManifestKey(Collections.max(initialIds)));
+    var repository = new Repository(store);
+
+    for (Runnable command :
+        List.<Runnable>of(
+            () -> new BackupPruner(repository).keepNewest(1),
+            () -> BackupInfo.selectManifest(repository, BackupIds.NONE))) {
+      assertThatThrownBy(command::run)
+          .isNotInstanceOf(DamagedBackupException.class)
+          .hasMessageContainingAll("Input/output error", "try again");
+    }
+    assertThat(store.objects).isEqualTo(initialObjects);
+  }
+
+  @Test
+  void backupSurvivesAReadErrorInAnyEarlierObject() {
+    for (String key : new TreeSet<>(initialObjects.keySet())) {
+      store.objects.clear();
+      store.objects.putAll(initialObjects);
+      failReads(key);
+
+      Manifest manifest = cluster.createBackup();
+
+      // The new backup must not depend on the unreadable object.
+      store.objects.remove(key);
+      assertThat(cluster.readPoints(manifest)).as(key).isEqualTo(cluster.pointsByName);
+    }
+  }
+
+  /** That release deletes the start, the manifest and the data, but knows no marker. */
+  @Test
+  void markerThatAPruneOfRelease070LeavesIsNoBackup() {
+    long olderId = Collections.min(initialIds);
+    String prunedId = BackupIds.formatId(Collections.max(initialIds));
+    store.objects.keySet().removeIf(key -> key.contains(prunedId) && !key.endsWith(".complete"));
+
+    assertThat(BackupInfo.selectManifest(cluster.repository, BackupIds.NONE).start().id())
+        .isEqualTo(olderId);
+    assertThat(createPruner().keepNewest(1).deletedIds()).isEmpty();
+    checkNoGarbage(olderId);
+  }
+
+  /**
+   * Without a marker, the objects are exactly those that an interrupted prune or backup leaves,
+   * which must not block a restore.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {".start", ".manifest"})
+  void backupOfRelease070ThatLosesAnObjectIsDamage(String suffix) {
+    store.objects.keySet().removeIf(key -> key.endsWith(".complete"));
+    store.objects.remove("backups/" + BackupIds.formatId(Collections.max(initialIds)) + suffix);
+    long selectedId;
+    try {
+      selectedId = BackupInfo.selectManifest(cluster.repository, BackupIds.NONE).start().id();
+    } catch (DamagedBackupException _) {
+      selectedId = BackupIds.NONE;
+    }
+    boolean selectsOlderBackup = selectedId == Collections.min(initialIds);
+
+    KnownIssue.expectFailure(() -> assertThat(selectsOlderBackup).isFalse());
+  }
+
+  private void failReads(String keyPart) {
+    store.beforeRead =
+        key -> {
+          if (key.contains(keyPart)) {
+            throw new UncheckedIOException(new IOException("Input/output error"));
+          }
+        };
   }
 
   private BackupPruner createPruner() {

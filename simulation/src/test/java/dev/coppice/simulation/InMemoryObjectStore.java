@@ -17,6 +17,9 @@ final class InMemoryObjectStore implements ObjectStore {
   /** Receives the key or prefix of each operation. */
   volatile Consumer<String> beforeOperation = _ -> {};
 
+  /** Receives the key of each read. */
+  volatile Consumer<String> beforeRead = _ -> {};
+
   InMemoryObjectStore() {
     this(new ConcurrentSkipListMap<>());
   }
@@ -43,6 +46,7 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public byte[] readObject(String key, int offset, int maxByteCount) {
     beforeOperation.accept(key);
+    beforeRead.accept(key);
     byte[] bytes = objects.get(key);
     if (bytes == null) {
       return null;

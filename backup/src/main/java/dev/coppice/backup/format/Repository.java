@@ -6,6 +6,7 @@ import dev.coppice.backup.store.ObjectStore;
 import dev.coppice.protocol.codec.MalformedDataException;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.StoredObject;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -23,12 +24,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The backups in one target. Every read is checked, and throws {@link DamagedBackupException} for
- * an object that it cannot trust. Thread-safe.
+ * an object that it cannot trust, or {@link UnreadableObjectException} if the target fails it. Only
+ * listings decide whether a start or a marker exists, because they work for unreadable objects too.
+ * Thread-safe.
  */
 public final class Repository {
-  /** The ids that have a {@link BackupStart}, a {@link Manifest} and a completion marker. */
+  /**
+   * The ids that have a {@link BackupStart}, a {@link Manifest} and a completion marker.
+   *
+   * @param orphanedMarkerIds those of {@code markedIds} whose backups are deleted
+   */
   public record Listing(
-      NavigableSet<Long> startedIds, NavigableSet<Long> manifestIds, NavigableSet<Long> markedIds) {
+      NavigableSet<Long> startedIds,
+      NavigableSet<Long> manifestIds,
+      NavigableSet<Long> markedIds,
+      NavigableSet<Long> orphanedMarkerIds) {
     /** Returns the ids that have any of those objects. */
     public NavigableSet<Long> getAllIds() {
       var ids = new TreeSet<>(startedIds);
@@ -37,15 +47,11 @@ public final class Repository {
       return ids;
     }
 
-    /**
-     * Returns the ids of the backups that exist, damaged ones included. A prune of release 0.7.0
-     * leaves the markers of its deleted backups, so an older one without other objects does not
-     * count.
-     */
+    /** Returns the ids of the backups that exist, damaged ones included. */
     public NavigableSet<Long> getExistingIds() {
-      long newestId = getCompleteIds().stream().findFirst().orElse(BackupIds.NONE);
       var ids = new TreeSet<>(startedIds);
-      markedIds.stream().filter(id -> id > newestId || manifestIds.contains(id)).forEach(ids::add);
+      ids.addAll(markedIds);
+      ids.removeAll(orphanedMarkerIds);
       return ids;
     }
 
@@ -79,8 +85,22 @@ public final class Repository {
     this.store = store;
   }
 
+  /**
+   * A prune of release 0.7.0 leaves the markers of its deleted backups. It also deletes their data,
+   * unless a later backup builds on that, and so differs from the loss of a start and a manifest.
+   */
   public Listing listBackups() {
-    var listing = new Listing(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+    Listing listing = listRecords();
+    long newestId = listing.getCompleteIds().stream().findFirst().orElse(BackupIds.NONE);
+    listing.markedIds().stream()
+        .filter(id -> !listing.startedIds().contains(id) && !listing.manifestIds().contains(id))
+        .filter(id -> id < newestId || listData(id).isEmpty())
+        .forEach(listing.orphanedMarkerIds()::add);
+    return listing;
+  }
+
+  private Listing listRecords() {
+    var listing = new Listing(new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
     for (String key : store.listObjects(BACKUP_PREFIX).keySet()) {
       Matcher matcher = BACKUP_KEY.matcher(key);
       if (matcher.matches()) {
@@ -102,7 +122,7 @@ public final class Repository {
   }
 
   public boolean hasStart(long backupId) {
-    return store.readObject(getStartKey(backupId), 0, MAX_START_BYTES) != null;
+    return listRecords().startedIds().contains(backupId);
   }
 
   public @Nullable BackupStart readStart(long backupId) {
@@ -140,7 +160,7 @@ public final class Repository {
   }
 
   public boolean hasMarker(long backupId) {
-    return store.readObject(getMarkerKey(backupId), 0, MAX_START_BYTES) != null;
+    return listRecords().markedIds().contains(backupId);
   }
 
   public void deleteMarker(long backupId) {
@@ -199,7 +219,7 @@ public final class Repository {
   byte[] readData(StoredObject object) {
     String key = getDataKey(object);
     int byteCount = object.byteCount();
-    byte[] bytes = store.readObject(key, 0, byteCount + 1);
+    byte[] bytes = readObject(key, byteCount + 1);
     if (bytes == null) {
       throw new DamagedBackupException("object %s is missing".formatted(key));
     }
@@ -207,6 +227,14 @@ public final class Repository {
       throw createChecksumError(key);
     }
     return bytes;
+  }
+
+  private byte @Nullable [] readObject(String key, int maxByteCount) {
+    try {
+      return store.readObject(key, 0, maxByteCount);
+    } catch (UncheckedIOException e) {
+      throw new UnreadableObjectException(e);
+    }
   }
 
   static int computeChecksum(byte[] bytes, int start, int end) {
@@ -217,7 +245,7 @@ public final class Repository {
 
   private <T> @Nullable T readRecord(
       RecordCodec<T> codec, String key, int maxBytes, long backupId, ToLongFunction<T> getId) {
-    byte[] bytes = store.readObject(key, 0, maxBytes);
+    byte[] bytes = readObject(key, maxBytes);
     T value = bytes == null ? null : decodeRecord(codec, key, bytes);
     if (value != null && getId.applyAsLong(value) != backupId) {
       throw new DamagedBackupException("object %s is a copy from another backup".formatted(key));

@@ -7,6 +7,7 @@ import dev.coppice.backup.format.PointHasher;
 import dev.coppice.backup.format.Repository;
 import dev.coppice.backup.format.ShardCursor;
 import dev.coppice.backup.format.ShardIndex;
+import dev.coppice.backup.format.UnreadableObjectException;
 import dev.coppice.index.IdOrderCursor;
 import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.message.ShardBackup;
@@ -57,7 +58,8 @@ public final class ShardUpload {
         comparison = new Comparison(repository.readIndex(baseIndex));
       }
       return comparison.compareRows() ? comparison.writeIndex() : null;
-    } catch (DamagedBackupException e) {
+    } catch (DamagedBackupException | UnreadableObjectException e) {
+      // Only the base is read. If the whole target is down, the next write fails.
       LOGGER.warn("Uploading a whole ID shard, because in the previous backup {}", e.getMessage());
       baseIndex = null;
       comparison = null;

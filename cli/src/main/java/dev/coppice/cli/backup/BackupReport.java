@@ -28,13 +28,14 @@ record BackupReport(
     long uploadedBytes,
     String damage) {
   static BackupReport create(Manifest manifest) {
-    return create(new BackupInfo(manifest.start().id(), manifest.start(), manifest, ""));
+    return create(new BackupInfo(manifest.start().id(), manifest.start(), manifest, null));
   }
 
   static BackupReport create(BackupInfo backup) {
     BackupStart start = backup.start();
     Manifest manifest = backup.manifest();
-    String incompleteState = backup.damage().isEmpty() ? "unfinished" : "unreadable";
+    Exception failure = backup.failure();
+    String incompleteState = failure == null ? "unfinished" : "unreadable";
     return new BackupReport(
         BackupIds.formatId(backup.id()),
         manifest == null ? incompleteState : "complete",
@@ -47,7 +48,7 @@ record BackupReport(
             : manifest.collections().stream().map(CollectionBackup::name).toList(),
         manifest == null ? 0 : manifest.getPointCount(),
         manifest == null ? 0 : manifest.getUploadedBytes(),
-        backup.damage());
+        failure == null ? "" : String.valueOf(failure.getMessage()));
   }
 
   String describeContent() {
