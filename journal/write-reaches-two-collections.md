@@ -12,9 +12,7 @@ With six Python and HTTP writers on three nodes and a switch every 0.3 s, 32 of 
 
 **Cost.** The first batch of a Python call through an alias runs alone. A dated retry takes one more round trip per former target that still exists, and needs its ID shards.
 
-So does every write with a `client_id` that lacks the prefix `dated-`, for 30 minutes after its gateway or Java client has learned the alias's target.
-
-**What remains.** After those 30 minutes, an undated retry is a new write in the new target. Without that bound, the writes of such callers would depend on the former targets for good.
+**What remains.** An undated retry is a new write in the new target; see [why](dual-write-through-alias-is-dropped.md).
 A delete by filter has no identity, so a repetition is a new call. Python therefore raises `OUTCOME_UNKNOWN` if the target has changed since an attempt without a response.
 
 **Test.** `WholeCallTest`, `test_alias_writes.py`.

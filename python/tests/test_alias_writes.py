@@ -25,9 +25,10 @@ def targets(client: Client) -> tuple[Client, Client]:
     return blue, green
 
 
-def send_upsert(url: str, token: str, **identity: object) -> urllib3.BaseHTTPResponse:
+def send_upsert(url: str, token: str, name: str = "live", **identity: object) -> urllib3.BaseHTTPResponse:
     body = {"points": [{"id": point_id, "vector": [1]} for point_id in range(10)], **identity}
-    return urllib3.request("POST", f"{url}/v1/collections/live/points/upsert", json=body, headers={TOKEN_HEADER: token})
+    path = f"/v1/collections/{name}/points/upsert"
+    return urllib3.request("POST", url + path, json=body, headers={TOKEN_HEADER: token})
 
 
 def upsert_with_renewals(url: str, token: str, first_token: str = "", **identity: Any) -> tuple[str, dict[str, Any]]:
@@ -55,11 +56,11 @@ def test_delayed_copy_is_stale_after_a_switch(
     assert green.search([2], max_distance=0).ids.tolist() == list(range(10))
 
 
-@pytest.mark.parametrize(("has_first_attempt_arrived", "prefix"), [(True, "dated-"), (False, "dated-"), (True, "")])
+@pytest.mark.parametrize("has_first_attempt_arrived", [True, False])
 def test_retry_stays_in_the_collection_of_its_first_attempt(
-    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], has_first_attempt_arrived: bool, prefix: str
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], has_first_attempt_arrived: bool
 ) -> None:
-    identity: dict[str, Any] = {"client_id": f"{prefix}{has_first_attempt_arrived}", "sequence": 1}
+    identity: dict[str, Any] = {"client_id": f"dated-{has_first_attempt_arrived}", "sequence": 1}
     if has_first_attempt_arrived:
         first_token, _ = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, **identity)
     else:
@@ -67,11 +68,38 @@ def test_retry_stays_in_the_collection_of_its_first_attempt(
     client.set_alias("live", "green")
 
     for index in range(3):
-        _, result = upsert_with_renewals(
-            cluster.get_url(index), UNKNOWN_TOKEN, first_token if prefix else "", **identity
-        )
+        _, result = upsert_with_renewals(cluster.get_url(index), UNKNOWN_TOKEN, first_token, **identity)
         assert result["collection"] == ("blue" if has_first_attempt_arrived else "green")
     assert [target.count_points() for target in targets] == ([10, 0] if has_first_attempt_arrived else [0, 10])
+
+
+def test_retry_is_checked_against_the_collection_of_its_first_attempt(
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client]
+) -> None:
+    first_token, _ = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, client_id="dated-wide", sequence=1)
+    client.create_collection("wide", 2, shard_count=1)
+    client.set_alias("live", "wide")
+    assert send_upsert(cluster.get_url(), UNKNOWN_TOKEN).status in (400, 409)
+
+    _, result = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, first_token, client_id="dated-wide", sequence=1)
+    assert result["collection"] == "blue"
+    response = send_upsert(cluster.get_url(), f"{first_token}, {first_token}", client_id="dated-wide", sequence=2)
+    assert response.status == 400
+
+
+@pytest.mark.parametrize(("client_id", "is_retry"), [("dual", False), ("dual", True), ("dated-dual", True)])
+def test_write_through_an_alias_is_no_retry_of_a_write_to_its_former_target(
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], client_id: str, is_retry: bool
+) -> None:
+    client.set_alias("live", "green")
+    token, _ = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN)
+    targets[1].delete(range(10))
+    identity: dict[str, Any] = {"client_id": client_id, "sequence": 1}
+    upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, name="blue", **identity)
+
+    upsert_with_renewals(cluster.get_url(), token, token if is_retry else "", **identity)
+
+    assert [target.count_points() for target in targets] == [10, 10]
 
 
 @pytest.mark.parametrize("is_old_target_deleted", [False, True])

@@ -427,7 +427,6 @@ public final class ClientCore {
       PreparedWrite write, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     return routeWrite(
         write,
-        identity,
         writeCaller,
         (route, writeRoute, points, deadlineNanos) -> {
           CollectionSpec spec = route.getSpec();
@@ -469,7 +468,6 @@ public final class ClientCore {
       LongSet missingIds) {
     return routeWrite(
         write,
-        identity,
         writeCaller,
         (route, writeRoute, updates, deadlineNanos) -> {
           Limits.checkPointCount(updates.ids().length);
@@ -503,7 +501,6 @@ public final class ClientCore {
       PreparedWrite write, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     return routeWrite(
         write,
-        identity,
         writeCaller,
         (route, writeRoute, points, deadlineNanos) -> {
           Limits.checkPointCount(points.ids().length);
@@ -514,12 +511,9 @@ public final class ClientCore {
 
   /** A write keeps its position among this client's writes in each of its requests. */
   private CompletableFuture<@Nullable Void> routeWrite(
-      PreparedWrite write,
-      @Nullable WriteIdentity identity,
-      WriteCaller writeCaller,
-      WriteRouter.RequestSender sender) {
+      PreparedWrite write, WriteCaller writeCaller, WriteRouter.RequestSender sender) {
     Supplier<CompletableFuture<@Nullable Void>> start =
-        () -> writeRouter.routeWrite(write, identity, writeCaller.getTarget(), sender);
+        () -> writeRouter.routeWrite(write, writeCaller.getTarget(), sender);
     boolean hasOneRequest =
         router.isFixed() && write.dividedRows() == null && !write.checksFields();
     return shared

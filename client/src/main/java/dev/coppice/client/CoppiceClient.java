@@ -4,7 +4,6 @@ import dev.coppice.client.backup.BackupSender;
 import dev.coppice.client.collection.CatalogCaller;
 import dev.coppice.client.collection.CatalogFuture;
 import dev.coppice.client.collection.CollectionInfo;
-import dev.coppice.client.collection.CollectionRouter;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.search.BatchSearch;
@@ -295,10 +294,9 @@ public final class CoppiceClient implements AutoCloseable {
     return submit(() -> core.learnRecords(records));
   }
 
-  /** See {@link CollectionRouter#listFormerTargets}. */
-  public CompletableFuture<List<CollectionRecord>> listFormerTargetsAsync(boolean isKnownRetry) {
-    return submit(
-        () -> CompletableFuture.completedFuture(core.getRouter().listFormerTargets(isKnownRetry)));
+  /** Yields the existing collections that this client's name has left, by the cached map. */
+  public CompletableFuture<List<CollectionRecord>> listFormerTargetsAsync() {
+    return submit(() -> CompletableFuture.completedFuture(core.getRouter().listFormerTargets()));
   }
 
   private CompletableFuture<CollectionRecord> findRecordAsync() {

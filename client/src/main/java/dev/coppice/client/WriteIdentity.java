@@ -1,6 +1,5 @@
 package dev.coppice.client;
 
-import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.Limits;
 
 /**
@@ -10,10 +9,5 @@ import dev.coppice.protocol.message.Limits;
 public record WriteIdentity(String clientId, long sequence) {
   public WriteIdentity {
     Limits.checkWriteIdentity(clientId, sequence);
-  }
-
-  /** Returns whether a write may be a retry although it does not say so. */
-  public boolean mayHideRetry() {
-    return !FirstAttempt.isDatingClient(clientId);
   }
 }

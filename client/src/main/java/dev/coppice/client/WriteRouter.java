@@ -1,6 +1,5 @@
 package dev.coppice.client;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.coppice.client.collection.CollectionRoute;
@@ -14,7 +13,6 @@ import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,34 +35,10 @@ final class WriteRouter {
   }
 
   CompletableFuture<@Nullable Void> routeWrite(
-      PreparedWrite write,
-      @Nullable WriteIdentity identity,
-      @Nullable WriteTarget target,
-      RequestSender sender) {
-    if (target != null && target.isFormer()) {
-      return resumeWrite(write.points(), target.record(), sender);
-    }
-    if (target != null || identity == null || !identity.mayHideRetry() || router.isFixed()) {
-      return routeWrite(write, target, sender, createDeadline());
-    }
-    return router
-        .route(
-            createDeadline(),
-            _ -> completedFuture(router.listFormerTargets(/* isKnownRetry= */ false)))
-        .<@Nullable Void>thenCompose(formerTargets -> tryTargets(write, formerTargets, sender));
-  }
-
-  private CompletableFuture<@Nullable Void> tryTargets(
-      PreparedWrite write, List<CollectionRecord> formerTargets, RequestSender sender) {
-    if (formerTargets.isEmpty()) {
-      return routeWrite(write, null, sender, createDeadline());
-    }
-    return resumeWrite(write.points(), formerTargets.getFirst(), sender)
-        .exceptionallyCompose(
-            failure ->
-                CoppiceException.unwrapFailure(failure) instanceof WrongTargetException
-                    ? tryTargets(write, formerTargets.subList(1, formerTargets.size()), sender)
-                    : failedFuture(failure));
+      PreparedWrite write, @Nullable WriteTarget target, RequestSender sender) {
+    return target != null && target.isFormer()
+        ? resumeWrite(write.points(), target.record(), sender)
+        : routeWrite(write, target, sender, createDeadline());
   }
 
   /** Throws unless a write whose caller has {@code target} may take {@code route}. */
@@ -132,7 +106,7 @@ final class WriteRouter {
                           : failure));
     } catch (CoppiceException _) {
       // No attempt can have stored rows that are invalid for this collection.
-      return failedFuture(new WrongTargetException(router.getName()));
+      throw new WrongTargetException(router.getName());
     }
   }
 

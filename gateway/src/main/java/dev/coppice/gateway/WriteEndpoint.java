@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,24 +61,60 @@ final class WriteEndpoint {
         (componentCount * Float.BYTES + Limits.countBytes(write.payloads()))
                 * COPIES_PER_WRITTEN_BYTE
             + (long) write.ids().length * BYTES_PER_WRITTEN_ID);
-    return routeWrite(request, write, executor);
+    return routeWrite(request, write, /* mayResume= */ true, executor);
   }
 
-  /** Starts again if the name turns out to stand for another collection. */
-  private CompletableFuture<Response> routeWrite(Request request, Write write, Executor executor) {
+  /**
+   * Starts again if the name turns out to stand for another collection.
+   *
+   * @param mayResume false if rows that do not fit the current target fail without a further check
+   */
+  private CompletableFuture<Response> routeWrite(
+      Request request, Write write, boolean mayResume, Executor executor) {
     return connector
         .callShards(
-            request.getCollectionName(), cluster -> startWrite(request, write, cluster, executor))
+            request.getCollectionName(),
+            cluster -> startWrite(request, write, cluster, mayResume, executor))
         .exceptionallyComposeAsync(
             failure ->
                 isWrongTarget(failure)
-                    ? routeWrite(request, write, executor)
+                    ? routeWrite(request, write, mayResume, executor)
                     : completedFuture(createFailureResponse(request, write, null, failure)),
             executor);
   }
 
   private CompletableFuture<Response> startWrite(
-      Request request, Write write, Cluster cluster, Executor executor) {
+      Request request, Write write, Cluster cluster, boolean mayResume, Executor executor) {
+    String token = request.getWriteToken();
+    try {
+      checkRows(write, cluster);
+    } catch (CoppiceException e) {
+      if (!mayResume || token == null || !WriteTokens.isRetryThroughAlias(cluster, write, token)) {
+        throw e;
+      }
+      // The rows may fit the collection in which the first attempt has begun.
+      return tryFormerTargets(
+          request,
+          write,
+          cluster,
+          () -> routeWrite(request, write, /* mayResume= */ false, executor),
+          executor);
+    }
+    if (token == null) {
+      return tokens
+          .issueToken(cluster, write)
+          .thenApply(issued -> createRedirect(request, issued, 1));
+    }
+    var current = new WriteTarget(cluster.getRecord(), /* isFormer= */ false);
+    return tryFormerTargets(
+        request,
+        write,
+        cluster,
+        () -> writeToTarget(request, write, cluster, current, executor),
+        executor);
+  }
+
+  private static void checkRows(Write write, Cluster cluster) {
     if (write instanceof Write.Upsert upsert) {
       upsert.checkPoints(cluster.getDimension());
     }
@@ -90,41 +127,55 @@ final class WriteEndpoint {
     if (write instanceof Write.FilteredDelete delete) {
       var _ = Limits.bindFilter(delete.filter(), cluster.getFields());
     }
-    String token = request.getWriteToken();
-    if (token == null) {
-      return tokens
-          .issueToken(cluster, write)
-          .thenApply(issued -> createRedirect(request, issued, 1));
-    }
-    return WriteTokens.listTargets(cluster, write, token)
-        .thenCompose(targets -> tryTargets(request, write, cluster, targets, executor));
+  }
+
+  /** Runs {@code fallback} unless {@code write} has begun in a former target of the alias. */
+  private CompletableFuture<Response> tryFormerTargets(
+      Request request,
+      Write write,
+      Cluster cluster,
+      Supplier<CompletableFuture<Response>> fallback,
+      Executor executor) {
+    return tokens
+        .listFormerTargets(cluster, write, requireNonNull(request.getWriteToken()))
+        .thenCompose(targets -> tryTargets(request, write, cluster, targets, fallback, executor));
   }
 
   private CompletableFuture<Response> tryTargets(
-      Request request, Write write, Cluster cluster, List<WriteTarget> targets, Executor executor) {
-    String targetName = targets.getFirst().record().name();
+      Request request,
+      Write write,
+      Cluster cluster,
+      List<WriteTarget> targets,
+      Supplier<CompletableFuture<Response>> fallback,
+      Executor executor) {
+    if (targets.isEmpty()) {
+      return fallback.get();
+    }
+    List<WriteTarget> others = targets.subList(1, targets.size());
+    return writeToTarget(request, write, cluster, targets.getFirst(), executor)
+        .exceptionallyCompose(
+            failure ->
+                isWrongTarget(failure)
+                    ? tryTargets(request, write, cluster, others, fallback, executor)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Fails with {@link WrongTargetException} if {@code write} belongs in another collection. */
+  private CompletableFuture<Response> writeToTarget(
+      Request request, Write write, Cluster cluster, WriteTarget target, Executor executor) {
+    String targetName = target.record().name();
     String aliasTarget = targetName.equals(request.getCollectionName()) ? null : targetName;
     // A close looks like a half-close, after which only a write of bounded duration may go on.
     BooleanSupplier isAbandoned =
         write instanceof Write.FilteredDelete ? request::hasInputEnded : request::isCancelled;
     return tokens
-        .write(
-            cluster,
-            targets.getFirst(),
-            write,
-            requireNonNull(request.getWriteToken()),
-            isAbandoned)
+        .write(cluster, target, write, requireNonNull(request.getWriteToken()), isAbandoned)
         .thenApply(_ -> Response.createJson(WriteJson.encodeResult(write, aliasTarget)))
         .exceptionallyComposeAsync(
-            failure -> {
-              if (!isWrongTarget(failure)) {
-                return completedFuture(createFailureResponse(request, write, aliasTarget, failure));
-              }
-              List<WriteTarget> others = targets.subList(1, targets.size());
-              return others.isEmpty()
-                  ? CompletableFuture.failedFuture(failure)
-                  : tryTargets(request, write, cluster, others, executor);
-            },
+            failure ->
+                isWrongTarget(failure)
+                    ? CompletableFuture.failedFuture(failure)
+                    : completedFuture(createFailureResponse(request, write, aliasTarget, failure)),
             executor);
   }
 

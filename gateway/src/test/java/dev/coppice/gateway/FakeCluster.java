@@ -194,7 +194,7 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
-  public CompletableFuture<List<CollectionRecord>> listFormerTargets(boolean isKnownRetry) {
+  public CompletableFuture<List<CollectionRecord>> listFormerTargets() {
     return completedFuture(List.of());
   }
 

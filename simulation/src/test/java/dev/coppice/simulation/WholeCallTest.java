@@ -284,26 +284,23 @@ final class WholeCallTest {
   }
 
   @Test
-  void retryWithAnIdentityStaysInTheCollectionOfItsFirstAttempt() {
-    upsertWithSequence(1);
+  void writeThroughAnAliasIsNoRetryOfAWriteToItsFormerTarget() {
     changeCatalog(new SetAlias("live", "default"));
-    cluster.await(() -> client.getCollection("live").get(1));
 
-    upsertWithSequence(1);
-    assertThat(countPoints("default")).isZero();
-    upsertWithSequence(2);
-    assertThat(countPoints("default")).isOne();
+    upsertWithIdentity("blue");
+    upsertWithIdentity("live");
+
     assertThat(countPoints("blue")).isOne();
+    assertThat(countPoints("default")).isOne();
   }
 
   @Test
-  void retryLongAfterTheSwitchStaysInTheCollectionOfItsFirstAttempt() {
-    upsertWithSequence(1);
+  void retryWithAnIdentityStaysInTheCollectionOfItsFirstAttempt() {
+    upsertWithIdentity("live");
     changeCatalog(new SetAlias("live", "default"));
     cluster.await(() -> client.getCollection("live").get(1));
-    cluster.clientProcess.getClock().advanceMonotonicClock(TimeUnit.MINUTES.toNanos(31));
 
-    upsertWithSequence(1);
+    upsertWithIdentity("live");
     long pointCount = countPoints("default");
     KnownIssue.expectFailure(() -> assertThat(pointCount).isZero());
   }
@@ -342,10 +339,9 @@ final class WholeCallTest {
     assertThat(countPoints(name)).isEqualTo(ids.length);
   }
 
-  private void upsertWithSequence(long sequence) {
-    var identity = new WriteIdentity("caller", sequence);
-    cluster.await(
-        () -> client.getCollection("live").upsert(new long[] {sequence}, new float[1], identity));
+  private void upsertWithIdentity(String name) {
+    var identity = new WriteIdentity("caller", 1);
+    cluster.await(() -> client.getCollection(name).upsert(new long[] {1}, new float[1], identity));
   }
 
   private void upsertChecked(ClientCore writer, PointBatch points) {

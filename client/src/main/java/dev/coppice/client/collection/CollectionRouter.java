@@ -12,13 +12,11 @@ import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +31,6 @@ public final class CollectionRouter {
     boolean mayHaveEffect();
   }
 
-  private static final long UNDATED_RETRY_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(FirstAttempt.SESSION_RETENTION_MILLIS);
-
   private final Scheduler scheduler;
   private final CollectionTable collections;
   private final CatalogSender catalog;
@@ -46,9 +41,6 @@ public final class CollectionRouter {
 
   private volatile @Nullable CollectionRecord lastRecord;
   private volatile NameBinding lastBinding;
-
-  /** When this router has learned {@link #lastBinding}. */
-  private long bindingNanos;
 
   /** With {@code fixedRecord}, the router ignores what becomes of the name. */
   public CollectionRouter(
@@ -85,19 +77,8 @@ public final class CollectionRouter {
     return lastBinding;
   }
 
-  /**
-   * Returns the existing collections that the alias has left, and in which an earlier attempt of a
-   * write may have begun.
-   *
-   * @param isKnownRetry if false, the write may be a retry only for as long as sessions last
-   */
-  public List<CollectionRecord> listFormerTargets(boolean isKnownRetry) {
-    updateBinding();
-    CollectionRecord current = collections.resolveName(name);
-    if ((current != null && current.name().equals(name))
-        || (!isKnownRetry && scheduler.nanoTime() - bindingNanos > UNDATED_RETRY_NANOS)) {
-      return List.of();
-    }
+  /** Returns the collections that the name has stood for, and that still exist. */
+  public List<CollectionRecord> listFormerTargets() {
     int currentId = collections.getBinding(name).collectionId();
     return collections
         .streamRecords()
@@ -146,7 +127,7 @@ public final class CollectionRouter {
   public <T extends @Nullable Object> CompletableFuture<T> route(
       long deadlineNanos, Function<CollectionRoute, CompletableFuture<T>> attempt) {
     if (fixedSpec == null) {
-      updateBinding();
+      lastBinding = collections.getBinding(name);
     }
     CollectionRecord record =
         fixedSpec == null ? collections.resolveName(name) : collections.getRecord(fixedSpec.id());
@@ -215,14 +196,6 @@ public final class CollectionRouter {
   public boolean mayDependOnRecord(CoppiceException invalidArgument) {
     return invalidArgument.getCode() == ErrorCode.INVALID_ARGUMENT
         && (fixedSpec == null || invalidArgument.getCause() instanceof UndeclaredFieldException);
-  }
-
-  private void updateBinding() {
-    NameBinding binding = collections.getBinding(name);
-    if (binding.version() != lastBinding.version()) {
-      lastBinding = binding;
-      bindingNanos = scheduler.nanoTime();
-    }
   }
 
   private boolean hasChanged(CollectionRoute route) {

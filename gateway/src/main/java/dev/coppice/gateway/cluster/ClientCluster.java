@@ -42,8 +42,8 @@ public record ClientCluster(CoppiceClient client, CollectionRecord record) imple
   }
 
   @Override
-  public CompletableFuture<List<CollectionRecord>> listFormerTargets(boolean isKnownRetry) {
-    return client.listFormerTargetsAsync(isKnownRetry);
+  public CompletableFuture<List<CollectionRecord>> listFormerTargets() {
+    return client.listFormerTargetsAsync();
   }
 
   @Override

@@ -54,8 +54,8 @@ public interface Cluster extends AutoCloseable {
   /** Yields the collection that the name stands for once {@code records} are known too. */
   CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records);
 
-  /** Yields the existing collections that the name has left, and where a retry may have begun. */
-  CompletableFuture<List<CollectionRecord>> listFormerTargets(boolean isKnownRetry);
+  /** Yields the existing collections that the name has left. */
+  CompletableFuture<List<CollectionRecord>> listFormerTargets();
 
   /**
    * Runs {@code call} on an instance that addresses the collection or alias {@code name}. If it

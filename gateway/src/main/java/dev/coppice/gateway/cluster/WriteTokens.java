@@ -23,7 +23,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,26 +78,43 @@ public final class WriteTokens {
   }
 
   /**
-   * Yields the collections in which to try {@code write}, in order. An earlier attempt of a retry
-   * may have begun in one that the name has left since.
+   * Returns whether {@code write} is a retry through an alias that names its first token. Only a
+   * dating client promises that no write by another name has the same identity.
    */
-  public static CompletableFuture<List<WriteTarget>> listTargets(
-      Cluster cluster, Write write, String text) {
-    var current = new WriteTarget(cluster.getRecord(), /* isFormer= */ false);
+  public static boolean isRetryThroughAlias(Cluster cluster, Write write, String text) {
     WriteIdentity identity = write.identity();
-    boolean isKnownRetry = text.indexOf(',') >= 0;
-    boolean isAlias = !cluster.getBinding().name().equals(current.record().name());
-    if (!isAlias || identity == null || !(isKnownRetry || identity.mayHideRetry())) {
-      return CompletableFuture.completedFuture(List.of(current));
+    return identity != null
+        && FirstAttempt.isDatingClient(identity.clientId())
+        && text.indexOf(',') >= 0
+        && !cluster.getBinding().name().equals(cluster.getRecord().name());
+  }
+
+  /**
+   * Yields the collections that the alias has left, and in which the first attempt of {@code write}
+   * may have begun. There are none if that attempt's token is valid for the current target.
+   */
+  public CompletableFuture<List<WriteTarget>> listFormerTargets(
+      Cluster cluster, Write write, String text) {
+    if (!isRetryThroughAlias(cluster, write, text)) {
+      return CompletableFuture.completedFuture(List.of());
     }
+    HttpToken firstToken = parseToken(matchToken(text.substring(text.indexOf(',') + 1).strip()));
+    CollectionSpec current = cluster.getSpec();
+    String name = cluster.getBinding().name();
     return cluster
-        .listFormerTargets(isKnownRetry)
-        .thenApply(
-            records ->
-                Stream.concat(
-                        records.stream().map(each -> new WriteTarget(each, /* isFormer= */ true)),
-                        Stream.of(current))
-                    .toList());
+        .listFormerTargets()
+        .thenCompose(
+            records -> {
+              List<WriteTarget> targets =
+                  records.stream()
+                      .map(each -> new WriteTarget(each, /* isFormer= */ true))
+                      .toList();
+              return targets.isEmpty()
+                  ? CompletableFuture.completedFuture(targets)
+                  : requireIssuer()
+                      .resolveToken(firstToken, name, current, write.findTokenIds(current))
+                      .thenApply(first -> first.tokensByShard() == null ? targets : List.of());
+            });
   }
 
   /**
@@ -117,8 +133,7 @@ public final class WriteTokens {
             parseGroup(dated, START_GROUP),
             parseGroup(dated, RECOVERY_VERSION_GROUP),
             /* mayHaveEffect= */ commaIndex >= 0 && dated.group(START_GROUP) != null);
-    var token =
-        new HttpToken(parseGroup(matcher, 1), parseGroup(matcher, 2), parseGroup(matcher, 3));
+    HttpToken token = parseToken(matcher);
     long turnKey = parseGroup(matcher, TURN_KEY_GROUP);
     TokenIssuer issuer = requireIssuer();
     CollectionSpec collection = target.record().spec();
@@ -215,6 +230,10 @@ public final class WriteTokens {
           "%s=%s is not the value of that header in a response".formatted(HEADER, text));
     }
     return matcher;
+  }
+
+  private static HttpToken parseToken(Matcher matcher) {
+    return new HttpToken(parseGroup(matcher, 1), parseGroup(matcher, 2), parseGroup(matcher, 3));
   }
 
   /** An empty or absent group is 0. */
