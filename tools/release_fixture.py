@@ -66,7 +66,7 @@ class Writer:
             time.sleep(0.1)
 
     def create_catalog(self) -> None:
-        """Stores a deleted collection, and one with an alias, fields and payloads. StoredDataIT knows their contents."""
+        """Stores a deleted collection, and one with an alias, fields and payloads, which StoredDataIT checks."""
         self.client.create_collection("deleted", 2).upsert(1, [1, 1])
         self.client.delete_collection("deleted")
         tiles = self.client.create_collection("tiles_v1", 2, metric="cosine", fields={"year": "integer"})
