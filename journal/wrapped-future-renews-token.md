@@ -15,6 +15,12 @@ overlapping writes of one client. Three additions keep the refusals to writes th
 
 **Cost.** A write that only callbacks or wrappers wait for is refused for ids that another client has written since this client's last reply from their shard, and after an alias switch or some leader changes. The caller must submit it again.
 On one node, after another client had deleted all 1,000 ids, 500 overlapping writes were all refused under `allOf`, and all succeeded under `awaitAll`. Leaders of 0.7.0 do not know own writes, and refused 142 of 2,000 overlapping ones.
-The first asynchronous write blocks for one round trip, or up to 2 s. The leaders of a node keep up to 1/128 of its heap for own writes, and as much again for other collections than `default`.
+The first asynchronous write blocks for one round trip, or up to 2 s.
+
+**The first form kept own writes in a table per shard,** whose size fell with the cluster's shard count. A tester (a model) sent 30 overlapping batches of 1,000 ids from one client, and 86 and 92 of 180 were refused.
+They are now part of the table of all writes, so both have one capacity: 4 bytes per id, and 32 per request.
+
+**Open.** Three wrapped writes are still refused although no other client has written: just after an alias switch, a first one from a callback, and one that follows the client's own through another name.
+The first cannot be told from a late write. The second needs tokens before the callback runs, and the third tokens that all handles of a collection share.
 
 **Tests.** `WrappedWriteTest`, `WriteFutureTest`, `CoppiceClientTest.firstAsynchronousWriteHasATokenWithoutAWaitingThread`.

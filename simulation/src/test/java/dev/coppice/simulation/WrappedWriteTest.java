@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -295,6 +297,63 @@ final class WrappedWriteTest {
       assertThat(cluster.await(() -> writer.get(readId)).orElseThrow())
           .containsExactly(expectedValues[id]);
     }
+  }
+
+  /** The other shards must not shrink what this one remembers of its writer. */
+  @Test
+  void soleWriterOverwritesThousandsOfItsOwnIds() {
+    var small = new ManualCluster(1);
+    small.limitWriteMemory(16 << 20);
+    small.settings = ManualCluster.createSettings(16);
+    small.foundCluster(ADDRESSES, ADDRESSES.size());
+    ClientCore writer = small.connect(ADDRESSES);
+    small.await(writer::fetchTokens);
+    long[] ids = LongStream.range(0, 10_000).toArray();
+    WriteFuture firstCaller = writer.createWriteFuture(small.clientProcess);
+    WriteFuture secondCaller = writer.createWriteFuture(small.clientProcess);
+    var vectors = new float[ids.length];
+    Arrays.fill(vectors, 2);
+
+    small.await(() -> writer.upsert(ids, new float[ids.length], null, firstCaller));
+    small.await(() -> writer.upsert(ids, vectors, null, secondCaller));
+
+    assertThat(small.await(() -> writer.get(0)).orElseThrow()).containsExactly(2);
+  }
+
+  @Test
+  void wrappedWriteFollowsTheClientsOwnWriteThroughAnotherName() {
+    cluster.await(() -> client.changeCatalog(new SetAlias("current", "default")));
+    ClientCore alias = client.getCollection("current");
+    cluster.await(() -> alias.upsert(IDS, new float[] {1}, null));
+    cluster.await(() -> client.upsert(IDS, new float[] {2}, null));
+
+    expectStaleWrite(alias);
+  }
+
+  @Test
+  void wrappedWriteSucceedsAfterASwitchThatItsClientHasNotSeen() {
+    cluster.await(() -> client.changeCatalog(new SetAlias("current", "default")));
+    ClientCore alias = cluster.connect(ADDRESSES).getCollection("current");
+    cluster.await(alias::fetchTokens);
+    cluster.await(
+        () -> client.changeCatalog(new CreateCollection("other", CollectionOptions.create(1))));
+    cluster.await(() -> client.changeCatalog(new SetAlias("current", "other")));
+
+    expectStaleWrite(alias);
+  }
+
+  /** A callback runs on the I/O thread, and so cannot wait for the tokens. */
+  @Test
+  void firstWrappedWriteOfAClientSucceedsInACallback() {
+    expectStaleWrite(cluster.connect(ADDRESSES));
+  }
+
+  private void expectStaleWrite(ClientCore writer) {
+    var write = startWrite(() -> sendWrappedUpsert(writer, 3, IDS));
+    cluster.waitUntil(write::isDone);
+    boolean isStale =
+        write.isCompletedExceptionally() && ((WriteException) write.exceptionNow()).isStale();
+    expectFailure(() -> assertThat(isStale).isFalse());
   }
 
   /** No thread blocks on this write. */

@@ -1,5 +1,7 @@
 package dev.coppice.server.write.order;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -9,7 +11,7 @@ import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.write.order.ThinnedHistory.Sample;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,18 +34,12 @@ public final class WriteOrder {
     }
   }
 
-  /**
-   * A write at {@code logIndex}, before which no other client's had started after {@code token}.
-   */
-  private record OwnWrite(String clientId, long sequence, long logIndex, Position token) {}
-
   static final long NO_LOG_INDEX = -1;
 
   private static final long FIRST_LOG_INDEX = 1;
   private static final long UNKNOWN_END_INDEX = 0;
   private static final long NO_COUNTER = Long.MIN_VALUE;
   private static final int VERSION_SAMPLE_BYTES = 64;
-  private static final int OWN_WRITE_BYTES = 200;
 
   /** Release 0.6.0 allows clock rates to differ by this fraction. */
   private static final int CLOCK_DRIFT_DIVISOR = 16;
@@ -59,12 +55,6 @@ public final class WriteOrder {
 
   /** When the entries from each index on were appended. A follower may apply them much later. */
   private final NavigableMap<Long, Long> appendCountersByIndex = new TreeMap<>();
-
-  /**
-   * The latest writes with {@code followsOwnWrites} that this replica has accepted, oldest first.
-   */
-  private final Long2ObjectLinkedOpenHashMap<OwnWrite> ownWritesById =
-      new Long2ObjectLinkedOpenHashMap<>(0);
 
   /** Whether the shard may have had writes that this replica has not applied from the log. */
   private boolean hasUnrecordedWrites;
@@ -194,16 +184,19 @@ public final class WriteOrder {
     if (!precondition.followsOwnWrites()) {
       return;
     }
-    var write =
-        new OwnWrite(
-            request.clientId(), request.sequence(), lastLogIndex, findPosition(precondition));
-    long maxCount = recentWrites.getShardTokens().getMaxHistoryBytes(shardIndex) / OWN_WRITE_BYTES;
-    for (long id : lastBatchIds.get(writeIndex)) {
-      ownWritesById.putAndMoveToLast(id, write);
-      while (ownWritesById.size() > maxCount) {
-        ownWritesById.removeFirst();
-      }
-    }
+    recentWrites.allWrites.setOrigin(
+        collectionId, lastLogIndex, createOrigin(request), lastBatchIds.get(writeIndex));
+  }
+
+  private WriteTable.Origin createOrigin(WriteRequest request) {
+    Position token = findPosition(request.requirePrecondition());
+    long clientHash =
+        request
+            .clientId()
+            .chars()
+            .asLongStream()
+            .reduce(0, (hash, next) -> HashCommon.murmurHash3(hash + next));
+    return new WriteTable.Origin(clientHash, request.sequence(), token.counter(), token.logIndex());
   }
 
   /**
@@ -211,20 +204,17 @@ public final class WriteOrder {
    * token that is no later. Every write of the id then started before the request's caller left.
    */
   public boolean followsOwnWrite(WriteRequest request, long id) {
-    WritePrecondition precondition = request.requirePrecondition();
-    OwnWrite own = precondition.followsOwnWrites() ? ownWritesById.get(id) : null;
-    if (own == null) {
+    WriteTable.Origin last = recentWrites.allWrites.findOrigin(collectionId, id);
+    if (last == null || !request.requirePrecondition().followsOwnWrites()) {
       return false;
     }
-    WriteTable.Entry last = recentWrites.allWrites.findEntry(collectionId, id);
-    Position token = findPosition(precondition);
-    return last != null
-        && last.logIndex() == own.logIndex()
-        && importPosition.logIndex() < own.logIndex()
-        && own.clientId().equals(request.clientId())
-        && own.sequence() < request.sequence()
-        && own.token().counter() <= token.counter()
-        && own.token().logIndex() <= token.logIndex();
+    WriteTable.Origin next = createOrigin(request);
+    WriteTable.Entry entry = requireNonNull(recentWrites.allWrites.findEntry(collectionId, id));
+    return importPosition.logIndex() < entry.logIndex()
+        && last.clientHash() == next.clientHash()
+        && last.sequence() < next.sequence()
+        && last.tokenCounter() <= next.tokenCounter()
+        && last.tokenLogIndex() <= next.tokenLogIndex();
   }
 
   /** Returns a counter by which a request that arrives now had started. */

@@ -2,6 +2,7 @@ package dev.coppice.server.write.order;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -20,6 +21,9 @@ final class WriteTable {
    */
   record Entry(long logIndex, long startCounter) {}
 
+  /** The request of a write, and the position of its token. */
+  record Origin(long clientHash, long sequence, long tokenCounter, long tokenLogIndex) {}
+
   /**
    * Collections have the same ids, but their log indexes cannot be compared.
    *
@@ -31,9 +35,13 @@ final class WriteTable {
 
     private final Int2ObjectMap<Long2IntMap> indexesByCollection = new Int2ObjectOpenHashMap<>();
 
-    // Both have one element per id.
+    // These have one element per id.
     private final LongArrayList logIndexes = new LongArrayList();
     private final LongArrayList startCounters = new LongArrayList();
+    private final IntArrayList originOffsets = new IntArrayList();
+
+    /** The components of each {@link Origin}, which the ids of one request share. */
+    private final LongArrayList origins = new LongArrayList();
 
     private int findIndex(int collectionId, long id) {
       Long2IntMap indexes = indexesByCollection.get(collectionId);
@@ -47,6 +55,34 @@ final class WriteTable {
         startCounters.set(index, startCounter);
       }
       return isFound;
+    }
+
+    void setOrigin(int collectionId, long[] ids, long logIndex, Origin origin) {
+      int offset = origins.size();
+      for (long id : ids) {
+        int index = findIndex(collectionId, id);
+        if (index != ABSENT && logIndexes.getLong(index) == logIndex) {
+          originOffsets.set(index, offset);
+          if (origins.size() == offset) {
+            origins.addElements(
+                offset,
+                new long[] {
+                  origin.clientHash, origin.sequence, origin.tokenCounter, origin.tokenLogIndex
+                });
+          }
+        }
+      }
+    }
+
+    @Nullable Origin findOrigin(int index) {
+      int offset = index == ABSENT ? ABSENT : originOffsets.getInt(index);
+      return offset == ABSENT
+          ? null
+          : new Origin(
+              origins.getLong(offset),
+              origins.getLong(offset + 1),
+              origins.getLong(offset + 2),
+              origins.getLong(offset + 3));
     }
 
     @Nullable Entry findEntry(int collectionId, long id) {
@@ -64,8 +100,10 @@ final class WriteTable {
       if (index == ABSENT) {
         logIndexes.add(logIndex);
         startCounters.add(startCounter);
+        originOffsets.add(ABSENT);
       } else {
         logIndexes.set(index, logIndex);
+        originOffsets.set(index, ABSENT);
         startCounters.set(index, startCounter);
       }
     }
@@ -76,8 +114,8 @@ final class WriteTable {
       return indexes;
     }
 
-    long getIdCount() {
-      return logIndexes.size();
+    long getHeapBytes() {
+      return (long) ID_BYTES * logIndexes.size() + (long) Long.BYTES * origins.size();
     }
 
     /** Keeps the capacity of a sole collection's table, which saves the pauses of its growth. */
@@ -88,6 +126,9 @@ final class WriteTable {
       indexesByCollection.values().forEach(Long2IntMap::clear);
       logIndexes.clear();
       startCounters.clear();
+      originOffsets.clear();
+      origins.clear();
+      origins.trim();
     }
   }
 
@@ -111,7 +152,7 @@ final class WriteTable {
   long getHeapBytes() {
     return hasDroppedWrites()
         ? 2 * maxGenerationBytes
-        : ID_BYTES * (currentEntries.getIdCount() + previousEntries.getIdCount());
+        : currentEntries.getHeapBytes() + previousEntries.getHeapBytes();
   }
 
   boolean hasDroppedWrites() {
@@ -131,7 +172,7 @@ final class WriteTable {
   /** Records that the batch at {@code logIndex} accepts a write of {@code ids}. */
   void recordAcceptance(int collectionId, long logIndex, long startCounter, long[] ids) {
     for (long id : ids) {
-      if (currentEntries.getIdCount() * ID_BYTES >= maxGenerationBytes) {
+      if (currentEntries.getHeapBytes() >= maxGenerationBytes) {
         startGeneration();
       }
       currentEntries.putEntry(collectionId, id, logIndex, startCounter);
@@ -145,6 +186,20 @@ final class WriteTable {
         previousEntries.trySetStartCounter(collectionId, id, logIndex, startCounter);
       }
     }
+  }
+
+  /** Sets the origin of those {@code ids} whose last write is that at {@code logIndex}. */
+  void setOrigin(int collectionId, long logIndex, Origin origin, long[] ids) {
+    currentEntries.setOrigin(collectionId, ids, logIndex, origin);
+    previousEntries.setOrigin(collectionId, ids, logIndex, origin);
+  }
+
+  /** Returns the origin of the last write of {@code id}, if that has one. */
+  @Nullable Origin findOrigin(int collectionId, long id) {
+    int index = currentEntries.findIndex(collectionId, id);
+    return index == Generation.ABSENT
+        ? previousEntries.findOrigin(previousEntries.findIndex(collectionId, id))
+        : currentEntries.findOrigin(index);
   }
 
   private void startGeneration() {
