@@ -15,6 +15,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Rpc;
@@ -27,6 +28,7 @@ import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -177,6 +179,29 @@ final class CacheTest {
   }
 
   @Test
+  void cacheThatJoinsTheSetDuringTheWarmUpCopiesTheNewCell() {
+    long newLabel = 1 << 20;
+    insertDistantPoints(200);
+    startCaches();
+    long[] voterNodeIds = caches.subList(0, 3).stream().mapToLong(Server::getNodeId).toArray();
+    var placement = new Placement(newLabel, 1, voterNodeIds, new long[0]);
+    Server first = caches.get(3);
+    Server second = caches.get(4);
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("HandoffChunk") ? SECONDS.toNanos(1) : 0, SECONDS.toNanos(1));
+    var split = new Split(LABEL, SplitCause.SIZE, newLabel, voterNodeIds, new long[0]);
+    CompletableFuture<Message> reply = cluster.call(leader.address, new OperationOrder(split));
+    announceCaches(placement, List.of(first));
+    cluster.waitUntil(() -> getCount(first, Counter.CACHE_COPIES) == 2);
+
+    announceCaches(placement, List.of(first, second));
+    cluster.runSeconds(1);
+
+    assertThat(reply).isNotDone();
+    assertThat(getCount(second, Counter.CACHE_COPIES)).isEqualTo(2);
+  }
+
+  @Test
   void restartCopiesNoCacheWithoutDemand() {
     startCaches();
     cluster.runSeconds(2);
@@ -250,6 +275,15 @@ final class CacheTest {
             ReplicaFinder.findReplica(server, Ids.DIRECTORY).orElseThrow().getLeaderRole();
     long[] nodeIds = targets.stream().mapToLong(Server::getNodeId).toArray();
     server.process.execute(() -> directory.setCaches(LABEL, nodeIds));
+  }
+
+  /** Tells the leader of {@link #LABEL} of a set of unready caches, whose size is its version. */
+  private void announceCaches(Placement placement, List<Server> targets) {
+    long[] nodeIds = targets.stream().mapToLong(Server::getNodeId).toArray();
+    var cacheSet = new CacheSet(placement.groupId(), nodeIds.length, nodeIds, new long[0]);
+    var notice = new CacheNotice(cacheSet, placement, /* isStaged= */ false);
+    var _ = cluster.call(leader.address, notice);
+    var _ = cluster.call(targets.getLast().address, notice);
   }
 
   private long getConfigurationVersion() {

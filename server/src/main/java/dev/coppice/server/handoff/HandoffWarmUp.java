@@ -1,5 +1,6 @@
 package dev.coppice.server.handoff;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.CacheSet;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class HandoffWarmUp {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+  /** A notice has no reply, and does not reach the caches that join the set after it. */
+  private static final long NOTICE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   /** A donor of this many times the maximum size needs its split more than a low latency. */
   private static final double MAX_DONOR_SIZE = 2.5;
 
@@ -46,6 +50,7 @@ public final class HandoffWarmUp {
   private final ReadinessPoll donorPoll;
   private long deadlineNanos = Long.MAX_VALUE;
   private boolean areCachesStarted;
+  private long lastNoticeNanos;
 
   HandoffWarmUp(NodeContext context, Cell donor, Placement recipient) {
     this.context = context;
@@ -91,11 +96,16 @@ public final class HandoffWarmUp {
       // time.
       deadlineNanos = context.nanoTime() + (isOver && !hasUnreadyCaches() ? 0 : TIMEOUT_NANOS);
       isOver = !isNeeded() || context.nanoTime() >= deadlineNanos;
+    } else if (areCachesStarted
+        && hasUnreadyCaches()
+        && context.nanoTime() - lastNoticeNanos >= NOTICE_INTERVAL_NANOS) {
+      startCaches();
     }
     return isOver || (areCachesStarted && !hasUnreadyCaches() && isDonorReady());
   }
 
   private void startCaches() {
+    lastNoticeNanos = context.nanoTime();
     CacheSet cacheSet = context.map().getCacheSet(recipient.groupId());
     if (cacheSet != null) {
       var notice = new CacheNotice(cacheSet, recipient, /* isStaged= */ true);
