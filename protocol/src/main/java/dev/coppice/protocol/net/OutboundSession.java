@@ -19,6 +19,11 @@ import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -229,10 +234,14 @@ final class OutboundSession extends Session {
       LOGGER.warn("Closing the connection to {}: {}", connection, error.message());
       close(error.message());
     } else if (error.code() == ErrorCode.TOO_LARGE) {
+      connection.markPeerForeign();
       rejectPeer(
           ErrorCode.INVALID_ARGUMENT,
           "the peer does not use the Coppice binary protocol; is this its HTTP port?");
     } else {
+      if (error.code() == ErrorCode.UNAUTHENTICATED && transport.getSecurity().isPlaintext()) {
+        connection.markPeerForeign();
+      }
       rejectPeer(error.code(), error.message());
     }
   }
@@ -240,8 +249,12 @@ final class OutboundSession extends Session {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!isOpen() && cause.getCause() instanceof NotSslRecordException) {
+      connection.markPeerForeign();
       rejectPeer(ErrorCode.UNAUTHENTICATED, "the node does not use TLS");
     } else if (!isOpen() && cause.getCause() instanceof SSLHandshakeException failure) {
+      if (isAuthorityUnknown(failure)) {
+        connection.markPeerForeign();
+      }
       rejectPeer(
           ErrorCode.UNAUTHENTICATED,
           "the TLS handshake failed; are the credentials from this cluster? "
@@ -249,6 +262,18 @@ final class OutboundSession extends Session {
     } else {
       super.exceptionCaught(context, cause);
     }
+  }
+
+  /** A node of this cluster may have a certificate that is outside its validity period. */
+  private static boolean isAuthorityUnknown(SSLHandshakeException failure) {
+    List<Throwable> causes =
+        Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause).toList();
+    return causes.stream().anyMatch(CertificateException.class::isInstance)
+        && causes.stream()
+            .noneMatch(
+                cause ->
+                    cause instanceof CertificateExpiredException
+                        || cause instanceof CertificateNotYetValidException);
   }
 
   private void rejectPeer(ErrorCode code, String message) {

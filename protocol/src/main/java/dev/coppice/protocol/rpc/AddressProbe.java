@@ -22,7 +22,7 @@ public final class AddressProbe {
 
   /**
    * Fails if one of {@code addresses} accepts connections, as a paused process does, unless a node
-   * of another cluster, or of none, answers there.
+   * of another cluster or of none, or another program, answers there.
    *
    * @param allowsMembers whether a node of this cluster may answer, because the caller compares its
    *     node id
@@ -72,7 +72,7 @@ public final class AddressProbe {
                 ? pingAddress(rpc, address)
                     .thenApply(
                         reply ->
-                            reply instanceof NoReply
+                            (reply instanceof NoReply && !rpc.isPeerForeign(address))
                                 || (!allowsMembers
                                     && reply instanceof PingReply ping
                                     && ping.clusterId() != 0))
@@ -86,7 +86,7 @@ public final class AddressProbe {
         new PingRequest(),
         TIMEOUT_NANOS,
         reply -> {
-          if (reply instanceof NoReply && rpc.getScheduler().nanoTime() < deadlineNanos) {
+          if (reply instanceof NoReply && !rpc.isPeerForeign(address) && rpc.getScheduler().nanoTime() < deadlineNanos) {
             rpc.getScheduler()
                 .schedule(RETRY_DELAY_NANOS, () -> sendPing(rpc, address, deadlineNanos, result));
           } else {
