@@ -12,6 +12,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.AddressProbe;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.status.PlanApproval;
 import dev.coppice.protocol.status.RecoveryReport;
@@ -77,6 +78,14 @@ final class RepairPoller {
     } else if (reply instanceof ErrorReply error && error.code() == ErrorCode.NOT_FOUND) {
       result.completeExceptionally(
           new CoppiceException(error.code(), error.message() + "; run the command again"));
+    } else if (reply instanceof ErrorReply error && Replies.isUnsupported(error)) {
+      result.completeExceptionally(
+          new CoppiceException(
+              error.code(),
+              ("the coordinating node %s runs an earlier release, which cannot check an approved"
+                      + " plan. Restart every present node with this release, without waiting for"
+                      + " /readyz, and start again with a dry run. Nothing was changed")
+                  .formatted(address)));
     } else if (reply instanceof ErrorReply error) {
       result.completeExceptionally(error.toException());
     } else if (scheduler.nanoTime() < deadlineNanos) {

@@ -37,7 +37,7 @@ public final class Replies {
                   .formatted(record.name()))
           : createDeletionError(record);
     }
-    if (reply instanceof ErrorReply error && error.message().endsWith(UNSUPPORTED_SUFFIX)) {
+    if (reply instanceof ErrorReply error && isUnsupported(error)) {
       return new ErrorReply(
           error.code(),
           "a node runs an earlier release, which lacks this request; finish the upgrade (%s)"
@@ -53,6 +53,11 @@ public final class Replies {
   public static ErrorReply createDeletionError(CollectionRecord record) {
     return new ErrorReply(
         ErrorCode.NOT_FOUND, "collection %s was deleted".formatted(record.name()));
+  }
+
+  /** Returns whether the node's release lacks the request that {@code error} answers. */
+  public static boolean isUnsupported(ErrorReply error) {
+    return error.message().endsWith(UNSUPPORTED_SUFFIX);
   }
 
   /** Returns whether a repetition of the request would get the same error. */
