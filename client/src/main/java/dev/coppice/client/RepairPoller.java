@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.message.AdminMessage.ApprovedRecoverRequest;
 import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
@@ -12,7 +13,6 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.AddressProbe;
 import dev.coppice.protocol.rpc.Rpc;
-import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.status.PlanApproval;
 import dev.coppice.protocol.status.RecoveryReport;

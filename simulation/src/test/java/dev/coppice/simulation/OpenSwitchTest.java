@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.RecoveryOptions;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.message.RecoveryCall.PrepareHistory;
 import dev.coppice.server.message.RecoveryCall.SwitchHistory;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
+import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -84,9 +87,29 @@ final class OpenSwitchTest {
     assertThat(cluster.runRepair(seeds).error()).isEmpty();
   }
 
+  /** The returning nodes are all voters of the ID shard and the cell, so no member fences them. */
+  @Test
+  void groupsOfReturningNodesAloneAcknowledgeNoWriteThatIsSetAside() {
+    servers.add(cluster.start("a4:1", ADDRESSES, new InMemoryDisk()));
+    cluster.runSeconds(20);
+    cluster.network.addRule(
+        (source, _, type) ->
+            ADDRESSES.contains(source) && type.equals("OperationOrder") ? Rule.DROP : 0,
+        SECONDS.toNanos(1000));
+    GroupPlacer.placeGroup(cluster, servers, Ids.FIRST_LABEL, 2, 3, 4);
+    GroupPlacer.placeGroup(cluster, servers, Ids.getShardGroupId(0), 2, 3, 4);
+    crashAt(SwitchHistory.class);
+    boolean isAcknowledged = tryUpsert();
+
+    restartServer(0);
+
+    cluster.waitUntil(() -> servers.get(2).isEvicted && servers.get(3).isEvicted);
+    KnownIssue.expectFailure(() -> assertThat(isAcknowledged).isFalse());
+  }
+
   /** The other present node stores a {@link PrepareHistory}, but gets no {@link SwitchHistory}. */
   private void crashAt(Class<?> callType) {
-    servers.subList(2, 4).forEach(Server::kill);
+    servers.subList(2, servers.size()).forEach(Server::kill);
     cluster.network.setSendListener(
         (_, _, envelope) ->
             isCoordinatorCutOff |=
@@ -106,11 +129,13 @@ final class OpenSwitchTest {
     cluster.runSeconds(1);
     isCoordinatorCutOff = false;
     cluster.network.setSendListener((_, _, _) -> {});
-    List.of(2, 3, 1).forEach(this::restartServer);
+    IntStream.range(2, servers.size()).forEach(this::restartServer);
+    restartServer(1);
   }
 
   private void restartServer(int index) {
-    servers.set(index, cluster.start(ADDRESSES.get(index), ADDRESSES, servers.get(index).disk));
+    servers.set(
+        index, cluster.start(servers.get(index).address, ADDRESSES, servers.get(index).disk));
     cluster.runSeconds(3);
   }
 

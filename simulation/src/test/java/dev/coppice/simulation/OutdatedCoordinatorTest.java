@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.RecoveryOptions;
+import dev.coppice.protocol.message.AdminMessage.ApprovedRecoverRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.status.PlanApproval;
-import dev.coppice.protocol.message.AdminMessage.ApprovedRecoverRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

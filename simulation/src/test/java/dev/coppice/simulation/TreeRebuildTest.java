@@ -12,7 +12,6 @@ import dev.coppice.geometry.partition.RebuildPlan;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.planner.message.Operation.DrainLeaves;
 import dev.coppice.planner.message.Operation.Merge;
-import dev.coppice.planner.message.Operation.Reconfigure;
 import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.CollectionSpec;
@@ -325,16 +324,7 @@ final class TreeRebuildTest {
 
   /** The server with the first of {@code indexes} becomes the leader. */
   private void placeGroup(long groupId, int... indexes) {
-    long[] nodeIds =
-        Arrays.stream(indexes).mapToLong(index -> servers.get(index).getNodeId()).toArray();
-    for (int attempt = 0; attempt < 2; attempt++) {
-      var _ =
-          cluster.call(
-              ReplicaFinder.findLeader(servers, groupId).address,
-              new OperationOrder(new Reconfigure(groupId, nodeIds, new long[0], nodeIds[0])));
-      cluster.runSeconds(2);
-    }
-    assertThat(ReplicaFinder.findLeader(servers, groupId)).isSameAs(servers.get(indexes[0]));
+    GroupPlacer.placeGroup(cluster, servers, groupId, indexes);
   }
 
   private void dropMessages(

@@ -86,7 +86,9 @@ public final class AddressProbe {
         new PingRequest(),
         TIMEOUT_NANOS,
         reply -> {
-          if (reply instanceof NoReply && !rpc.isPeerForeign(address) && rpc.getScheduler().nanoTime() < deadlineNanos) {
+          if (reply instanceof NoReply
+              && !rpc.isPeerForeign(address)
+              && rpc.getScheduler().nanoTime() < deadlineNanos) {
             rpc.getScheduler()
                 .schedule(RETRY_DELAY_NANOS, () -> sendPing(rpc, address, deadlineNanos, result));
           } else {
