@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+import coppice
 from local_cluster import LAUNCHER, LocalCluster, run_cluster
 
 BLOCK_BYTES = 1 << 14
@@ -87,3 +88,16 @@ def test_csv_header_of_decimal_numbers_is_not_stored(node: LocalCluster, tmp_pat
     (tmp_path / "points.csv").write_text("0.5,1.5\n3.25,-4.75\n")
 
     assert "Imported 2 points" not in run_import(node, tmp_path / "points.csv").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a file is also a valid one without a final newline")
+def test_csv_file_truncated_inside_its_last_number_stores_no_wrong_vector(node: LocalCluster, tmp_path: Path) -> None:
+    (tmp_path / "points.csv").write_text("x,y\n1.25,2.25\n3.25,-4.75\n".removesuffix(".75\n"))
+
+    result = run_import(node, tmp_path / "points.csv")
+
+    if result.returncode not in (0, 2):
+        pytest.fail(f"import exited with {result.returncode}: {result.stderr}")
+    with coppice.Client(node.get_url()) as client:
+        vector = client.get(1)
+    assert vector is None or vector.tolist() != [3.25, -4]

@@ -107,6 +107,20 @@ final class FoundingTest {
   }
 
   @Test
+  void initFoundsNoClusterWhileTheMembersAreDown() {
+    List<Server> members = cluster.foundCluster(createAddresses(5), SEEDS.size());
+    members.forEach(Server::kill);
+    List<Server> emptySeeds = startEmpty(SEEDS);
+    assertNoClusterIsFounded(emptySeeds);
+
+    boolean isCreated =
+        cluster.await(
+            () -> startInit(SEEDS).thenApply(Result::isCreated).exceptionally(_ -> false));
+
+    KnownIssue.expectFailure(() -> assertThat(isCreated).isFalse());
+  }
+
+  @Test
   void requestToAnySeedFoundsOneClusterAndIsSafeToRepeat() {
     List<Server> servers = startEmpty(SEEDS);
 
