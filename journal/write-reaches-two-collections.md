@@ -6,7 +6,7 @@ The requests of a large Java or Python call could also use both.
 **Cause.** Each request resolved the name anew, and sessions belong to one collection.
 
 **Fix.** The parts of a Java call share one route, which loses its fence at the first acknowledgment. A response names the target of an alias, and Python sends the rest of the call to that name.
-Until the first acknowledgment it has one attempt in flight. Naming the target is not enough if the response is lost, so the gateway first offers a dated retry to the name's former targets, whose fences refuse it unless it has begun there.
+Until the first acknowledgment it has one batch in flight. Naming the target is not enough if the response is lost, so the gateway first offers a dated retry to the name's former targets, whose fences refuse it unless it has begun there.
 
 With six Python and HTTP writers on three nodes and a switch every 0.3 s, 32 of 2,520 calls reached two collections on 0.7.0, and none of 2,609 now. None failed in either run.
 

@@ -8,7 +8,7 @@ import pytest
 import urllib3
 from test_collections import client as client
 
-from coppice import Client
+from coppice import Client, CoppiceError
 from coppice._transport import Failure, Response, Transport
 from local_cluster import LocalCluster
 
@@ -79,7 +79,8 @@ def test_retry_is_checked_against_the_collection_of_its_first_attempt(
     first_token, _ = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, client_id="dated-wide", sequence=1)
     client.create_collection("wide", 2, shard_count=1)
     client.set_alias("live", "wide")
-    assert send_upsert(cluster.get_url(), UNKNOWN_TOKEN).status in (400, 409)
+    Client(cluster.get_url(), discover=False).get_collection("live").count_points()
+    assert send_upsert(cluster.get_url(), UNKNOWN_TOKEN).status == 400
 
     _, result = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, first_token, client_id="dated-wide", sequence=1)
     assert result["collection"] == "blue"
@@ -127,3 +128,67 @@ def test_batches_of_one_call_reach_one_collection(
     blue, green = targets
     assert green.count_points() == (POINT_COUNT if is_old_target_deleted else 0)
     assert is_old_target_deleted or blue.count_points() == POINT_COUNT
+
+
+def replace_blue(client: Client) -> Client:
+    """Switches the alias to `green`, and returns a new collection with the name of its former target."""
+    client.set_alias("live", "green")
+    client.delete_collection("blue")
+    return client.create_collection("blue", 1, shard_count=1)
+
+
+@pytest.mark.parametrize("operation", ["upsert", "delete"])
+def test_call_does_not_enter_a_new_collection_with_the_name_of_its_target(
+    client: Client, targets: tuple[Client, Client], monkeypatch: pytest.MonkeyPatch, operation: str
+) -> None:
+    send_to_node = Transport.send_to_node
+    new_collections: list[Client] = []
+    for target in targets:
+        target.upsert([0], [[0]])
+
+    def replace_after_first_response(
+        transport: Transport, url: str, method: str, path: str, *arguments: Any
+    ) -> Response | Failure:
+        reply = send_to_node(transport, url, method, path, *arguments)
+        if not path.endswith(f"/live/points/{operation}") or isinstance(reply, Failure) or new_collections:
+            return reply
+        new_collections.append(replace_blue(client))
+        new_collections[0].upsert([0], [[0]])
+        if operation == "upsert":
+            return reply
+        # As a delete by filter that fails after its first page.
+        error = CoppiceError("scripted", "UNAVAILABLE")
+        return Failure(error, is_transient=True, is_unanswered=False, fields=json.loads(reply.body))
+
+    monkeypatch.setattr(Transport, "send_to_node", replace_after_first_response)
+    monkeypatch.setattr("coppice._client._MAX_POINTS_PER_BATCH", 500)
+    live = client.get_collection("live")
+    if operation == "upsert":
+        live.upsert(range(POINT_COUNT), np.zeros((POINT_COUNT, 1)))
+    else:
+        live.delete(filter={"has_id": [0]})
+
+    assert new_collections[0].count_points() == 1
+    assert targets[1].count_points() == (POINT_COUNT if operation == "upsert" else 0)
+
+
+def test_call_stays_in_its_collection_after_a_lost_first_response(
+    client: Client, targets: tuple[Client, Client], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send_to_node = Transport.send_to_node
+    lost_responses: list[Response] = []
+
+    def lose_first_response(
+        transport: Transport, url: str, method: str, path: str, *arguments: Any
+    ) -> Response | Failure:
+        reply = send_to_node(transport, url, method, path, *arguments)
+        if not path.endswith("/upsert") or isinstance(reply, Failure) or lost_responses:
+            return reply
+        lost_responses.append(reply)
+        client.set_alias("live", "green")
+        return Failure(CoppiceError("scripted", "UNAVAILABLE"), is_transient=True, is_unanswered=True, fields={})
+
+    monkeypatch.setattr(Transport, "send_to_node", lose_first_response)
+    client.get_collection("live").upsert(range(POINT_COUNT), np.zeros((POINT_COUNT, 1)))
+
+    assert [target.count_points() for target in targets] == [POINT_COUNT, 0]

@@ -49,11 +49,19 @@ class CollectionTransport(Transport):
         self._collection_path = format_collection_path(name)
 
     def send_to_node(
-        self, url: str, method: str, path: str, body: bytes, media_type: str, timeout_s: float, write_token: str = ""
+        self,
+        url: str,
+        method: str,
+        path: str,
+        body: bytes,
+        media_type: str,
+        timeout_s: float,
+        write_token: str = "",
+        collection_id: str = "",
     ) -> Response | Failure:
         if path.startswith(_DATA_PATH_PREFIXES):
             path = self._collection_path + path.removeprefix("/v1")
-        return super().send_to_node(url, method, path, body, media_type, timeout_s, write_token)
+        return super().send_to_node(url, method, path, body, media_type, timeout_s, write_token, collection_id)
 
 
 def check_name(name: str) -> str:

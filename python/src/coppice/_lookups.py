@@ -95,16 +95,17 @@ def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
     target = WriteTarget(may_be_alias=True)
     deleted_count = 0
     renewal: TokenRenewal | None = None
-    # The alias's target for which the last token was issued, and that of an attempt with an unknown outcome.
-    token_target = uncertain_target = None
+    # The name and id of the alias's target for the last token, and for an attempt with an unknown outcome.
+    token_target: tuple[str, str | None] | None = None
+    uncertain_target: tuple[str, str | None] | None = None
     attempts = transport.generate_attempts(lambda: renewal is None, lambda: deleted_count)
     for _ in attempts:
         request = ("POST", target.format_path("/v1/points/delete"), body, JSON_MEDIA_TYPE, timeout_s)
         # A token of this client's last write would spare all that others have written since.
         if renewal is None:
-            reply = transport.send(*request, INITIAL_WRITE_TOKEN)
+            reply = transport.send(*request, INITIAL_WRITE_TOKEN, target.collection_id)
         else:
-            reply = transport.send_to_node(renewal.url, *request, renewal.write_token)
+            reply = transport.send_to_node(renewal.url, *request, renewal.write_token, target.collection_id)
         if isinstance(reply, Response):
             return deleted_count + int(json.loads(reply.body)["deleted_count"])
         failure = reply
@@ -117,11 +118,12 @@ def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
         if renewal is not None and (failure.is_unanswered or failure.fields.get("unknown_ids")):
             uncertain_target = token_target
         renewal = failure.renewal
-        token_target = failure.fields.get("collection")
+        target_name = failure.fields.get("collection")
+        token_target = (target_name, failure.fields.get("collection_id")) if target_name else None
         if uncertain_target and token_target not in (None, uncertain_target):
             raise CoppiceError(
-                f"the delete may have begun in collection {uncertain_target}, but the alias now stands for "
-                f"{token_target}; repeat it with the name of the intended collection",
+                f"the delete may have begun in collection {uncertain_target[0]}, but the alias now stands for "
+                f"{target_name}; repeat it with the name of the intended collection",
                 "OUTCOME_UNKNOWN",
             )
         if not failure.is_transient:

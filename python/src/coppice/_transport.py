@@ -31,6 +31,7 @@ _MAX_BACKOFF_S = 1.0
 _NODE_PENALTY_S = 30.0
 _FOREIGN_NODE_PENALTY_S = 600.0
 _MIN_LIVENESS_INTERVAL_S = 0.5
+_COLLECTION_ID_HEADER = "Coppice-Collection-Id"
 _CLUSTER_ID_HEADER = "Coppice-Cluster-Id"
 _WRITE_TOKEN_HEADER = "Coppice-Write-Token"
 # No node has issued this token, so a write with it is refused with a valid one.
@@ -191,14 +192,21 @@ class Transport:
         raise failure.error
 
     def send(
-        self, method: str, path: str, body: bytes, media_type: str, timeout_s: float, write_token: str = ""
+        self,
+        method: str,
+        path: str,
+        body: bytes,
+        media_type: str,
+        timeout_s: float,
+        write_token: str = "",
+        collection_id: str = "",
     ) -> Response | Failure:
         """Makes one attempt on one node of the cluster."""
         self.before_send()
         rejected_urls = set()
         url = self._select_url()
         while True:
-            reply = self.send_to_node(url, method, path, body, media_type, timeout_s, write_token)
+            reply = self.send_to_node(url, method, path, body, media_type, timeout_s, write_token, collection_id)
             if isinstance(reply, Response) or not reply.is_foreign:
                 return reply
             rejected_urls.add(url)
@@ -261,7 +269,15 @@ class Transport:
         return LivenessCheck(interval_s, is_alive)
 
     def send_to_node(
-        self, url: str, method: str, path: str, body: bytes, media_type: str, timeout_s: float, write_token: str = ""
+        self,
+        url: str,
+        method: str,
+        path: str,
+        body: bytes,
+        media_type: str,
+        timeout_s: float,
+        write_token: str = "",
+        collection_id: str = "",
     ) -> Response | Failure:
         scope = get_scope()
         # `write_token` was issued before this check, so it precedes every write that starts after a cancellation.
@@ -276,6 +292,8 @@ class Transport:
         }
         if write_token:
             headers[_WRITE_TOKEN_HEADER] = write_token
+        if collection_id:
+            headers[_COLLECTION_ID_HEADER] = collection_id
         if self.cluster_id is not None:
             headers[_CLUSTER_ID_HEADER] = self.cluster_id
         context = contextvars.copy_context()

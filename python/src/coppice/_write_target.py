@@ -16,11 +16,13 @@ class WriteTarget:
 
     Attributes:
         alias_target: That name, if the call's name is an alias.
+        collection_id: With `alias_target`, the id that excludes a later collection of that name.
         is_known: Whether a response has acknowledged a row.
     """
 
     def __init__(self, *, may_be_alias: bool) -> None:
         self.alias_target: str | None = None
+        self.collection_id = ""
         self.is_known = False
         self._may_be_alias = may_be_alias
         # It belongs to one call, so an interrupt that leaves it held blocks no other.
@@ -31,14 +33,20 @@ class WriteTarget:
 
     def record_acknowledgment(self, fields: Mapping[str, Any]) -> None:
         """Records the fields of a response, or of its error, that acknowledges a row."""
-        self.alias_target = self.alias_target or fields.get("collection")
+        if self.alias_target is None:
+            self.collection_id = fields.get("collection_id", "")
+            self.alias_target = fields.get("collection")
         self.is_known = True
 
+    def may_switch(self) -> bool:
+        """Returns whether the next request may reach another collection than an earlier one."""
+        return self._may_be_alias and not self.is_known
+
     @contextmanager
-    def serialize_attempts(self, stop: StopFlag) -> Iterator[None]:
-        """Admits one attempt at a time until the collection is known, and every attempt after `stop`."""
+    def serialize_batches(self, stop: StopFlag) -> Iterator[None]:
+        """Admits one batch at a time until the collection is known, and every batch after `stop`."""
         is_locked = False
-        while self._may_be_alias and not (is_locked or self.is_known or stop.is_set()):
+        while self.may_switch() and not (is_locked or stop.is_set()):
             is_locked = self._lock.acquire(timeout=_STOP_CHECK_INTERVAL_S)
         if is_locked and self.is_known:
             self._lock.release()

@@ -150,15 +150,16 @@ class Writer:
                 outcomes.append(_Incomplete(None, write.ids[rows[start:]], _NO_IDS))
                 return
             batch_rows = rows[start:end]
-            with pool.acquire_stream() as stream:
+            with target.serialize_batches(stop), pool.acquire_stream() as stream:
                 outcome = self._send_batch(
                     write, target, batch_rows, stream, waiters, stop, has_earlier_failure=bool(outcomes)
                 )
                 waiters.remove_client(stream.client_id)
-            if outcome:
-                outcomes.append(outcome)
-                if not outcome.allows_further_batches:
-                    stop.set()
+                if outcome:
+                    outcomes.append(outcome)
+                    # Ids with an unknown outcome may be in a collection that the next batch would not reach.
+                    if not outcome.allows_further_batches or (len(outcome.unknown_ids) and target.may_switch()):
+                        stop.set()
 
     def _send_batch(
         self,
@@ -197,17 +198,16 @@ class Writer:
             return len(ids) - len(pending_ids)
 
         for _ in self._transport.generate_attempts(needs_backoff, count_acknowledged):
-            with target.serialize_attempts(stop):
-                # An interrupt can end the call before this thread. A token that is read before the check precedes that.
-                write_token = write_token or self._transport.get_write_token()
-                if stop.is_set():
-                    break
-                start_time = time.monotonic()
-                sent_token = write_token if renewal is None else renewal.write_token
-                reply = self._send_attempt(write, target, body, renewal, _format_token_header(sent_token, first_token))
-                fields = json.loads(reply.body) if isinstance(reply, Response) else reply.fields
-                if isinstance(reply, Response) or _acknowledges_rows(fields, body_row_count):
-                    target.record_acknowledgment(fields)
+            # An interrupt can end the call before this thread. A token that is read before the check precedes that.
+            write_token = write_token or self._transport.get_write_token()
+            if stop.is_set():
+                break
+            start_time = time.monotonic()
+            sent_token = write_token if renewal is None else renewal.write_token
+            reply = self._send_attempt(write, target, body, renewal, _format_token_header(sent_token, first_token))
+            fields = json.loads(reply.body) if isinstance(reply, Response) else reply.fields
+            if isinstance(reply, Response) or _acknowledges_rows(fields, body_row_count):
+                target.record_acknowledgment(fields)
             if write.missing_ids is not None:
                 write.missing_ids.extend(fields.get("missing_ids", ()))
             if isinstance(reply, Response):
@@ -264,8 +264,8 @@ class Writer:
         # A shorter timeout would turn a late refusal into an unknown outcome.
         request = ("POST", target.format_path(write.path), body, write.media_type, NODE_TIMEOUT_S)
         if renewal is None:
-            return self._transport.send(*request, write_token)
-        return self._transport.send_to_node(renewal.url, *request, write_token)
+            return self._transport.send(*request, write_token, target.collection_id)
+        return self._transport.send_to_node(renewal.url, *request, write_token, target.collection_id)
 
 
 def _acknowledges_rows(error_fields: dict[str, Any], row_count: int) -> bool:

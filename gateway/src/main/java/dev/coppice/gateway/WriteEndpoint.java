@@ -16,7 +16,9 @@ import dev.coppice.gateway.message.Response;
 import dev.coppice.gateway.message.WriteFailure;
 import dev.coppice.gateway.message.WriteJson;
 import dev.coppice.gateway.message.WriteRedirect;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
@@ -32,6 +34,18 @@ import org.jspecify.annotations.Nullable;
  * redirected to a URL that has.
  */
 final class WriteEndpoint {
+  /** An invalid argument, so that {@link Cluster#callCollection} confirms the record first. */
+  private static final class CollectionIdMismatchException extends CoppiceException {
+    private static final long serialVersionUID = 1;
+
+    CollectionIdMismatchException(String name, String collectionId) {
+      super(
+          ErrorCode.INVALID_ARGUMENT,
+          "name=%s does not stand for the collection with %s=%s"
+              .formatted(name, Request.COLLECTION_ID_HEADER, collectionId));
+    }
+  }
+
   /** Until its acknowledgment, a point is copied into requests, log entries and cell writes. */
   private static final int COPIES_PER_WRITTEN_BYTE = 8;
 
@@ -85,6 +99,11 @@ final class WriteEndpoint {
 
   private CompletableFuture<Response> startWrite(
       Request request, Write write, Cluster cluster, boolean mayResume, Executor executor) {
+    String collectionId = request.getCollectionId();
+    if (collectionId != null
+        && !collectionId.equals(Integer.toString(cluster.getRecord().getId()))) {
+      throw new CollectionIdMismatchException(request.getCollectionName(), collectionId);
+    }
     String token = request.getWriteToken();
     try {
       checkRows(write, cluster);
@@ -163,8 +182,9 @@ final class WriteEndpoint {
   /** Fails with {@link WrongTargetException} if {@code write} belongs in another collection. */
   private CompletableFuture<Response> writeToTarget(
       Request request, Write write, Cluster cluster, WriteTarget target, Executor executor) {
-    String targetName = target.record().name();
-    String aliasTarget = targetName.equals(request.getCollectionName()) ? null : targetName;
+    CollectionRecord record = target.record();
+    CollectionRecord aliasTarget =
+        record.name().equals(request.getCollectionName()) ? null : record;
     // A close looks like a half-close, after which only a write of bounded duration may go on.
     BooleanSupplier isAbandoned =
         write instanceof Write.FilteredDelete ? request::hasInputEnded : request::isCancelled;
@@ -184,7 +204,11 @@ final class WriteEndpoint {
   }
 
   private Response createFailureResponse(
-      Request request, Write write, @Nullable String aliasTarget, Throwable cause) {
+      Request request, Write write, @Nullable CollectionRecord aliasTarget, Throwable cause) {
+    if (CoppiceException.unwrapFailure(cause) instanceof CollectionIdMismatchException mismatch) {
+      return Response.createError(
+          ApiError.create(ErrorCode.NOT_FOUND, requireNonNull(mismatch.getMessage())));
+    }
     WriteFailure failure = WriteFailure.create(write, cause);
     boolean isStale =
         CoppiceException.unwrapFailure(cause) instanceof WriteException exception

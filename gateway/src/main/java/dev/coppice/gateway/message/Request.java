@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * budget as it arrives, so a client that announces a large body holds only about what it has sent.
  */
 public final class Request {
+  public static final String COLLECTION_ID_HEADER = "Coppice-Collection-Id";
+
   private static final int MIN_BLOCK_BYTES = 16 << 10;
   private static final int MAX_BLOCK_BYTES = 1 << 20;
 
@@ -29,6 +31,7 @@ public final class Request {
   private final String acceptHeader;
   private final long maxBodyBytes;
   private final @Nullable String headerToken;
+  private final @Nullable String collectionId;
   private final @Nullable WriteRedirect redirect;
   private final MemoryReservation reservation;
   private final CompositeByteBuf body;
@@ -50,6 +53,7 @@ public final class Request {
     acceptHeader = head.headers().get(HttpHeaderNames.ACCEPT, "");
     maxBodyBytes = HttpUtil.getContentLength(head, Long.MAX_VALUE);
     headerToken = head.headers().get(WriteTokens.HEADER);
+    collectionId = head.headers().get(COLLECTION_ID_HEADER);
     redirect = headerToken == null || route.isCatalogChange() ? target.redirect() : null;
     body = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
   }
@@ -68,6 +72,11 @@ public final class Request {
 
   public String getCollectionName() {
     return target.collectionName();
+  }
+
+  /** Returns the id of the only collection that a write may reach, if the caller has sent one. */
+  public @Nullable String getCollectionId() {
+    return collectionId;
   }
 
   public boolean isBinary() {

@@ -2,6 +2,7 @@ package dev.coppice.gateway.message;
 
 import dev.coppice.client.WriteException;
 import dev.coppice.gateway.cluster.Write;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.Arrays;
@@ -54,7 +55,7 @@ public record WriteFailure(ApiError error, boolean listsIds, long[] refusedIds, 
   }
 
   /** See {@link WriteJson#encodeResult} for {@code aliasTarget}. */
-  public Response createResponse(Route route, Write write, @Nullable String aliasTarget) {
+  public Response createResponse(Route route, Write write, @Nullable CollectionRecord aliasTarget) {
     if (!listsIds) {
       return Response.createError(error);
     }

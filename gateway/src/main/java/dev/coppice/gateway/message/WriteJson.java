@@ -7,6 +7,7 @@ import dev.coppice.client.WriteIdentity;
 import dev.coppice.gateway.cluster.Write;
 import dev.coppice.payload.Filter;
 import dev.coppice.payload.Payloads;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
@@ -81,7 +82,7 @@ public final class WriteJson {
    *
    * @param aliasTarget the collection that the write has reached, if it has named an alias
    */
-  public static byte[] encodeResult(Write write, @Nullable String aliasTarget) {
+  public static byte[] encodeResult(Write write, @Nullable CollectionRecord aliasTarget) {
     return Json.encode(
         json -> {
           writeEffects(
@@ -91,9 +92,11 @@ public final class WriteJson {
   }
 
   /** Writes what a write that has ended has found. */
-  static void writeEffects(JsonGenerator json, Write write, @Nullable String aliasTarget) {
+  static void writeEffects(
+      JsonGenerator json, Write write, @Nullable CollectionRecord aliasTarget) {
     if (aliasTarget != null) {
-      json.writeStringProperty("collection", aliasTarget);
+      json.writeStringProperty("collection", aliasTarget.name());
+      json.writeStringProperty("collection_id", Integer.toString(aliasTarget.getId()));
     }
     if (write instanceof Write.PayloadUpdate update) {
       var remainingIds = new LongOpenHashSet(update.missingIds());
