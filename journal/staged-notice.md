@@ -19,3 +19,12 @@ The split of a hot cell then took 10 s longer, and the cache started only after 
 **Cost.** At most 20 more notices per cache and handoff. The donor sends four messages for each, and the caches pass them on.
 
 **Test.** `CacheTest.cacheThatJoinsTheSetDuringTheWarmUpCopiesTheNewCell` fails without the repetition.
+
+## A copy that had left the donor
+
+With the repetition, both seeds pass on be777b07, and the timeout expires 3 times in `LOST_SHARD` and twice in `LOST_ACTIVE_VOTER`. The fix also changes the course of a seed, so the passes prove little.
+In most of these cases all caches of the recipient were ready, so the donor was waiting for its own copies. `ReadinessPoll` asked each node until it accepted or did not answer.
+A node that had left the donor's cache set or group meanwhile had no copy, and refused until the timeout. 0.7.0 has the same code.
+
+The poll now drops a node to which the map no longer assigns the cell. That costs one lookup per probe. A new reply for "no copy" would have needed a feature level.
+`CacheTest.splitDoesNotWaitForACacheThatHasLeftTheSetOfTheDonor` fails without the fix.

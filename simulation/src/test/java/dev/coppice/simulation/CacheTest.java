@@ -15,7 +15,6 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Rpc;
@@ -28,7 +27,6 @@ import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -190,15 +188,37 @@ final class CacheTest {
     cluster.network.addRule(
         (_, _, type) -> type.equals("HandoffChunk") ? SECONDS.toNanos(1) : 0, SECONDS.toNanos(1));
     var split = new Split(LABEL, SplitCause.SIZE, newLabel, voterNodeIds, new long[0]);
-    CompletableFuture<Message> reply = cluster.call(leader.address, new OperationOrder(split));
+    var _ = cluster.call(leader.address, new OperationOrder(split));
     announceCaches(placement, List.of(first));
     cluster.waitUntil(() -> getCount(first, Counter.CACHE_COPIES) == 2);
 
     announceCaches(placement, List.of(first, second));
     cluster.runSeconds(1);
 
-    assertThat(reply).isNotDone();
+    assertThat(isHandoffOpen()).isTrue();
     assertThat(getCount(second, Counter.CACHE_COPIES)).isEqualTo(2);
+  }
+
+  @Test
+  void splitDoesNotWaitForACacheThatHasLeftTheSetOfTheDonor() {
+    insertDistantPoints(200);
+    String blockedAddress = caches.getLast().address;
+    cluster.network.addRule(
+        (source, _, type) ->
+            source.equals(blockedAddress) && type.equals("CacheCopyRequest") ? Rule.DROP : 0,
+        SECONDS.toNanos(30));
+    setCaches(caches);
+    cluster.runSeconds(1);
+    long[] voterNodeIds = caches.subList(0, 3).stream().mapToLong(Server::getNodeId).toArray();
+    var split = new Split(LABEL, SplitCause.SIZE, 1 << 20, voterNodeIds, new long[0]);
+    var _ = cluster.call(leader.address, new OperationOrder(split));
+    cluster.runSeconds(2);
+    assertThat(isHandoffOpen()).isTrue();
+
+    setCaches(caches.subList(0, caches.size() - 1));
+    cluster.runSeconds(2);
+
+    assertThat(isHandoffOpen()).isFalse();
   }
 
   @Test
@@ -284,6 +304,10 @@ final class CacheTest {
     var notice = new CacheNotice(cacheSet, placement, /* isStaged= */ false);
     var _ = cluster.call(leader.address, notice);
     var _ = cluster.call(targets.getLast().address, notice);
+  }
+
+  private boolean isHandoffOpen() {
+    return ReplicaFinder.findReplica(leader, LABEL).orElseThrow().getMachine().hasUnfinishedWork();
   }
 
   private long getConfigurationVersion() {

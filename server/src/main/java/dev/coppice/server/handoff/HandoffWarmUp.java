@@ -58,9 +58,9 @@ public final class HandoffWarmUp {
     this.recipient = recipient;
 
     startScanNanos = context.counters().get(Counter.SCAN_NANOS);
-    recipientPoll = new ReadinessPoll(context);
+    recipientPoll = new ReadinessPoll(context, nodeId -> isAssigned(recipient.groupId(), nodeId));
     recipientPoll.addNodes(recipient.voterNodeIds());
-    donorPoll = new ReadinessPoll(context);
+    donorPoll = new ReadinessPoll(context, nodeId -> isAssigned(donor.getLabel(), nodeId));
   }
 
   /** Answers {@code probe}. {@code replica} is null if none is serving on this node. */
@@ -126,6 +126,14 @@ public final class HandoffWarmUp {
     }
     donorPoll.addNodes(sampleCaches(donor.getLabel()));
     return donorPoll.sendProbe(new HandoffReadiness(donor.getLabel(), 0));
+  }
+
+  /** The map may not list the new cell of a split yet. */
+  private boolean isAssigned(long label, long nodeId) {
+    Placement placement = context.map().getPlacement(label);
+    return placement == null
+        || placement.hasNode(nodeId)
+        || Arrays.stream(context.map().getCacheNodeIds(label)).anyMatch(each -> each == nodeId);
   }
 
   /** Returns the last caches of the cell's set, which are the last to get each entry. */
