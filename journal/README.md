@@ -232,6 +232,13 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A restore fell back to an older backup](restore-falls-back-to-older-backup.md)
 - [A short S3 outage, or renewed credentials, failed a backup or a restore](s3-faults-fail-backup-commands.md)
 - [`prune` could not delete the objects of another user](shared-target-cannot-be-pruned.md)
+- [An archived backup blocked `list`, `restore` and its own deletion](archived-backup-blocks-restore.md)
+- [An outage of an alias's former target stopped writes to its current one](former-target-outage-blocks-alias-writes.md)
+- [A backup target that hung blocked purges and all other backups](hung-backup-target.md)
+- [One unavailable group stopped the purge of all others](lost-cell-blocks-purge.md)
+- [`backup verify` exhausted its heap after 20 incremental backups](many-layers-exhaust-verify.md)
+- [A prune of 0.7.0 left a marker that counted as damage](old-prune-leaves-marker.md)
+- [`prune` advised deleting an intact backup](prune-advises-deleting-intact-backup.md)
 
 ### Full, slow and damaged disks
 
@@ -313,6 +320,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A `KEY=VALUE` directory above a file made `import` refuse it](shared-directory-refuses-file.md)
 - [`import` dropped a partition column that all its files shared](shared-partition-column-dropped.md)
 - [`import` stored U+FFFD for bytes that are not UTF-8](text-is-not-utf8.md)
+- [An import waited 160 s after its collection was deleted](import-waits-for-deleted-collection.md)
 
 ### Java client
 
@@ -479,6 +487,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [`recover` restored points whose delete a present replica had applied](recover-revives-deletes-outside-a-region.md)
 - [`recover` skipped the open intents of a shard with 1,000 membership changes](recover-skips-intents-after-membership-changes.md)
 - [The repair of a cell made retries to intact ID shards unknown](repair-of-a-cell-fails-retries.md)
+- [The plan that ends an open history switch reported no risk](open-switch-plan-hides-data-loss.md)
+- [`recover` revived a deleted point without listing it](revived-point-is-not-listed.md)
 
 ### Searches
 
@@ -590,3 +600,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A retry without a date applied twice](undated-retry-applies-twice.md)
 - [One write stored rows in two collections](write-reaches-two-collections.md)
 - [A request with one wrong type got 400, and stored the other rows](wrong-type-is-partly-stored.md)
+- [An acknowledged write through an alias did not reach its target](dual-write-through-alias-is-dropped.md)
+- [The p99 at the start of an overload reached its limit](overload-onset.md)
+- [The retry of a stored write got 400 after a switch to another dimension](retry-after-switch-gets-invalid-argument.md)
+- [An unreadable object failed every later backup](unreadable-base-blocks-create.md)
