@@ -422,6 +422,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Python: a matrix search with payloads was too large for any heap](python-matrix-search-too-large.md)
 - [Python: rows of a matrix search got the profiles of other rows](python-profile-rows-misaligned.md)
 - [The Python client rounded payload numbers](python-rounds-payload-digits.md)
+- [A Python call through an alias wrote into a collection for which the alias never stood](python-call-enters-recreated-collection.md)
+- [A Python call changed two collections after a lost first response](python-call-reaches-two-collections.md)
 
 ### Rebalancing and hotspots
 
@@ -489,6 +491,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [The repair of a cell made retries to intact ID shards unknown](repair-of-a-cell-fails-retries.md)
 - [The plan that ends an open history switch reported no risk](open-switch-plan-hides-data-loss.md)
 - [`recover` revived a deleted point without listing it](revived-point-is-not-listed.md)
+- [A node with other credentials at a lost node's address blocked `recover`](recover-blocked-by-foreign-tls-node.md)
+- [`recover --yes` did not explain the refusal of a 0.7.0 coordinator](recover-error-of-outdated-coordinator.md)
 
 ### Searches
 
@@ -604,3 +608,4 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [The p99 at the start of an overload reached its limit](overload-onset.md)
 - [The retry of a stored write got 400 after a switch to another dimension](retry-after-switch-gets-invalid-argument.md)
 - [An unreadable object failed every later backup](unreadable-base-blocks-create.md)
+- [A split waited for caches that had not been told to start](staged-notice.md)
