@@ -79,27 +79,27 @@ def test_invalid_change_gets_400(cluster: LocalCluster, path: str, body: object,
 
 
 def test_late_requests_change_nothing(cluster: LocalCluster, client: Client) -> None:
-    collection_url = cluster.get_url() + "/v1/collections/late"
+    collection_url = cluster.get_url() + "/v1/collections/replayed"
     alias_url = cluster.get_url() + "/v1/aliases/late_alias"
     # The first change of a name needs no redirect, and neither does one with nothing to do.
     for _ in range(2):
         assert urllib3.request("PUT", collection_url, json={"dimension": 1}, redirect=False).status == 200
-        assert urllib3.request("PUT", alias_url, json={"collection": "late"}, redirect=False).status == 200
+        assert urllib3.request("PUT", alias_url, json={"collection": "replayed"}, redirect=False).status == 200
     client.set_alias("late_alias", "default")
     late_requests: list[tuple[str, str, object]] = [
         ("DELETE", collection_url, None),
-        ("PUT", alias_url, {"collection": "late"}),
+        ("PUT", alias_url, {"collection": "replayed"}),
         ("DELETE", alias_url, None),
     ]
     responses = [urllib3.request(method, url, json=body, redirect=False) for method, url, body in late_requests]
     assert [response.status for response in responses] == [307] * 3
 
-    client.create_collection("late", 1).upsert(1, [1])
+    client.create_collection("replayed", 1).upsert(1, [1])
     client.set_alias("late_alias", "default")
     for (method, url, body), response in zip(late_requests, responses, strict=True):
         assert urllib3.request(method, url + response.headers["Location"], json=body, redirect=False).status == 307
 
-    assert client.get_collection("late").count_points() == 1
+    assert client.get_collection("replayed").count_points() == 1
     assert client.get_collection("late_alias").describe_collection().name == "default"
     assert urllib3.request("DELETE", collection_url).status == 200
 
