@@ -14,5 +14,7 @@
 The system was no slower. The test had passed because its seed had the smallest excess, 400 queries/s.
 
 **Replacement.** The rate now follows the answers, so that the backlog grows by those 400 queries/s on any placement. The seed and the limits are the same, and the p99 is checked in
-each second instead of over all six. A floor on the answers keeps a loss of capacity from passing. Seeds 8 and 11 had a highest p99 of 1.5 and 2.2 s. Seeds 9 and 10 stopped at a
-first form of the floor, 15,000 answers in the last second, and were not run again.
+each second instead of over all six. A floor on the answers keeps a loss of capacity from passing. Seeds 8 and 11 had a highest p99 of 1.5 and 2.2 s.
+
+**Review.** A tester (a model) found the new test stricter on the p99, and weaker on capacity: its floor is 90,000 answers, where the old one needed about 98,000. It also still depends on the
+placement: seeds 9 and 10 fail, with a p99 of 3.9 and 3.8 s while the backlog drains. Their cause is not known.
