@@ -19,6 +19,7 @@ import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
 import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.CollectionOptions;
+import dev.coppice.protocol.net.NodeMemory;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;
@@ -58,6 +59,28 @@ final class BoundedCatalogTest {
     changeCatalog(new SetAlias("a", "small"));
     changeCatalog(new DeleteCollection("large"));
     additions.forEach(this::changeCatalog);
+  }
+
+  @Test
+  void fullCatalogIsChargedAtMostAQuarterOfTheHeap() {
+    Server stopped = servers.getLast();
+    stopped.kill();
+    cluster.heapBytes = 16 << 20;
+    servers.set(2, cluster.start(stopped.address, ADDRESSES, stopped.disk));
+    cluster.waitUntilRecovered(servers);
+    cluster.runSeconds(5);
+    NodeMemory memory = servers.getLast().node.getContext().getMemory();
+    long initialBytes = memory.getUsedBytes();
+
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, 100)
+                    .forEach(index -> changeCatalog(createOperation("c" + index, 16))))
+        .hasMessageContaining("the limit is a quarter of its heap of 16 MiB");
+    cluster.runSeconds(5);
+
+    assertThat(memory.getUsedBytes() - initialBytes)
+        .isBetween(cluster.heapBytes / 8, cluster.heapBytes / 4);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.replica.MemoryUsage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -28,8 +29,6 @@ public final class CatalogCapacity {
 
   /** The rest of the heap is for points and requests. */
   private static final int HEAP_DIVISOR = 4;
-
-  private static final long REPLICA_BYTES = 14 << 10;
 
   /** The routing tree and the index entries of one collection in one map. */
   private static final long COLLECTION_BYTES = 2 << 10;
@@ -119,7 +118,7 @@ public final class CatalogCapacity {
     long estimateHeapBytes(int coreCount) {
       return bytesPerMap * (BASE_MAP_COUNT + coreCount)
           + recordBytes * BASE_MAP_COUNT
-          + Math.round(replicaCount * REPLICA_BYTES + recordCopyBytes);
+          + Math.round(replicaCount * MemoryUsage.REPLICA_BYTES + recordCopyBytes);
     }
 
     private double getShare(int voterCount) {

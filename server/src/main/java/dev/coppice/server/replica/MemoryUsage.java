@@ -26,8 +26,8 @@ public final class MemoryUsage {
   /** A buffer also has an index of its ids, codes and columns. */
   private static final int BUFFER_HEAP_FACTOR = 2;
 
-  /** An idle replica without rows. */
-  private static final int REPLICA_BYTES = 48 << 10;
+  /** An idle replica without rows, as measured in journal/bounded-catalog.md. */
+  public static final int REPLICA_BYTES = 14 << 10;
 
   /** The checksums, bounds and byte codes of a cell's segments; see docs/scan-kernel.md. */
   private static final int CELL_ROW_BYTES = 24;
