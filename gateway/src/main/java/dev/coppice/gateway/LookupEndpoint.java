@@ -14,6 +14,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Projection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Gets, counts and scrolls. */
@@ -28,10 +29,14 @@ final class LookupEndpoint {
   /** The id in the sets of the lookup, and in the list of missing ids. */
   private static final int BYTES_PER_REQUESTED_ID = 64;
 
-  private static final class HttpLookupCaller implements LookupCaller {
+  private final class HttpLookupCaller implements LookupCaller {
     private final Request request;
     private final long baseBytes;
+    private final ReplyMemoryQueue.Window window;
     private long windowBytes;
+
+    /** What the decoded request and the response need after the last reply. */
+    private long retainedBytes;
 
     /** The retries of a refused lookup would keep the nodes too busy for the admitted ones. */
     private boolean isRefused;
@@ -40,6 +45,8 @@ final class LookupEndpoint {
     HttpLookupCaller(Request request, long baseBytes) {
       this.request = request;
       this.baseBytes = baseBytes;
+      retainedBytes = request.getReservedBytes();
+      window = replyQueue.createWindow(request, baseBytes);
     }
 
     @Override
@@ -49,11 +56,7 @@ final class LookupEndpoint {
 
     @Override
     public int reserveReplies(long replyBytes, int maxCount) {
-      request.reserveMemory(baseBytes + replyBytes);
-      int count = maxCount;
-      while (count > 1 && !request.tryReserveSpareMemory(baseBytes + count * replyBytes)) {
-        count /= 2;
-      }
+      int count = window.reserveReplies(replyBytes, maxCount);
       windowBytes = count * replyBytes;
       return count;
     }
@@ -64,6 +67,7 @@ final class LookupEndpoint {
       try {
         // The response is written after the last reply has arrived.
         request.reserveMemory(Math.max(factor * byteCount, byteCount + windowBytes));
+        retainedBytes = Math.max(retainedBytes, factor * byteCount);
       } catch (RuntimeException refusal) {
         // The lookup drops its points now, but ends only after its shards have answered. If it kept
         // their memory until then, the concurrent lookups could all be refused too.
@@ -76,6 +80,7 @@ final class LookupEndpoint {
 
   private final ClusterConnector connector;
   private final Executor workers;
+  private final ReplyMemoryQueue replyQueue = new ReplyMemoryQueue();
 
   LookupEndpoint(ClusterConnector connector, Executor workers) {
     this.connector = connector;
@@ -98,11 +103,10 @@ final class LookupEndpoint {
   CompletableFuture<Response> getPoints(Request request, PointJson.Get get) {
     long idBytes = (long) get.ids().length * BYTES_PER_REQUESTED_ID;
     request.reserveMemory(idBytes);
-    return callCollection(
+    return runLookup(
             request,
-            cluster ->
-                cluster.getPoints(
-                    get.ids(), get.projection(), new HttpLookupCaller(request, idBytes)))
+            idBytes,
+            (cluster, caller) -> cluster.getPoints(get.ids(), get.projection(), caller))
         .thenApplyAsync(
             points ->
                 createResponse(
@@ -124,11 +128,12 @@ final class LookupEndpoint {
   }
 
   CompletableFuture<Response> scrollPoints(Request request, Scroll scroll) {
-    return callCollection(
+    return runLookup(
             request,
-            cluster -> {
+            /* baseBytes= */ 0,
+            (cluster, caller) -> {
               cluster.prepareFilter(scroll.filter());
-              return cluster.scrollPoints(scroll, new HttpLookupCaller(request, 0));
+              return cluster.scrollPoints(scroll, caller);
             })
         .thenApplyAsync(
             page ->
@@ -138,6 +143,29 @@ final class LookupEndpoint {
                     scroll.projection(),
                     PointJson.describeCursor(page.nextCursor())),
             workers);
+  }
+
+  /** Runs {@code lookup}, and again after its admission if {@link #replyQueue} has queued it. */
+  private <T> CompletableFuture<T> runLookup(
+      Request request,
+      long baseBytes,
+      BiFunction<Cluster, LookupCaller, CompletableFuture<T>> lookup) {
+    var caller = new HttpLookupCaller(request, baseBytes);
+    Function<Cluster, CompletableFuture<T>> call = cluster -> lookup.apply(cluster, caller);
+    return callCollection(request, call)
+        .exceptionallyCompose(
+            failure -> {
+              CompletableFuture<Boolean> admission = caller.window.getAdmission();
+              return admission == null
+                  ? CompletableFuture.failedFuture(failure)
+                  : admission.thenComposeAsync(
+                      isAdmitted ->
+                          isAdmitted
+                              ? callCollection(request, call)
+                              : CompletableFuture.failedFuture(failure),
+                      workers);
+            })
+        .whenComplete((_, _) -> caller.window.close(caller.retainedBytes));
   }
 
   private <T> CompletableFuture<T> callCollection(

@@ -215,6 +215,51 @@ class HttpConnectionTest {
   }
 
   @Test
+  void smallLookupsWaitForTheReplyMemoryOfOthers() throws Exception {
+    var pages = new LinkedBlockingQueue<CompletableFuture<PointPage>>();
+    var attempts = new Semaphore(0);
+    cluster.scrollHandler =
+        caller -> {
+          try {
+            caller.reserveReplies(300_000, 1);
+            var page = new CompletableFuture<PointPage>();
+            pages.add(page);
+            return page.thenApply(
+                result -> {
+                  caller.reserveMemory(6000);
+                  return result;
+                });
+          } finally {
+            attempts.release();
+          }
+        };
+    try (var server = startServer(LONG_TIMEOUT);
+        var first = new TestConnection(server);
+        var second = new TestConnection(server);
+        var third = new TestConnection(server);
+        var fourth = new TestConnection(server)) {
+      List<TestConnection> connections = List.of(first, second, third, fourth);
+      for (TestConnection connection : connections) {
+        connection.send(formatRequest("POST /v1/points/scroll", "{}"));
+        attempts.acquire();
+      }
+      assertThat(pages).hasSize(2);
+
+      for (TestConnection connection : connections) {
+        CompletableFuture<PointPage> page = pages.poll(10, TimeUnit.SECONDS);
+        assertThat(page).isNotNull();
+        page.complete(new PointPage(new PointBatch(new long[0], new float[0]), null));
+        assertThat(connection.readReply().status()).isEqualTo(200);
+        if (connection == first) {
+          // The third lookup must have its page before the fourth is admitted.
+          assertThat(attempts.tryAcquire(10, TimeUnit.SECONDS)).isTrue();
+        }
+      }
+      waitUntilMemoryInUse(first, false);
+    }
+  }
+
+  @Test
   void countsTheDecodedFormOfACompactBody() throws IOException {
     delayWrites();
     try (var server = startServer(LONG_TIMEOUT);

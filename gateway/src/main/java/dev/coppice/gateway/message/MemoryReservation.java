@@ -14,7 +14,7 @@ public final class MemoryReservation {
   public static final class ExhaustedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private ExhaustedException(long byteCount) {
+    public ExhaustedException(long byteCount) {
       super(
           "the request needs %d bytes, more than the node's free request memory; retry, or make it smaller"
               .formatted(byteCount),
@@ -68,6 +68,23 @@ public final class MemoryReservation {
             && budget.tryAcquire(addedBytes);
     reservedBytes += isAcquired ? addedBytes : 0;
     return isAcquired;
+  }
+
+  /**
+   * Raises it to {@code byteCount} only if {@code headroomBytes} stay free besides the reserve for
+   * small requests.
+   */
+  synchronized boolean tryGrowTo(long byteCount, long headroomBytes) {
+    long addedBytes = Math.max(0, byteCount - reservedBytes);
+    boolean isAcquired =
+        budget.getFreeBytes() - addedBytes >= headroomBytes
+            && budget.tryAcquire(addedBytes, limits.getSmallRequestReserveBytes() + headroomBytes);
+    reservedBytes += isAcquired ? addedBytes : 0;
+    return isAcquired;
+  }
+
+  synchronized long getReservedBytes() {
+    return reservedBytes;
   }
 
   /** Lowers the reservation to at most {@code byteCount}. */

@@ -103,6 +103,15 @@ public final class Request {
     return reservation.tryGrowFromSpare(byteCount);
   }
 
+  /** See {@link MemoryReservation#tryGrowTo}. */
+  public boolean tryReserveMemory(long byteCount, long headroomBytes) {
+    return reservation.tryGrowTo(byteCount, headroomBytes);
+  }
+
+  public long getReservedBytes() {
+    return reservation.getReservedBytes();
+  }
+
   /** Releases the reserved memory beyond {@code byteCount}. */
   public void releaseExcessMemory(long byteCount) {
     reservation.shrinkTo(byteCount);
