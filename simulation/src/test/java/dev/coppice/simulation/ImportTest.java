@@ -365,8 +365,9 @@ final class ImportTest {
     test.checkPoints();
   }
 
-  @Test
-  void cacheIsCopiedAgainAfterTheFill() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cacheIsCopiedAgainAfterTheFill(boolean isCacheRead) {
     var test = new ImportCluster(2, 5, /* hasChurn= */ false);
     SimulatedImporter importer = startPartialImport(test);
     test.cluster.runSeconds(10);
@@ -387,6 +388,11 @@ final class ImportTest {
 
     assertThat(test.awaitResult(test.startImporter())).isTrue();
 
+    if (!isCacheRead) {
+      // An idle cache pulls twice per second.
+      test.cluster.runSeconds(1);
+      assertThat(emptyCache.isClosed()).isTrue();
+    }
     // An idle cache learns of the fill with its next pull, which any read starts.
     var search = new SearchRequest(new float[3], 10_000, false, 5000);
     var reply = (SearchReply) test.cluster.await(() -> test.cluster.call(host.address, search));

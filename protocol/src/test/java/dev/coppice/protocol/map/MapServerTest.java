@@ -161,6 +161,8 @@ class MapServerTest {
     var pacer = new DeltaPacer(loop);
     assertThat(pacer.tryAdmit(source.streamFacts(0, 0))).isFalse();
     assertThat(pacer.tryAdmit(source.streamFacts(source.getVersion() - 1, 0))).isTrue();
+    assertThat(source.createDelta(source.getVersion() - 1).facts()).containsExactly(evicted);
+    assertThat(small.delta().facts()).containsExactly(evicted);
   }
 
   private static void assertEqualMaps(ClusterMap actual, ClusterMap expected) {
