@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,6 +97,59 @@ final class ExpensiveReadTest {
     assertThat(slowSearch.join().neighbors())
         .map(SearchResult.Neighbor::id)
         .containsExactly(0L, 2L, 4L);
+  }
+
+  @Test
+  void cheapFilterThatSharesAPassWithASlowOneStaysOnTheShortLane() {
+    // With one node, no hedge answers a search.
+    startCluster(ADDRESSES.subList(0, 1), new ClusterSettings(1, 1, 100_000, true));
+    // The column of a segment would make SLOW_FILTER cheap.
+    stallLane(Lane.BACKGROUND, 50);
+    Query query = Query.create(new float[1], 3);
+    Query cheapQuery = query.withFilter(Filter.equalTo("tags", 4));
+    for (int index = 0; index < 20; index++) {
+      cluster.await(() -> client.search(cheapQuery));
+    }
+    stallLane(Lane.LONG_SCAN, 5);
+    // The scans accumulate meanwhile, so that they share passes.
+    servers.forEach(server -> server.workers.stallLane(Lane.SCAN, MILLISECONDS.toNanos(50)));
+    var slowSearches = new ArrayList<CompletableFuture<SearchResult>>();
+    var cheapSearches = new ArrayList<CompletableFuture<SearchResult>>();
+    for (int index = 0; index < 6; index++) {
+      cheapSearches.add(cluster.startRequest(() -> client.search(cheapQuery)));
+      slowSearches.add(cluster.startRequest(() -> client.search(query.withFilter(SLOW_FILTER))));
+    }
+    cluster.runSeconds(2);
+
+    assertThat(slowSearches).noneMatch(CompletableFuture::isDone);
+    assertThat(cheapSearches).allMatch(CompletableFuture::isDone);
+    assertThat(cheapSearches).allMatch(search -> search.join().neighbors().getFirst().id() == 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void slowScrollsLeaveMemoryForGetsAndCheapScrolls(int scrollCount) {
+    cluster.heapBytes = 32 << 20;
+    startCluster(ADDRESSES.subList(0, 1), new ClusterSettings(1, 8, 100_000, true));
+    stallLane(Lane.BACKGROUND, 50);
+    stallLane(Lane.LONG_LOOKUP, 50);
+    Filter slowFilter = Filter.anyOf(SLOW_FILTER, SLOW_FILTER, SLOW_FILTER, SLOW_FILTER);
+    Scroll slowScroll = Scroll.create(slowFilter, POINT_COUNT);
+    for (int index = 0; index < scrollCount; index++) {
+      var _ = cluster.startRequest(() -> client.scrollPoints(slowScroll, LookupCaller.WAITING));
+    }
+    cluster.runSeconds(8);
+
+    Scroll cheapScroll = Scroll.create(Filter.equalTo("tags", 4), 100);
+    var get =
+        cluster.startRequest(() -> client.getPoints(IDS, Projection.ALL, LookupCaller.WAITING));
+    var scroll = cluster.startRequest(() -> client.scrollPoints(cheapScroll, LookupCaller.WAITING));
+    cluster.runSeconds(2);
+
+    assertThat(get).isCompleted();
+    assertThat(get.join().ids()).containsExactly(IDS);
+    assertThat(scroll).isCompleted();
+    assertThat(scroll.join().points().ids()).containsExactly(4);
   }
 
   @Test
@@ -200,8 +254,8 @@ final class ExpensiveReadTest {
 
   private void startCluster(List<String> addresses, ClusterSettings settings) {
     cluster.settings = settings;
-    servers = cluster.foundCluster(addresses, 3);
-    client = cluster.connect(ADDRESSES);
+    servers = cluster.foundCluster(addresses, Math.min(3, addresses.size()));
+    client = cluster.connect(addresses.subList(0, Math.min(3, addresses.size())));
     var declaration = new DeclareField("default", new Field("tags", FieldType.INTEGER));
     cluster.await(() -> client.changeCatalog(declaration));
     float[] vectors = new float[POINT_COUNT];

@@ -1,5 +1,6 @@
 package dev.coppice.index.column;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -16,20 +17,28 @@ public final class WorkMeter {
     }
   }
 
+  /**
+   * The work limits of the tiers of expensive filters. A filter that exceeds a limit restarts in
+   * the next tier. Each tier has its own threads, so a filter waits only for those of a similar
+   * cost.
+   */
+  public static final List<Long> TIER_LIMITS_NANOS =
+      List.of(60_000_000L, 600_000_000L, Long.MAX_VALUE);
+
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
   private static final int PAYLOAD_NANOS = 300;
   private static final int PAYLOAD_BYTE_NANOS = 8;
   private static final int CONDITION_NANOS = 10;
 
-  private final long intervalNanos;
-  private final BooleanSupplier shouldStop;
+  private final long maxNanos;
+  private final BooleanSupplier isCancelled;
   private long chargedNanos;
   private long nextCheckNanos;
 
-  private WorkMeter(long intervalNanos, BooleanSupplier shouldStop) {
-    this.intervalNanos = intervalNanos;
-    this.shouldStop = shouldStop;
-    nextCheckNanos = intervalNanos;
+  private WorkMeter(long maxNanos, BooleanSupplier isCancelled) {
+    this.maxNanos = maxNanos;
+    this.isCancelled = isCancelled;
+    nextCheckNanos = Math.min(maxNanos, POLL_INTERVAL_NANOS);
   }
 
   public static WorkMeter createUnlimited() {
@@ -38,31 +47,34 @@ public final class WorkMeter {
 
   /** Returns a meter that interrupts the work that would exceed {@code maxNanos}. */
   public static WorkMeter createLimited(long maxNanos) {
-    return new WorkMeter(maxNanos, () -> true);
+    return new WorkMeter(maxNanos, () -> false);
   }
 
   /**
-   * Returns a meter that checks {@code isCancelled} and the thread's interrupt after each
-   * millisecond of work.
+   * Returns a limited meter that also checks {@code isCancelled} and the thread's interrupt after
+   * each millisecond of work.
    */
-  public static WorkMeter createCancellable(BooleanSupplier isCancelled) {
+  public static WorkMeter createCancellable(long maxNanos, BooleanSupplier isCancelled) {
     return new WorkMeter(
-        POLL_INTERVAL_NANOS,
-        () -> isCancelled.getAsBoolean() || Thread.currentThread().isInterrupted());
+        maxNanos, () -> isCancelled.getAsBoolean() || Thread.currentThread().isInterrupted());
   }
 
   public long getChargedNanos() {
     return chargedNanos;
   }
 
+  public boolean hasExceededLimit() {
+    return chargedNanos > maxNanos;
+  }
+
   /** Call it before the work. It may throw an {@link InterruptedWorkException}. */
   public void charge(long nanos) {
     chargedNanos += nanos;
     if (chargedNanos > nextCheckNanos) {
-      if (shouldStop.getAsBoolean()) {
+      if (hasExceededLimit() || isCancelled.getAsBoolean()) {
         throw new InterruptedWorkException();
       }
-      nextCheckNanos = chargedNanos + intervalNanos;
+      nextCheckNanos = Math.min(maxNanos, chargedNanos + POLL_INTERVAL_NANOS);
     }
   }
 

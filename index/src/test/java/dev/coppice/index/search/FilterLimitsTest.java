@@ -163,7 +163,7 @@ final class FilterLimitsTest {
   @Test
   void cancelledCountEndsAfterAMillisecondOfWork() {
     Snapshot snapshot = createSegmentWithoutColumns();
-    var meter = WorkMeter.createCancellable(() -> true);
+    var meter = WorkMeter.createCancellable(Long.MAX_VALUE, () -> true);
 
     assertThatThrownBy(() -> snapshot.countMatches(createAnyTag(100).bind(FIELDS), meter))
         .isInstanceOf(InterruptedWorkException.class);

@@ -82,7 +82,10 @@ public interface Workers {
     throw new IllegalStateException(taskName + " has failed", failure);
   }
 
-  /** Returns how many tasks {@code lane} runs at once. */
+  /**
+   * Returns how many tasks {@code lane} runs at once. {@code LONG_SCAN} and {@code LONG_LOOKUP}
+   * start each task immediately, and each queue that submits to them must observe this limit.
+   */
   int getParallelism(Lane lane);
 
   int getCoreCount();

@@ -27,7 +27,7 @@ public final class ShardReader {
     MemoryBudget budget =
         context.getMemory().openAccount(Priority.REQUEST, context.getMemory().getHeapBytes() / 8);
     getter = new PointGetter(context, replicas, access, budget);
-    scroller = new ShardScroller(context, access, budget);
+    scroller = new ShardScroller(context, access);
     exporter = new ShardExporter(context, access);
   }
 

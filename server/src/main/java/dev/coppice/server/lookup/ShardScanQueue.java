@@ -9,18 +9,29 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.protocol.runtime.Workers.Lane;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the scans of ID shards on the workers. One whose filter turns out to be expensive starts
- * again on a thread of lower priority, so that it delays neither cheap ones nor searches.
+ * again in the next tier, on a thread of lower priority, so that it delays neither cheap ones nor
+ * searches.
  */
 final class ShardScanQueue {
   private static final long MAX_SHORT_SCAN_NANOS = MILLISECONDS.toNanos(10);
 
-  /** Exactly one of the two callbacks runs, on the owner thread. */
+  /** A scan ends with a refusal, {@link #onEnd} or {@link #onCorruption}, on the owner thread. */
   interface Scan {
+    /** Precedes each {@link #readRows}. Returns false if the scan has ended for lack of memory. */
+    boolean tryReserveReply();
+
+    /**
+     * Precedes the wait in the next tier. Returns false if the scan has ended for lack of memory.
+     */
+    boolean tryPrepareRestart();
+
     /** Runs on a worker. */
     Message readRows(WorkMeter meter);
 
@@ -35,10 +46,14 @@ final class ShardScanQueue {
 
   private final class LaneQueue {
     private final Lane lane;
+    private final int tier;
+    private final long maxWorkNanos;
     private final Deque<Scan> scans = new ArrayDeque<>();
     private int idleThreadCount;
 
-    LaneQueue(Lane lane, int threadCount) {
+    LaneQueue(Lane lane, int threadCount, int tier, long maxWorkNanos) {
+      this.tier = tier;
+      this.maxWorkNanos = maxWorkNanos;
       this.lane = lane;
       idleThreadCount = threadCount;
     }
@@ -56,8 +71,11 @@ final class ShardScanQueue {
 
     private void startScans() {
       while (idleThreadCount > 0 && !scans.isEmpty()) {
-        idleThreadCount--;
         Scan scan = scans.remove();
+        if (!scan.tryReserveReply()) {
+          continue;
+        }
+        idleThreadCount--;
         workers.submit(
             lane,
             () -> runScan(scan),
@@ -71,12 +89,9 @@ final class ShardScanQueue {
 
     /** Returns what the owner thread must do next. */
     private Runnable runScan(Scan scan) {
+      WorkMeter meter = WorkMeter.createCancellable(maxWorkNanos, scan::isCancelled);
       try {
-        Message reply =
-            scan.readRows(
-                lane == Lane.LONG_LOOKUP
-                    ? WorkMeter.createCancellable(scan::isCancelled)
-                    : WorkMeter.createLimited(MAX_SHORT_SCAN_NANOS));
+        Message reply = scan.readRows(meter);
         return () -> scan.onEnd(reply);
       } catch (CorruptSegmentException corruption) {
         return () -> scan.onCorruption(corruption);
@@ -84,8 +99,8 @@ final class ShardScanQueue {
         return () -> {
           if (scan.isCancelled()) {
             scan.onEnd(null);
-          } else {
-            longScans.addScan(scan);
+          } else if (scan.tryPrepareRestart()) {
+            queuesByTier.get(meter.hasExceededLimit() ? tier + 1 : tier).addScan(scan);
           }
         };
       }
@@ -93,23 +108,26 @@ final class ShardScanQueue {
   }
 
   private final Workers workers;
-  private final LaneQueue shortScans;
-  private final LaneQueue longScans;
+  private final List<LaneQueue> queuesByTier = new ArrayList<>();
 
   ShardScanQueue(Workers workers) {
     this.workers = workers;
     // One thread of the lane stays free for handoffs.
-    shortScans = new LaneQueue(Lane.COPY, Math.max(1, workers.getParallelism(Lane.COPY) - 1));
-    longScans = new LaneQueue(Lane.LONG_LOOKUP, workers.getParallelism(Lane.LONG_LOOKUP));
+    int shortThreadCount = Math.max(1, workers.getParallelism(Lane.COPY) - 1);
+    queuesByTier.add(new LaneQueue(Lane.COPY, shortThreadCount, 0, MAX_SHORT_SCAN_NANOS));
+    int longThreadCount = workers.getParallelism(Lane.LONG_LOOKUP);
+    for (long limitNanos : WorkMeter.TIER_LIMITS_NANOS) {
+      queuesByTier.add(
+          new LaneQueue(Lane.LONG_LOOKUP, longThreadCount, queuesByTier.size(), limitNanos));
+    }
   }
 
   void addScan(Scan scan) {
-    shortScans.addScan(scan);
+    queuesByTier.getFirst().addScan(scan);
   }
 
   /** Ends a cancelled scan at once, unless it is running. */
   void removeScan(Scan scan) {
-    shortScans.removeScan(scan);
-    longScans.removeScan(scan);
+    queuesByTier.forEach(queue -> queue.removeScan(scan));
   }
 }

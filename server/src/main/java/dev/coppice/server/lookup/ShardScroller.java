@@ -10,7 +10,6 @@ import dev.coppice.index.Row;
 import dev.coppice.index.Snapshot;
 import dev.coppice.index.column.WorkMeter;
 import dev.coppice.payload.Condition;
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -25,6 +24,8 @@ import dev.coppice.protocol.message.LookupMessage.ShardScan;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.protocol.net.MemoryBudget;
+import dev.coppice.protocol.net.NodeMemory;
+import dev.coppice.protocol.net.NodeMemory.Priority;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.replica.Replica;
@@ -55,15 +56,23 @@ final class ShardScroller {
 
   private final NodeContext context;
   private final ShardAccess access;
+
+  /** Shared filters, replies, and the pages that have exceeded no work limit. */
   private final MemoryBudget budget;
+
+  /** The other pages, which may wait for long, and must not take the memory of cheap ones. */
+  private final MemoryBudget slowPageBudget;
+
   private final SharedFilters filters;
   private final ShardScanQueue queue;
   private final Map<Long, Page> pagesByScanId = new HashMap<>();
 
-  ShardScroller(NodeContext context, ShardAccess access, MemoryBudget budget) {
+  ShardScroller(NodeContext context, ShardAccess access) {
     this.context = context;
     this.access = access;
-    this.budget = budget;
+    NodeMemory memory = context.getMemory();
+    budget = memory.openAccount(Priority.REQUEST, memory.getHeapBytes() / 8);
+    slowPageBudget = memory.openAccount(Priority.REQUEST, memory.getHeapBytes() / 8);
     filters = new SharedFilters(context.scheduler(), budget);
     queue = new ShardScanQueue(context.workers());
   }
@@ -109,7 +118,9 @@ final class ShardScroller {
     final PolledScan message;
     private final SharedFilters.@Nullable Entry sharedFilter;
     private final @Nullable Condition condition;
+    private MemoryBudget pageBudget = budget;
     private long chargedBytes;
+    private long reservedReplyBytes;
     private @Nullable Snapshot snapshot;
     private @Nullable Request waitingRequest;
     private @Nullable Message reply;
@@ -123,7 +134,8 @@ final class ShardScroller {
     }
 
     void open(Request request) {
-      long byteCount = estimateBytes();
+      long byteCount =
+          PAGE_BYTES + (sharedFilter == null && condition != null ? condition.estimateBytes() : 0);
       if (!budget.tryAcquire(byteCount)) {
         close();
         request.reply(NO_MEMORY_REPLY);
@@ -135,14 +147,34 @@ final class ShardScroller {
           message.shardIndex(), refusable, replica -> acquireSnapshot(replica, request, refusable));
     }
 
-    private long estimateBytes() {
-      int dimension =
-          context.map().getCollectionOf(Ids.getShardGroupId(message.shardIndex())).dimension();
-      return PAGE_BYTES
-          + (sharedFilter == null && condition != null ? condition.estimateBytes() : 0)
-          + (message.scan() instanceof ScrollRequest scroll
-              ? scroll.projection().getMaxReplyBytes(scroll.limit(), dimension)
-              : 0);
+    @Override
+    public boolean tryReserveReply() {
+      long byteCount =
+          message.scan() instanceof ScrollRequest scroll
+              ? scroll
+                  .projection()
+                  .getMaxReplyBytes(scroll.limit(), requireNonNull(snapshot).getDimension())
+              : 0;
+      if (!budget.tryAcquire(byteCount)) {
+        onEnd(NO_MEMORY_REPLY);
+        return false;
+      }
+      reservedReplyBytes = byteCount;
+      return true;
+    }
+
+    @Override
+    public boolean tryPrepareRestart() {
+      budget.release(reservedReplyBytes);
+      reservedReplyBytes = 0;
+      pageBudget.release(chargedBytes);
+      pageBudget = slowPageBudget;
+      if (!pageBudget.tryAcquire(chargedBytes)) {
+        chargedBytes = 0;
+        onEnd(NO_MEMORY_REPLY);
+        return false;
+      }
+      return true;
     }
 
     private void acquireSnapshot(Replica replica, Request request, Request refusable) {
@@ -239,7 +271,8 @@ final class ShardScroller {
         timer.cancel();
       }
       pagesByScanId.remove(message.scanId(), this);
-      budget.release(chargedBytes);
+      pageBudget.release(chargedBytes);
+      budget.release(reservedReplyBytes);
       if (sharedFilter != null) {
         sharedFilter.release();
       }

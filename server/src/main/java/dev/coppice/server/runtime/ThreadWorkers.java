@@ -66,8 +66,10 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     prefetchPool =
         Executors.newFixedThreadPool(
             getParallelism(Lane.PREFETCH), createThreadFactory("prefetch-"));
-    longScanPool = createLowPriorityPool(Lane.LONG_SCAN, "long-scan-");
-    longLookupPool = createLowPriorityPool(Lane.LONG_LOOKUP, "long-lookup-");
+    longScanPool =
+        Executors.newCachedThreadPool(createLowPriorityFactory(Lane.LONG_SCAN, "long-scan-"));
+    longLookupPool =
+        Executors.newCachedThreadPool(createLowPriorityFactory(Lane.LONG_LOOKUP, "long-lookup-"));
     backgroundPool = createLowPriorityPool(Lane.BACKGROUND, "background-");
     planningPool = createLowPriorityPool(Lane.PLANNING, "planning-");
     classificationPool = createLowPriorityPool(Lane.CLASSIFICATION, "classification-");
@@ -75,15 +77,18 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   private ExecutorService createLowPriorityPool(Lane lane, String namePrefix) {
-    ThreadFactory threads = createThreadFactory(namePrefix);
     return Executors.newFixedThreadPool(
-        getParallelism(lane),
-        task ->
-            threads.newThread(
-                () -> {
-                  ProcessPriority.lowerCurrentThread(lane);
-                  ScopedValue.where(IS_LOW_PRIORITY, true).run(task);
-                }));
+        getParallelism(lane), createLowPriorityFactory(lane, namePrefix));
+  }
+
+  private static ThreadFactory createLowPriorityFactory(Lane lane, String namePrefix) {
+    ThreadFactory threads = createThreadFactory(namePrefix);
+    return task ->
+        threads.newThread(
+            () -> {
+              ProcessPriority.lowerCurrentThread(lane);
+              ScopedValue.where(IS_LOW_PRIORITY, true).run(task);
+            });
   }
 
   private static ThreadFactory createThreadFactory(String namePrefix) {

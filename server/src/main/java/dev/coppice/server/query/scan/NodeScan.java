@@ -179,8 +179,11 @@ final class NodeScan {
   private long scanNanos;
   private volatile boolean isCancelled;
 
-  /** The filter has outlasted a short task, so the remaining cells are long scans. */
-  private boolean hasExpensiveFilter;
+  /** The number of work limits that the filter has exceeded. It applies to all remaining cells. */
+  private int filterTier;
+
+  /** The filter was in a pass whose filters exceeded the work limit, so it shares no other pass. */
+  private boolean needsOwnPass;
 
   /**
    * {@code provisionalReply} is null if only a confirmed reply may reach {@code onReply}. It needs
@@ -333,12 +336,20 @@ final class NodeScan {
     return request.getOptions().filter() != null;
   }
 
-  boolean hasExpensiveFilter() {
-    return hasExpensiveFilter;
+  int getFilterTier() {
+    return filterTier;
   }
 
-  void markFilterExpensive() {
-    hasExpensiveFilter = true;
+  void raiseFilterTier(int minTier) {
+    filterTier = Math.max(filterTier, minTier);
+  }
+
+  boolean needsOwnPass() {
+    return needsOwnPass;
+  }
+
+  void requireOwnPass() {
+    needsOwnPass = true;
   }
 
   /** Queues a scan again that has added no neighbors. The reply never comes within this method. */

@@ -15,7 +15,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the scans that wait for one lane of the workers, in short tasks. The cost classes share the
@@ -40,6 +39,10 @@ final class ScanLane {
 
   private final NodeContext context;
   private final Workers.Lane lane;
+
+  /** 0 for scans that share passes. In the tiers of expensive filters, a task has one scan. */
+  private final int filterTier;
+
   private final LongConsumer onCorruptFile;
   private final int parallelism;
   private final List<ScanQueue<ScanTarget>> queues;
@@ -60,13 +63,19 @@ final class ScanLane {
 
   /** {@code initialScanNanos} stands for the cost of a scan until some have been measured. */
   ScanLane(
-      NodeContext context, Workers.Lane lane, long initialScanNanos, LongConsumer onCorruptFile) {
+      NodeContext context,
+      Workers.Lane lane,
+      int filterTier,
+      long initialScanNanos,
+      LongConsumer onCorruptFile) {
     this.context = context;
     this.lane = lane;
+    this.filterTier = filterTier;
+    int maxBatchSize = filterTier == 0 ? Searcher.MAX_QUERY_COUNT : 1;
     this.onCorruptFile = onCorruptFile;
     parallelism = context.workers().getParallelism(lane);
     queues =
-        Stream.generate(() -> new ScanQueue<ScanTarget>(Searcher.MAX_QUERY_COUNT, initialScanNanos))
+        Stream.generate(() -> new ScanQueue<ScanTarget>(maxBatchSize, initialScanNanos))
             .limit(CostClass.COUNT)
             .toList();
     Stream.generate(Worker::new).limit(parallelism).forEach(idleWorkers::add);
@@ -95,10 +104,7 @@ final class ScanLane {
 
   void add(ScanTarget target, QueuedScan scan) {
     ScanQueue<ScanTarget> queue =
-        queues.get(
-            scan.nodeScan().hasExpensiveFilter()
-                ? CostClass.COUNT - 1
-                : scan.nodeScan().request.costClass());
+        queues.get(filterTier > 0 ? CostClass.COUNT - 1 : scan.nodeScan().request.costClass());
     queue.virtualTimeNanos = Math.max(queue.virtualTimeNanos, virtualTimeNanos);
     queue.add(target, scan);
     scheduleDispatch();
@@ -138,18 +144,15 @@ final class ScanLane {
     double backlogNanos = queue.getBacklogNanos();
     virtualTimeNanos = queue.virtualTimeNanos;
     queue.takeBatches(
-        Math.min((double) idleWorkers.element().budgetNanos, backlogNanos / idleWorkers.size()),
+        filterTier > 0
+            ? 0
+            : Math.min(
+                (double) idleWorkers.element().budgetNanos, backlogNanos / idleWorkers.size()),
         (double) TASK_NANOS,
         (target, scans) -> {
           scans.removeIf(
-              scan -> scan.nodeScan().dropIfObsolete(scan, nowNanos) || tryMoveToLongLane(scan));
-          CellView view = scans.isEmpty() ? null : target.acquireView();
-          if (view == null) {
-            scans.forEach(
-                scan -> scan.nodeScan().failCell(scan.cellIndex(), target.createReadFailure()));
-          } else {
-            passes.add(new ScanPass(view, scans, nowNanos));
-          }
+              scan -> scan.nodeScan().dropIfObsolete(scan, nowNanos) || tryMoveToHigherTier(scan));
+          addPasses(target, scans, nowNanos, passes);
         });
     if (passes.isEmpty()) {
       return;
@@ -157,7 +160,7 @@ final class ScanLane {
     Worker worker = idleWorkers.pop();
     long startNanos = worker.backloggedSinceNanos > 0 ? worker.backloggedSinceNanos : nowNanos;
     Scheduler.Timer timer =
-        lane == Workers.Lane.LONG_SCAN ? scheduleExpiry(worker, passes, nowNanos) : null;
+        filterTier > 0 ? scheduleExpiry(worker, passes.getFirst(), nowNanos) : null;
     context
         .workers()
         .submit(
@@ -174,23 +177,41 @@ final class ScanLane {
             });
   }
 
-  private boolean tryMoveToLongLane(QueuedScan scan) {
-    boolean isMoved = lane == Workers.Lane.SCAN && scan.nodeScan().hasExpensiveFilter();
+  /** Adds one pass for the scans that may share it, and then one for each other scan. */
+  private static void addPasses(
+      ScanTarget target, List<QueuedScan> scans, long nowNanos, List<ScanPass> passes) {
+    var sharedScans = new ArrayList<QueuedScan>(scans.size());
+    var separateScans = new ArrayList<QueuedScan>();
+    for (QueuedScan scan : scans) {
+      (scan.nodeScan().needsOwnPass() ? separateScans : sharedScans).add(scan);
+    }
+    addPass(target, sharedScans, nowNanos, passes);
+    for (QueuedScan scan : separateScans) {
+      addPass(target, List.of(scan), nowNanos, passes);
+    }
+  }
+
+  private static void addPass(
+      ScanTarget target, List<QueuedScan> scans, long nowNanos, List<ScanPass> passes) {
+    CellView view = scans.isEmpty() ? null : target.acquireView();
+    if (view == null) {
+      scans.forEach(scan -> scan.nodeScan().failCell(scan.cellIndex(), target.createReadFailure()));
+    } else {
+      passes.add(new ScanPass(view, scans, nowNanos));
+    }
+  }
+
+  private boolean tryMoveToHigherTier(QueuedScan scan) {
+    boolean isMoved = scan.nodeScan().getFilterTier() > filterTier;
     if (isMoved) {
       scan.nodeScan().requeueScan(scan);
     }
     return isMoved;
   }
 
-  /** Returns null if no filter could outlast its query. */
-  private Scheduler.@Nullable Timer scheduleExpiry(
-      Worker worker, List<ScanPass> passes, long nowNanos) {
+  private Scheduler.Timer scheduleExpiry(Worker worker, ScanPass pass, long nowNanos) {
     worker.hasExpiredScan = false;
-    if (passes.stream().noneMatch(ScanPass::hasFilter)) {
-      return null;
-    }
-    long deadlineNanos =
-        passes.stream().mapToLong(ScanPass::getFirstDeadlineNanos).min().orElseThrow();
+    long deadlineNanos = pass.getFirstDeadlineNanos();
     return context
         .scheduler()
         .schedule(Math.max(0, deadlineNanos - nowNanos) + 1, () -> worker.hasExpiredScan = true);
@@ -202,9 +223,11 @@ final class ScanLane {
     for (int index = 0; index < passes.size() && filterNanos <= MAX_FILTER_NANOS; index++) {
       ScanPass pass = passes.get(index);
       WorkMeter meter =
-          lane == Workers.Lane.SCAN
+          filterTier == 0
               ? WorkMeter.createLimited(MAX_FILTER_NANOS)
-              : WorkMeter.createCancellable(() -> worker.hasExpiredScan || pass.hasCancelledScan());
+              : WorkMeter.createCancellable(
+                  WorkMeter.TIER_LIMITS_NANOS.get(filterTier - 1),
+                  () -> worker.hasExpiredScan || pass.hasCancelledScan());
       pass.run(worker.searcher, context.workers(), meter);
       filterNanos += meter.getChargedNanos();
     }
@@ -229,6 +252,7 @@ final class ScanLane {
             TASK_RATIO * (nowNanos - startNanos - scanNanos), TASK_NANOS / TASK_RATIO, TASK_NANOS);
     worker.backloggedSinceNanos = findNextClass() >= 0 ? nowNanos : 0;
     for (ScanPass pass : passes) {
+      pass.reclassifyFilters(filterTier);
       pass.finishScans(context.counters(), onCorruptFile);
     }
     scheduleDispatch();

@@ -46,6 +46,7 @@ final class ScanPass {
 
   private boolean hasStarted;
   private boolean isInterrupted;
+  private boolean hasExceededLimit;
 
   ScanPass(CellView view, List<QueuedScan> scans, long startNanos) {
     this.startNanos = startNanos;
@@ -64,13 +65,19 @@ final class ScanPass {
     return hasStarted ? scans.size() : 0;
   }
 
-  boolean hasFilter() {
-    for (QueuedScan scan : scans) {
-      if (scan.nodeScan().hasFilter()) {
-        return true;
-      }
+  /** If the pass has exceeded the work limit of {@code tier}, decides where its filters restart. */
+  void reclassifyFilters(int tier) {
+    if (!hasExceededLimit) {
+      return;
     }
-    return false;
+    List<NodeScan> filteredScans =
+        scans.stream().map(QueuedScan::nodeScan).filter(NodeScan::hasFilter).toList();
+    if (filteredScans.size() == 1) {
+      filteredScans.getFirst().raiseFilterTier(tier + 1);
+    } else {
+      // The meter has only the sum of their work.
+      filteredScans.forEach(NodeScan::requireOwnPass);
+    }
   }
 
   /** Thread-safe. */
@@ -104,6 +111,7 @@ final class ScanPass {
       corruption = failure;
     } catch (InterruptedWorkException _) {
       isInterrupted = true;
+      hasExceededLimit = meter.hasExceededLimit();
     }
   }
 
@@ -151,9 +159,6 @@ final class ScanPass {
       Outcome outcome = outcomesByScan[index];
       if (outcome == null) {
         if (isInterrupted || !hasStarted) {
-          if (isInterrupted && nodeScan.hasFilter()) {
-            nodeScan.markFilterExpensive();
-          }
           nodeScan.requeueScan(scans.get(index));
         } else if (corruption == null) {
           nodeScan.skipCell();

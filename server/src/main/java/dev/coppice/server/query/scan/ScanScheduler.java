@@ -1,5 +1,6 @@
 package dev.coppice.server.query.scan;
 
+import dev.coppice.index.column.WorkMeter;
 import dev.coppice.index.search.Searcher;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.confirmation.ScanConfirmer;
@@ -7,13 +8,15 @@ import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.admission.Admission;
 import dev.coppice.server.query.admission.CostClass;
 import dev.coppice.server.runtime.NodeContext;
+import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Queues the scans of one event loop, and reports their delays. Most run in short tasks, between
  * which the loop serves replication. A scan that alone would exceed a task runs on a thread of low
  * priority instead, which the operating system preempts. That shows in its {@code k}, or when its
- * filter is interrupted.
+ * filter alone exceeds a work limit.
  */
 public final class ScanScheduler implements Admission.Delays {
   private static final long INITIAL_SCAN_NANOS = 100_000;
@@ -21,6 +24,10 @@ public final class ScanScheduler implements Admission.Delays {
   private final NodeContext context;
   private final ScanLane shortScans;
   private final ScanLane longScans;
+
+  /** The lanes of the filter tiers from 1 on. */
+  private final List<ScanLane> filterLanes;
+
   private final Searcher loopSearcher = new Searcher();
   private final ScanConfirmer confirmer;
 
@@ -28,8 +35,16 @@ public final class ScanScheduler implements Admission.Delays {
   public ScanScheduler(NodeContext context, ScanConfirmer confirmer, LongConsumer onCorruptFile) {
     this.confirmer = confirmer;
     this.context = context;
-    shortScans = new ScanLane(context, Workers.Lane.SCAN, INITIAL_SCAN_NANOS, onCorruptFile);
-    longScans = new ScanLane(context, Workers.Lane.LONG_SCAN, ScanLane.TASK_NANOS, onCorruptFile);
+    shortScans = new ScanLane(context, Workers.Lane.SCAN, 0, INITIAL_SCAN_NANOS, onCorruptFile);
+    longScans =
+        new ScanLane(context, Workers.Lane.LONG_SCAN, 0, ScanLane.TASK_NANOS, onCorruptFile);
+    filterLanes =
+        IntStream.rangeClosed(1, WorkMeter.TIER_LIMITS_NANOS.size())
+            .mapToObj(
+                tier ->
+                    new ScanLane(
+                        context, Workers.Lane.LONG_SCAN, tier, ScanLane.TASK_NANOS, onCorruptFile))
+            .toList();
   }
 
   static boolean isLongScan(ScanRequest request) {
@@ -71,6 +86,12 @@ public final class ScanScheduler implements Admission.Delays {
 
   private long getLimitedDelayNanos(int costClass, long otherDelayNanos, long nowNanos) {
     long delayNanos = shortScans.getLimitedDelayNanos(costClass, otherDelayNanos, nowNanos);
+    if (CostClass.isMostExpensive(costClass)) {
+      for (ScanLane lane : filterLanes) {
+        delayNanos =
+            Math.max(delayNanos, lane.getLimitedDelayNanos(costClass, otherDelayNanos, nowNanos));
+      }
+    }
     // A long scan never has the cheapest class.
     return costClass == 0
         ? delayNanos
@@ -82,10 +103,16 @@ public final class ScanScheduler implements Admission.Delays {
     return confirmer;
   }
 
+  private ScanLane chooseLane(NodeScan scan) {
+    if (scan.getFilterTier() > 0) {
+      return filterLanes.get(scan.getFilterTier() - 1);
+    }
+    return isLongScan(scan.request) ? longScans : shortScans;
+  }
+
   void add(ScanTarget target, QueuedScan scan) {
     if (!scan.nodeScan().tryPruneCell(scan.cellIndex(), loopSearcher)) {
-      boolean isLong = scan.nodeScan().hasExpensiveFilter() || isLongScan(scan.nodeScan().request);
-      (isLong ? longScans : shortScans).add(target, scan);
+      chooseLane(scan.nodeScan()).add(target, scan);
     }
   }
 }
