@@ -1,15 +1,16 @@
 # A node with other credentials at a lost node's address blocked `recover`
 
-**Found** by a tester (a model). `recover` refused to evict a lost node, because a node of another cluster, with its own CA, had its address.
+**Found** by a tester (a model). `recover` refused to evict a lost node, because a node of another cluster, with its own CA, had its address. This bug is open.
 
-**Cause.** The check for paused nodes took every listener without a reply as one, also after a failed TLS handshake.
+**Cause.** The check for paused nodes takes every listener without a reply as one, also after a failed TLS handshake.
 
-**Options.** Ignoring every refused handshake would evict a running node whose certificate has expired, or that refuses the command's token. An override per
-address would be a new option for a case that the handshake can decide.
+**Options.**
 
-**Fix.** A connection records that its peer cannot be a node of this cluster: its certificate has an unknown CA, it differs in the use of TLS, or it answers in another protocol.
-Only such a peer no longer counts as running.
+1. Exempt a listener whose certificate has an unknown CA, or that uses another protocol. This was implemented and reverted, because an unknown CA does not prove another cluster.
+   A tester (a model) kept one of three nodes down during a rotation of the CA, and ran `recover` on it with the old `ca.pem`. The command evicted the two running nodes, and both sides
+   served. Of three acknowledged ids, the recovered node found one.
+2. Let every listener that does not identify itself block the eviction. A foreign program then delays the repair until the operator acts, but no write is lost.
 
-**Cost.** A running node whose CA the caller does not trust is not detected, like one behind a partition. A foreign program that accepts connections and stays silent still blocks the run.
+**Decision.** Option 2. The refusal tells the operator to stop the other program or to block its address.
 
-**Test.** `ForeignPeerTest`. It has no case with an expired certificate.
+**Tests.** `ForeignPeerTest.listenerWithAnUntrustedAuthorityPreventsTheEviction` covers the unknown CA. `httpServerDoesNotPreventTheEviction` is the expected failure.

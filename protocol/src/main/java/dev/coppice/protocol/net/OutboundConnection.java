@@ -28,7 +28,6 @@ final class OutboundConnection implements Connection {
   private @Nullable OutboundSession session;
   private @Nullable ErrorReply lastRejection;
   private boolean isReportPending;
-  private boolean isPeerForeign;
 
   /** Each failed attempt moves on to the next IP address of a host name. */
   private int failedAttemptCount;
@@ -60,7 +59,6 @@ final class OutboundConnection implements Connection {
     } else {
       var newSession = new OutboundSession(transport, this);
       session = newSession;
-      isPeerForeign = false;
       newSession.start(address, failedAttemptCount, isRedial);
       newSession.send(envelope);
     }
@@ -74,15 +72,6 @@ final class OutboundConnection implements Connection {
   @Override
   public void probeListener(Consumer<Boolean> onDone) {
     ListenerProbe.start(address, loop, onDone);
-  }
-
-  @Override
-  public boolean isPeerForeign() {
-    return isPeerForeign;
-  }
-
-  void markPeerForeign() {
-    isPeerForeign = true;
   }
 
   @Override

@@ -17,18 +17,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateExpiredException;
-import java.security.cert.CertificateNotYetValidException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -234,14 +229,10 @@ final class OutboundSession extends Session {
       LOGGER.warn("Closing the connection to {}: {}", connection, error.message());
       close(error.message());
     } else if (error.code() == ErrorCode.TOO_LARGE) {
-      connection.markPeerForeign();
       rejectPeer(
           ErrorCode.INVALID_ARGUMENT,
           "the peer does not use the Coppice binary protocol; is this its HTTP port?");
     } else {
-      if (error.code() == ErrorCode.UNAUTHENTICATED && transport.getSecurity().isPlaintext()) {
-        connection.markPeerForeign();
-      }
       rejectPeer(error.code(), error.message());
     }
   }
@@ -249,12 +240,8 @@ final class OutboundSession extends Session {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!isOpen() && cause.getCause() instanceof NotSslRecordException) {
-      connection.markPeerForeign();
       rejectPeer(ErrorCode.UNAUTHENTICATED, "the node does not use TLS");
     } else if (!isOpen() && cause.getCause() instanceof SSLHandshakeException failure) {
-      if (isAuthorityUnknown(failure)) {
-        connection.markPeerForeign();
-      }
       rejectPeer(
           ErrorCode.UNAUTHENTICATED,
           "the TLS handshake failed; are the credentials from this cluster? "
@@ -262,18 +249,6 @@ final class OutboundSession extends Session {
     } else {
       super.exceptionCaught(context, cause);
     }
-  }
-
-  /** A node of this cluster may have a certificate that is outside its validity period. */
-  private static boolean isAuthorityUnknown(SSLHandshakeException failure) {
-    List<Throwable> causes =
-        Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause).toList();
-    return causes.stream().anyMatch(CertificateException.class::isInstance)
-        && causes.stream()
-            .noneMatch(
-                cause ->
-                    cause instanceof CertificateExpiredException
-                        || cause instanceof CertificateNotYetValidException);
   }
 
   private void rejectPeer(ErrorCode code, String message) {

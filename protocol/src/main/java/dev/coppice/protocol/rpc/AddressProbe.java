@@ -22,7 +22,7 @@ public final class AddressProbe {
 
   /**
    * Fails if one of {@code addresses} accepts connections, as a paused process does, unless a node
-   * of another cluster or of none, or another program, answers there.
+   * of another cluster, or of none, answers there.
    *
    * @param allowsMembers whether a node of this cluster may answer, because the caller compares its
    *     node id
@@ -48,8 +48,9 @@ public final class AddressProbe {
                 throw new CoppiceException(
                     ErrorCode.UNAVAILABLE,
                     ("the plan evicts nodes that still accept connections, and may be paused or cut"
-                            + " off: %s. Stop their processes, or restore their links. Nothing was"
-                            + " changed")
+                            + " off: %s. Stop their processes, or restore their links. If another"
+                            + " program listens at such an address, stop it or block the address."
+                            + " Nothing was changed")
                         .formatted(String.join(", ", runningAddresses)));
               }
             });
@@ -72,7 +73,7 @@ public final class AddressProbe {
                 ? pingAddress(rpc, address)
                     .thenApply(
                         reply ->
-                            (reply instanceof NoReply && !rpc.isPeerForeign(address))
+                            reply instanceof NoReply
                                 || (!allowsMembers
                                     && reply instanceof PingReply ping
                                     && ping.clusterId() != 0))
@@ -86,9 +87,7 @@ public final class AddressProbe {
         new PingRequest(),
         TIMEOUT_NANOS,
         reply -> {
-          if (reply instanceof NoReply
-              && !rpc.isPeerForeign(address)
-              && rpc.getScheduler().nanoTime() < deadlineNanos) {
+          if (reply instanceof NoReply && rpc.getScheduler().nanoTime() < deadlineNanos) {
             rpc.getScheduler()
                 .schedule(RETRY_DELAY_NANOS, () -> sendPing(rpc, address, deadlineNanos, result));
           } else {

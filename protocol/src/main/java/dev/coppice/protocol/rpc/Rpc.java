@@ -234,11 +234,6 @@ public final class Rpc implements Transport.Listener {
     transport.getConnection(address).probeListener(onDone);
   }
 
-  /** See {@link Connection#isPeerForeign}. */
-  boolean isPeerForeign(String address) {
-    return transport.getConnection(address).isPeerForeign();
-  }
-
   /** Sends a message that has no reply. */
   public void send(String address, Message message) {
     if (isLocal(address)) {

@@ -20,14 +20,6 @@ public interface Connection {
     onDone.accept(false);
   }
 
-  /**
-   * Returns whether the latest attempt of an outbound connection has met a process that cannot be a
-   * node of this cluster, because of its certificate authority or its protocol.
-   */
-  default boolean isPeerForeign() {
-    return false;
-  }
-
   /** Returns the role that the peer authenticated as; {@code NODE} on an outbound connection. */
   Role getRole();
 }

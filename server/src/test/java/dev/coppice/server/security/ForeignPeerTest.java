@@ -2,7 +2,9 @@ package dev.coppice.server.security;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.net.EventLoop;
@@ -11,6 +13,7 @@ import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.protocol.rpc.AddressProbe;
 import dev.coppice.protocol.rpc.Rpc;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,17 +35,33 @@ class ForeignPeerTest {
     node = TransportSecurity.forNode(directory);
   }
 
+  /** After a rotation of the CA, such a listener can be a running node of this cluster. */
   @Test
-  void nodeWithAnotherAuthorityDoesNotPreventTheEviction() throws Exception {
+  void listenerWithAnUntrustedAuthorityPreventsTheEviction() throws Exception {
     Credentials.create(directory.resolve("other"), List.of());
 
-    assertThat(isStopped(node, TransportSecurity.forNode(directory.resolve("other")))).isTrue();
+    assertThat(isStopped(node, TransportSecurity.forNode(directory.resolve("other")))).isFalse();
   }
 
   @Test
-  void nodeThatDiffersInItsUseOfTlsDoesNotPreventTheEviction() throws Exception {
-    assertThat(isStopped(node, TransportSecurity.createPlaintext())).isTrue();
-    assertThat(isStopped(TransportSecurity.createPlaintext(), node)).isTrue();
+  void nodeThatDiffersInItsUseOfTlsPreventsTheEviction() throws Exception {
+    assertThat(isStopped(node, TransportSecurity.createPlaintext())).isFalse();
+    assertThat(isStopped(TransportSecurity.createPlaintext(), node)).isFalse();
+  }
+
+  /** An expected failure: the probe cannot distinguish this listener from a node. */
+  @Test
+  void httpServerDoesNotPreventTheEviction() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.start();
+    try {
+      boolean isStopped = isStopped(node, "localhost:" + server.getAddress().getPort());
+
+      assertThatThrownBy(() -> assertThat(isStopped).isTrue(), "the known issue no longer shows")
+          .isInstanceOf(AssertionError.class);
+    } finally {
+      server.stop(0);
+    }
   }
 
   @Test
