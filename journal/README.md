@@ -386,6 +386,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Parquet files with large payloads exhausted the heap of `import` and `export`](parquet-payloads-exhaust-heap.md)
 - [Concurrent gets ended a node](replies-of-gets-fill-heap.md)
 - [Batches with one large filter ended a node during an outage](shared-filter-bound-per-search.md)
+- [A slow filter made cheap filtered searches time out](slow-filter-fails-cheap-filters.md)
 
 ### Python client
 
@@ -609,3 +610,6 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [The retry of a stored write got 400 after a switch to another dimension](retry-after-switch-gets-invalid-argument.md)
 - [An unreadable object failed every later backup](unreadable-base-blocks-create.md)
 - [A split waited for caches that had not been told to start](staged-notice.md)
+- [Empty collections exhausted the memory budget](empty-collections-exhaust-budget.md)
+- [Slow scrolls made the gets of other collections fail](slow-scrolls-block-gets.md)
+- [Concurrent small gets were refused for memory](small-gets-refused-for-memory.md)

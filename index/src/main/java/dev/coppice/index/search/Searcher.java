@@ -26,6 +26,7 @@ public final class Searcher {
   private static final int SEED_PART_COUNT = 2;
   private static final int NO_LEADER = -1;
 
+  private final WorkMeter unlimitedMeter = WorkMeter.createUnlimited();
   private final QueryScan[] scansByQuery = new QueryScan[MAX_QUERY_COUNT];
 
   /** The scans that are not complete yet. */
@@ -71,7 +72,7 @@ public final class Searcher {
    * @throws CorruptSegmentException if any bytes that the search has read fail their checksum
    */
   public ScanResult search(Snapshot snapshot, List<ScanQuery> queries) {
-    return search(snapshot, queries, WorkMeter.createUnlimited());
+    return search(snapshot, queries, unlimitedMeter);
   }
 
   /** Does the same, and charges the filters to {@code meter}, which may interrupt the search. */
