@@ -28,3 +28,5 @@ A node that had left the donor's cache set or group meanwhile had no copy, and r
 
 The poll now drops a node to which the map no longer assigns the cell. That costs one lookup per probe. A new reply for "no copy" would have needed a feature level.
 `CacheTest.splitDoesNotWaitForACacheThatHasLeftTheSetOfTheDonor` fails without the fix.
+
+Two cases of `HandoffWarmUpTest` expected exactly one notice per cache. They now expect the exact number of repetitions.

@@ -44,7 +44,8 @@ final class HandoffWarmUpTest {
 
     unreadyReplicas.remove(voter);
     assertThat(runFor(warmUp, 1000)).isFalse();
-    assertThat(notifiedNodeIds).containsExactly(7L, 8L);
+    // The notice is repeated every 500 ms while a cache is unready.
+    assertThat(notifiedNodeIds).containsExactly(7L, 8L, 7L, 8L);
 
     unreadyReplicas.remove(donorCache);
     assertThat(runFor(warmUp, 1000)).isFalse();
@@ -64,7 +65,8 @@ final class HandoffWarmUpTest {
     unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
 
     assertThat(runFor(warmUp, 19_000)).isFalse();
-    assertThat(notifiedNodeIds).containsExactly(7L);
+    // Two notices per second, from the voters' timeout of 10 s on.
+    assertThat(notifiedNodeIds).containsOnly(7L).hasSize(18);
     assertThat(runFor(warmUp, 1100)).isTrue();
   }
 
