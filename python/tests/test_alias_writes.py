@@ -1,6 +1,7 @@
 """A write through an alias applies once, to one collection, on real processes."""
 
 import json
+import threading
 from typing import Any
 
 import numpy as np
@@ -190,5 +191,118 @@ def test_call_stays_in_its_collection_after_a_lost_first_response(
 
     monkeypatch.setattr(Transport, "send_to_node", lose_first_response)
     client.get_collection("live").upsert(range(POINT_COUNT), np.zeros((POINT_COUNT, 1)))
+
+    assert [target.count_points() for target in targets] == [POINT_COUNT, 0]
+
+
+def switch_alias_and_drop_response(client: Client, monkeypatch: pytest.MonkeyPatch, next_target: str) -> None:
+    """Drops the next successful response to a write through `live`, and switches that alias before the retry."""
+    send_to_node = Transport.send_to_node
+    has_switched = threading.Event()
+
+    def drop_first_response(
+        transport: Transport, url: str, method: str, path: str, *arguments: Any
+    ) -> Response | Failure:
+        previous_token = transport.get_write_token()
+        reply = send_to_node(transport, url, method, path, *arguments)
+        if not path.endswith(("/upsert", "/delete")) or isinstance(reply, Failure) or has_switched.is_set():
+            return reply
+        has_switched.set()
+        # The token of a lost response does not reach the client.
+        transport._write_token = previous_token
+        client.set_alias("live", next_target)
+        return Failure(CoppiceError("scripted", "UNAVAILABLE"), is_transient=True, is_unanswered=True, fields={})
+
+    monkeypatch.setattr(Transport, "send_to_node", drop_first_response)
+
+
+@pytest.mark.parametrize(
+    "allows_unknown_outcome",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=CoppiceError, reason="the call ends with OUTCOME_UNKNOWN"),
+        ),
+    ],
+)
+def test_delete_by_filter_stays_in_its_collection_after_a_lost_response(
+    cluster: LocalCluster,
+    client: Client,
+    targets: tuple[Client, Client],
+    monkeypatch: pytest.MonkeyPatch,
+    allows_unknown_outcome: bool,
+) -> None:
+    for target in targets:
+        target.upsert([0], [[0]])
+    # With one URL, the retry reaches the gateway that has cached the former target.
+    live = Client(cluster.get_url(), discover=False).get_collection("live")
+    switch_alias_and_drop_response(client, monkeypatch, "green")
+    try:
+        live.delete(filter={"has_id": [0]})
+    except CoppiceError as error:
+        assert error.code == "OUTCOME_UNKNOWN"  # noqa: PT017
+        if not allows_unknown_outcome:
+            raise
+    assert [target.count_points() for target in targets] == [0, 1]
+
+
+def test_delete_by_filter_after_a_switch_reaches_the_new_target(
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client]
+) -> None:
+    for target in targets:
+        target.upsert([0], [[0]])
+    live = Client(cluster.get_url(), discover=False).get_collection("live")
+    live.count_points()
+    client.set_alias("live", "green")
+
+    assert live.delete(filter={"has_id": [0]}) == 1
+    assert [target.count_points() for target in targets] == [1, 0]
+
+
+def test_retry_succeeds_after_a_switch_to_another_dimension(
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    wide = client.create_collection("wide", 2, shard_count=1)
+    live = Client(cluster.get_url(), discover=False).get_collection("live")
+    switch_alias_and_drop_response(client, monkeypatch, "wide")
+
+    live.upsert([0], [[0]])
+
+    assert [targets[0].count_points(), wide.count_points()] == [1, 0]
+
+
+def test_batches_reach_one_collection_after_the_name_has_become_an_alias(
+    client: Client, targets: tuple[Client, Client], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    handle = client.create_collection("reused", 1, shard_count=1)
+    handle.upsert([0], [[0]])
+    client.delete_collection("reused")
+    client.set_alias("reused", "blue")
+    send_to_node = Transport.send_to_node
+    lock = threading.Lock()
+    has_switched = threading.Event()
+    has_second_response = threading.Event()
+
+    def switch_after_first_batch(
+        transport: Transport, url: str, method: str, path: str, *arguments: Any
+    ) -> Response | Failure:
+        if not path.endswith("/upsert"):
+            return send_to_node(transport, url, method, path, *arguments)
+        with lock:
+            reply = send_to_node(transport, url, method, path, *arguments)
+            if isinstance(reply, Failure):
+                return reply
+            if has_switched.is_set():
+                has_second_response.set()
+                return reply
+            has_switched.set()
+            client.set_alias("reused", "green")
+        # A concurrent batch has this long to reach the new target.
+        has_second_response.wait(1)
+        return reply
+
+    monkeypatch.setattr(Transport, "send_to_node", switch_after_first_batch)
+    handle.upsert(range(POINT_COUNT), np.zeros((POINT_COUNT, 1)))
 
     assert [target.count_points() for target in targets] == [POINT_COUNT, 0]

@@ -251,7 +251,6 @@ def test_only_a_large_write_is_divided_among_streams(server: ScriptedServer, id_
     assert len({request["client_id"] for request in requests}) == stream_count
 
 
-@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 @pytest.mark.parametrize(("dimension", "request_count"), [(2, 1), (2048, 2), (None, 4)])
 def test_updates_and_deletes_are_divided_by_the_stored_vectors(
     server: ScriptedServer, dimension: int | None, request_count: int
@@ -263,6 +262,7 @@ def test_updates_and_deletes_are_divided_by_the_stored_vectors(
     assert len(server.bodies) == 2 * request_count
 
 
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 def test_forked_process_gets_its_own_client_id(server: ScriptedServer) -> None:
     client = server.connect_client()
     child = multiprocessing.get_context("fork").Process(target=client.delete, args=(1,))

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
@@ -101,11 +101,15 @@ def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
     attempts = transport.generate_attempts(lambda: renewal is None, lambda: deleted_count)
     for _ in attempts:
         request = ("POST", target.format_path("/v1/points/delete"), body, JSON_MEDIA_TYPE, timeout_s)
+        # A 409 names the gateway's cached target, and its token may be valid for the alias's next one.
+        expected_id = token_target[1] if renewal and token_target and not target.alias_target else None
         # A token of this client's last write would spare all that others have written since.
         if renewal is None:
             reply = transport.send(*request, INITIAL_WRITE_TOKEN, target.collection_id)
         else:
-            reply = transport.send_to_node(renewal.url, *request, renewal.write_token, target.collection_id)
+            reply = transport.send_to_node(
+                renewal.url, *request, renewal.write_token, expected_id or target.collection_id
+            )
         if isinstance(reply, Response):
             return deleted_count + int(json.loads(reply.body)["deleted_count"])
         failure = reply
@@ -115,6 +119,9 @@ def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
         if target.alias_target and isinstance(failure.error, NotFoundError):
             # The alias has left the collection, which was then deleted.
             return delete_points(transport, fields)
+        if expected_id and isinstance(failure.error, NotFoundError):
+            # The alias has switched, and this attempt has deleted nothing.
+            failure = replace(failure, error=CoppiceError(failure.error.message, "UNAVAILABLE"), is_transient=True)
         if renewal is not None and (failure.is_unanswered or failure.fields.get("unknown_ids")):
             uncertain_target = token_target
         renewal = failure.renewal

@@ -123,8 +123,6 @@ class Writer:
             if len(rows):
                 tasks.append(partial(self._write_rows, write, target, pool, rows, outcomes, waiters))
         run_tasks(tasks, len(self._pools))
-        if target.is_known:
-            self._may_be_alias = target.alias_target is not None
         if target.alias_target and any(isinstance(outcome.error, NotFoundError) for outcome in outcomes):
             # The alias has left the collection, which was then deleted with the rows that this call has stored.
             if write.missing_ids:
@@ -188,6 +186,7 @@ class Writer:
         write_token = ""
         # The token of the first attempt that may have stored rows of `body`.
         first_token = ""
+        must_name_first_token = False
         error: CoppiceError | None = None
 
         def needs_backoff() -> bool:
@@ -204,7 +203,8 @@ class Writer:
                 break
             start_time = time.monotonic()
             sent_token = write_token if renewal is None else renewal.write_token
-            reply = self._send_attempt(write, target, body, renewal, _format_token_header(sent_token, first_token))
+            token_header = _format_token_header(sent_token, first_token, must_name_first_token)
+            reply = self._send_attempt(write, target, body, renewal, token_header)
             fields = json.loads(reply.body) if isinstance(reply, Response) else reply.fields
             if isinstance(reply, Response) or _acknowledges_rows(fields, body_row_count):
                 target.record_acknowledgment(fields)
@@ -227,6 +227,10 @@ class Writer:
                 pending_ids = np.intersect1d(pending_ids, np.union1d(refused_ids, unknown_ids))
                 if len(pending_ids) == 0:
                     return None
+            if isinstance(error, InvalidArgumentError) and token_header == first_token and target.may_switch():
+                # The rows may fit a former target of the alias, which a gateway tries only if it gets two tokens.
+                must_name_first_token = True
+                continue
             if not first_token and _is_dated(sent_token) and (len(uncertain_ids) or len(pending_ids) < body_row_count):
                 first_token = sent_token
             concerns_only_ids = (
@@ -280,9 +284,11 @@ def _is_dated(token: str) -> bool:
     return "-" in token
 
 
-def _format_token_header(token: str, first_token: str) -> str:
+def _format_token_header(token: str, first_token: str, must_name_first_token: bool) -> str:
     """With `first_token`, an ID shard can tell whether it may have forgotten the first attempt."""
-    return token if first_token in ("", token) else f"{token}, {first_token}"
+    if not first_token or (first_token == token and not must_name_first_token):
+        return token
+    return f"{token}, {first_token}"
 
 
 @contextmanager
