@@ -135,6 +135,31 @@ final class WholeCallTest {
   }
 
   @Test
+  void reroutedUpsertDoesNotRestoreAnIdThatALaterCallHasDeleted() {
+    ClientCore writer = client.getCollection("live");
+    long otherId = findIdOfOtherShard(cluster.await(() -> writer.learnRecords(List.of())).spec());
+    dropRequestOfLastRow();
+    var points = new PointBatch(new long[] {0, otherId}, new float[2]);
+    var deletes = new ArrayList<CompletableFuture<?>>();
+    CompletableFuture<?> upsert =
+        cluster.startRequest(
+            () -> {
+              CompletableFuture<?> write = startAsyncUpsert(writer, points);
+              deletes.add(writer.delete(new long[] {0}, null));
+              return write;
+            });
+    cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+    assertThat(deletes.getFirst()).isCompleted();
+    changeCatalog(new SetAlias("live", "default"));
+    assertThat(upsert).isNotDone();
+    cluster.await(() -> upsert);
+
+    assertThat(cluster.await(() -> writer.get(otherId))).isPresent();
+    var deletedVector = cluster.await(() -> writer.get(0));
+    KnownIssue.expectFailure(() -> assertThat(deletedVector).isEmpty());
+  }
+
+  @Test
   void fencedWriteWhoseCallerDoesNotWaitYetBlocksNoEarlierOne() {
     ClientCore writer = client.getCollection("live");
     long otherId = findIdOfOtherShard(cluster.await(() -> writer.learnRecords(List.of())).spec());
