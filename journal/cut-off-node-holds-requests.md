@@ -8,7 +8,7 @@ Found by a tester (a model) of 0.7.0. One of three nodes was cut off, and its `/
 
 **Fix.** A node that knows that it is cut off refuses writes, gets, counts and scrolls with 503 at once. Searches pass their own timeout, and may be partial, so they run as before.
 
-**Cost.** The node refuses until its next check of the cluster's health after the cut has ended. It counts as cut off if it reaches neither the directory nor a majority of any of its own groups,
-so in a large outage it also refuses requests for groups that it could still reach. It already issued no write token then.
+**Cost.** The node refuses until its next check of the cluster's health after the cut has ended. It counts as cut off if it reaches neither the directory nor
+[a majority of any ID shard](directory-outage-refuses-point-requests.md) or of any of its own groups.
 
 **Test.** `HttpApiTest.isolatedNodeRefusesLookupsAndWritesAtOnce`.

@@ -190,7 +190,7 @@ public final class Node {
   }
 
   /** See {@link HealthMonitor#isIsolated}. Thread-safe. */
-  boolean isIsolated() {
+  public boolean isIsolated() {
     NodeServices current = services;
     return current != null && current.health.isIsolated();
   }

@@ -2,6 +2,8 @@ package dev.coppice.server.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.FailureReport;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
@@ -90,7 +92,10 @@ public final class HealthMonitor {
     return clusterHealth;
   }
 
-  /** Returns whether the node reaches neither the directory nor a majority of any of its groups. */
+  /**
+   * Returns whether the node reaches neither the directory nor a majority of any ID shard or of any
+   * of its own groups.
+   */
   public boolean isIsolated() {
     return isIsolated;
   }
@@ -141,12 +146,11 @@ public final class HealthMonitor {
     clusterHealth = health;
     isIsolated =
         health.hasProblem(Kind.DIRECTORY_UNAVAILABLE)
-            && replicas.getAll().stream()
-                .allMatch(
-                    replica ->
-                        replicas
-                            .getContacts()
-                            .lacksResponsiveMajority(replica.getGroupId(), MAX_AGE_NANOS / 5));
+            && replicas.getAll().stream().allMatch(replica -> lacksMajority(replica.getGroupId()))
+            && context.map().getActivePlacements().stream()
+                .map(Placement::groupId)
+                .filter(Ids::isShard)
+                .allMatch(this::lacksMajority);
     for (Problem problem : health.problems()) {
       // Groups are unknown for a moment after each election of the directory.
       if (problem.kind() != Kind.GROUPS_UNKNOWN && loggedKinds.add(problem.kind())) {
@@ -160,6 +164,10 @@ public final class HealthMonitor {
         }
       }
     }
+  }
+
+  private boolean lacksMajority(long groupId) {
+    return replicas.getContacts().lacksResponsiveMajority(groupId, MAX_AGE_NANOS / 5);
   }
 
   private NodeHealth measureNode() {
