@@ -425,6 +425,9 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [The Python client rounded payload numbers](python-rounds-payload-digits.md)
 - [A Python call through an alias wrote into a collection for which the alias never stood](python-call-enters-recreated-collection.md)
 - [A Python call changed two collections after a lost first response](python-call-reaches-two-collections.md)
+- [A Python delete by filter deleted in both targets of an alias](python-delete-by-filter-reaches-two-collections.md)
+- [A Python handle divided a call between two collections after its name became an alias](python-handle-misses-new-alias.md)
+- [A Python retry got 400 after a switch to another dimension](python-retry-fails-after-switch.md)
 
 ### Rebalancing and hotspots
 
@@ -613,3 +616,5 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Empty collections exhausted the memory budget](empty-collections-exhaust-budget.md)
 - [Slow scrolls made the gets of other collections fail](slow-scrolls-block-gets.md)
 - [Concurrent small gets were refused for memory](small-gets-refused-for-memory.md)
+- [What the fixes of 0.8.0 cost](cost-of-the-0.8.0-fixes.md)
+- [A directory outage made some nodes refuse requests for points](directory-outage-refuses-point-requests.md)

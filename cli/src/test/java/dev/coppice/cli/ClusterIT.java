@@ -280,7 +280,8 @@ class ClusterIT {
 
   private static void assertExportHasAllPoints(TestCluster source, String... options)
       throws Exception {
-    Path file = directory.resolve("export.jsonl");
+    // An export does not replace that of another cluster.
+    Path file = Files.createTempDirectory(directory, "export").resolve("export.jsonl");
     source
         .run(Stream.concat(Stream.of("export", file), Arrays.stream(options)).toArray())
         .checkSuccess();
