@@ -9,3 +9,5 @@
 **Cost.** A million rows with three short strings took 4.9, 4.9 and 5.2 s to read, and 5.2, 5.3 and 5.6 s before. A fixed batch of 64 rows took 6.5 to 7.5 s.
 
 **Test.** `test_large_payloads_pass_through_a_small_heap`.
+
+**On 32 cores** that test still ran out of heap, although it had passed on 20. The reader had one decoding thread per core; it now has four. The effect on the speed of wide files was not measured.

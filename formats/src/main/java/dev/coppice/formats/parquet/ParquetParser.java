@@ -10,6 +10,7 @@ import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.input.RowSpool;
 import dev.coppice.formats.input.TextValues;
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
@@ -35,6 +36,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Parses a Parquet file whose vectors are one list column, or one column per component. */
 public final class ParquetParser {
+  /** The heap that decoded pages take grows with the threads, by default one per core. */
+  private static final int DECODER_THREAD_COUNT = 4;
+
   private record Layout(
       @Nullable SchemaNode idField,
       List<SchemaNode> vectorFields,
@@ -95,7 +99,8 @@ public final class ParquetParser {
   public static void parseRows(Path path, Columns columns, RowSpool spool) throws IOException {
     ReadOptions options = columns.getOptions();
     var input = new MappedParquetFile(String.valueOf(path.getFileName()), mapContent(path));
-    try (ParquetFileReader file = ParquetFileReader.open(input)) {
+    try (HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
+        ParquetFileReader file = ParquetFileReader.open(input, context)) {
       ParquetConcatenation.checkSingleFile(input.content(), file.getFileMetaData());
       Layout layout = findLayout(file.getFileSchema().getRootNode().children(), columns);
       checkPandasIndex(
