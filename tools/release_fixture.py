@@ -2,7 +2,7 @@
 """Writes the small data directory, export and backup that all later releases must open.
 
 Run it on the commit of a release, after `mvn verify` and with the package `coppice` installed, and
-commit the output. StoredDataIT and SchemaTest read every directory in cli/src/test/releases.
+commit the output. The Stored*IT classes and SchemaTest read every directory in cli/src/test/releases.
 With --nodes it writes only the data directories of a larger cluster, for cli/src/test/clusters.
 """
 
@@ -66,7 +66,7 @@ class Writer:
             time.sleep(0.1)
 
     def create_catalog(self) -> None:
-        """Stores a deleted collection, and one with an alias, fields and payloads, which StoredDataIT checks."""
+        """Stores a deleted collection, and one with an alias, fields and payloads, which Stored*IT checks."""
         self.client.create_collection("deleted", 2).upsert(1, [1, 1])
         self.client.delete_collection("deleted")
         tiles = self.client.create_collection("tiles_v1", 2, metric="cosine", fields={"year": "integer"})

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares the declarations of the stored records and the messages with those of each release. A
- * data directory of {@link StoredDataIT} contains only some of the record types.
+ * data directory of {@link AbstractStoredDataIT} contains only some of the record types.
  */
 class SchemaTest {
   private static final String FILE_NAME = "schema.json";
@@ -71,7 +71,7 @@ class SchemaTest {
   }
 
   static List<Path> listReleasedSchemas() throws IOException {
-    return StoredDataIT.listReleases().stream()
+    return AbstractStoredDataIT.listReleases().stream()
         .map(release -> release.resolve(FILE_NAME))
         .filter(Files::exists)
         .toList();

@@ -18,29 +18,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Opens what each earlier release stored. tools/release_fixture.py writes the fixtures, which must
- * never be changed or written again.
+ * never be changed or written again. The tests are in three subclasses, because only classes can
+ * run in parallel forks.
  */
 @Timeout(300)
-class StoredDataIT {
-  private static final int DIMENSION = 8;
+abstract class AbstractStoredDataIT {
+  static final int DIMENSION = 8;
   private static final int K = 20;
-  private static final int CLUSTER_NODE_COUNT = 3;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  private TestCluster cluster;
+  TestCluster cluster;
 
   static List<Path> listReleases() throws IOException {
     return listFixtures("src/test/releases");
@@ -71,25 +68,7 @@ class StoredDataIT {
     cluster.destroy();
   }
 
-  @ParameterizedTest
-  @MethodSource("listReleases")
-  void dataDirectoryOpensAndAcceptsWrites(Path release) throws Exception {
-    PathUtils.copyDirectory(release.resolve("node"), directory.resolve("node-0"));
-    assertNodesOpenAndAcceptWrites(/* nodeCount= */ 1, readExpectedPoints(release));
-  }
-
-  @ParameterizedTest
-  @MethodSource("listClusters")
-  void clusterUpgradesByAFullStop(Path fixture) throws Exception {
-    for (int index = 0; index < CLUSTER_NODE_COUNT; index++) {
-      String name = "node-" + index;
-      PathUtils.copyDirectory(fixture.resolve(name), directory.resolve(name));
-    }
-    assertNodesOpenAndAcceptWrites(CLUSTER_NODE_COUNT, readExpectedPoints(fixture));
-  }
-
-  private void assertNodesOpenAndAcceptWrites(int nodeCount, Map<Long, float[]> points)
-      throws Exception {
+  void assertNodesOpenAndAcceptWrites(int nodeCount, Map<Long, float[]> points) throws Exception {
     // The nodes also get other addresses than those that they stored.
     cluster.create(nodeCount, "--dimension", DIMENSION);
     assertClusterHolds(points);
@@ -110,35 +89,8 @@ class StoredDataIT {
     assertClusterHolds(points);
   }
 
-  @ParameterizedTest
-  @MethodSource("listReleases")
-  void exportImports(Path release) throws Exception {
-    cluster.create(1, "--dimension", DIMENSION, "--id-shards", 1);
-    cluster.run("import", release.resolve("export.npy")).checkSuccess();
-    assertClusterHolds(readExpectedPoints(release));
-  }
-
-  @ParameterizedTest
-  @MethodSource("listReleasesWithBackups")
-  void catalogOpens(Path release) throws Exception {
-    PathUtils.copyDirectory(release.resolve("node"), directory.resolve("node-0"));
-    cluster.create(1, "--dimension", DIMENSION);
-    assertClusterHoldsCatalog();
-  }
-
-  @ParameterizedTest
-  @MethodSource("listReleasesWithBackups")
-  void backupRestores(Path release) throws Exception {
-    Path backup = directory.resolve("backup");
-    PathUtils.copyDirectory(release.resolve("backup"), backup);
-    cluster.create(1, "--dimension", DIMENSION, "--id-shards", 1);
-    cluster.run("backup", "restore", backup).checkSuccess();
-    assertClusterHolds(readExpectedPoints(release));
-    assertClusterHoldsCatalog();
-  }
-
   /** Checks what {@code create_catalog} of tools/release_fixture.py has stored. */
-  private void assertClusterHoldsCatalog() throws Exception {
+  void assertClusterHoldsCatalog() throws Exception {
     try (CoppiceClient client = cluster.connect()) {
       assertThat(client.listCollections())
           .extracting(CollectionInfo::name)
@@ -160,7 +112,7 @@ class StoredDataIT {
   }
 
   /** Checks the ID shards through an export, and the cells through searches. */
-  private void assertClusterHolds(Map<Long, float[]> points) throws Exception {
+  void assertClusterHolds(Map<Long, float[]> points) throws Exception {
     Path export = directory.resolve("export.jsonl");
     cluster.run("export", export).checkSuccess();
     assertThat(readPoints(export)).containsExactlyInAnyOrderEntriesOf(points);
@@ -188,7 +140,7 @@ class StoredDataIT {
         .reduce(0, (sum, difference) -> sum + difference * difference);
   }
 
-  private static Map<Long, float[]> readExpectedPoints(Path release) throws IOException {
+  static Map<Long, float[]> readExpectedPoints(Path release) throws IOException {
     return readPoints(release.resolve("expected.jsonl"));
   }
 
