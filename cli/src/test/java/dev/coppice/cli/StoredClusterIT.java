@@ -1,6 +1,5 @@
 package dev.coppice.cli;
 
-
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -11,7 +11,6 @@ import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ErrorCode;
@@ -23,6 +22,7 @@ import dev.coppice.protocol.message.MapMessage.MapPage;
 import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncReply;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
@@ -241,7 +241,9 @@ final class CoppiceClientTest {
   private void answerRequest(Request request) {
     // The client relays its retry if the node has been silent for 400 ms, as a cold JVM can be.
     Message message =
-        request.getMessage() instanceof RelayedWrite relayed ? relayed.write() : request.getMessage();
+        request.getMessage() instanceof RelayedWrite relayed
+            ? relayed.write()
+            : request.getMessage();
     switch (message) {
       case MapPageRequest _ -> request.reply(new MapPage(map.createDelta(0), null));
       case SyncRequest _ -> request.reply(new SyncReply(map.createDelta(0), MapCursor.NONE));

@@ -84,10 +84,13 @@ class DialBudgetTest {
 
   @Test
   void silentPeersDelayNoFirstDialAndLoseTheirPermits() throws InterruptedException {
-    for (int index = 0; index < DialBudget.MAX_DIAL_COUNT; index++) {
-      var _ = requestPermit("redial", /* isRedial= */ true, 1);
+    // The lock keeps the permits from timing out meanwhile.
+    synchronized (budget) {
+      for (int index = 0; index < DialBudget.MAX_DIAL_COUNT; index++) {
+        var _ = requestPermit("redial", /* isRedial= */ true, 1);
+      }
+      var _ = requestPermit("first", /* isRedial= */ false, 1);
     }
-    var _ = requestPermit("first", /* isRedial= */ false, 1);
 
     assertThat(takeNames(DialBudget.MAX_DIAL_COUNT + 1).indexOf("first"))
         .isEqualTo(DialBudget.MAX_REDIAL_COUNT);
