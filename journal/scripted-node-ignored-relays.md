@@ -8,3 +8,5 @@ retry as a `RelayedWrite`. A real node answers that. The scripted node did not, 
 **Fix.** The scripted node unwraps a relayed write. No assertion or timeout has changed.
 
 **Check.** With a pause of 700 ms before the node's first reply, the test failed in 3 of 3 runs before the fix, and passed in 3 of 3 after it.
+
+**A second cause** remained under a much higher load, in 1 of 6 runs: loading the classes of the first fetch took the whole 2 s. Another client now makes one fetch before the test's first write.

@@ -58,7 +58,8 @@ final class CoppiceClientTest {
   private final CompletableFuture<Integer> firstWriteRowCount = new CompletableFuture<>();
   private final CompletableFuture<WriteToken> firstWriteToken = new CompletableFuture<>();
   private final NettyTransport firstNode = createNode();
-  private final CoppiceClient client = connectClient();
+  private final String firstAddress = firstNode.listen("127.0.0.1:0");
+  private final CoppiceClient client = connectClient(firstAddress);
   private volatile @Nullable WriteReply writeReply;
   private volatile int storedPointCount;
 
@@ -106,6 +107,11 @@ final class CoppiceClientTest {
 
   @Test
   void firstAsynchronousWriteHasATokenWithoutAWaitingThread() {
+    // On a busy machine, loading the classes of a first fetch can take more than its timeout.
+    try (CoppiceClient otherClient = CoppiceClient.connect(firstAddress)) {
+      var _ = otherClient.callCore(ClientCore::fetchTokens);
+    }
+
     var _ = client.deleteAsync(new long[] {1});
 
     assertThat(firstWriteToken).succeedsWithin(TEST_TIMEOUT).isEqualTo(FIRST_TOKEN);
@@ -224,8 +230,7 @@ final class CoppiceClientTest {
     return transport;
   }
 
-  private CoppiceClient connectClient() {
-    String address = firstNode.listen("127.0.0.1:0");
+  private CoppiceClient connectClient(String address) {
     loop.execute(
         () ->
             map.publishFacts(
