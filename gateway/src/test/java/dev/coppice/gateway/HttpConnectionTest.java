@@ -344,6 +344,13 @@ class HttpConnectionTest {
     List<TestConnection> connections = new ArrayList<>();
     try (var server = startServer(LONG_TIMEOUT)) {
       while (connections.size() <= MAX_CONNECTION_COUNT) {
+        if (connections.size() == MAX_CONNECTION_COUNT) {
+          // A connection becomes idle only after its response, so the first may have done so last.
+          // Its I/O thread has since served another connection, so it precedes these requests.
+          for (TestConnection connection : connections.subList(1, MAX_CONNECTION_COUNT)) {
+            assertThat(connection.call("GET /healthz", "").status()).isEqualTo(200);
+          }
+        }
         connections.add(new TestConnection(server));
         assertThat(connections.getLast().call("GET /healthz", "").status()).isEqualTo(200);
       }
