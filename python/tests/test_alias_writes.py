@@ -70,10 +70,34 @@ def test_retry_stays_in_the_collection_of_its_first_attempt(
 
     for index in range(3):
         _, result = upsert_with_renewals(cluster.get_url(index), UNKNOWN_TOKEN, first_token, **identity)
-        if has_first_attempt_arrived and result["collection"] == "green":
-            pytest.xfail("known issue: on a busy machine, a dated retry can apply to the new target")
         assert result["collection"] == ("blue" if has_first_attempt_arrived else "green")
     assert [target.count_points() for target in targets] == ([10, 0] if has_first_attempt_arrived else [0, 10])
+
+
+@pytest.mark.parametrize("last_target", ["green", "red"])
+def test_retry_through_a_gateway_that_has_missed_two_switches(
+    cluster: LocalCluster, client: Client, last_target: str
+) -> None:
+    # All catalog changes bypass the gateway of node 1, which caches `red` as the target.
+    admin = Client(cluster.get_url(), discover=False)
+    red, blue, green = (admin.create_collection(name, 1, shard_count=2) for name in ("red", "blue", "green"))
+    alias = f"missed-{last_target}"
+    admin.set_alias(alias, "red")
+    upsert_with_renewals(cluster.get_url(1), UNKNOWN_TOKEN, name=alias)
+    red.delete(range(10))
+    admin.set_alias(alias, "blue")
+    request: dict[str, Any] = {"name": alias, "client_id": f"dated-{alias}", "sequence": 1}
+    first_token, _ = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, **request)
+    admin.set_alias(alias, last_target)
+    # It returns once the ID shards of `last_target` have committed a record with the last binding.
+    admin.get_collection(last_target).declare_field("drive", "integer")
+    admin.get_collection(alias).count_points()
+    token = send_upsert(cluster.get_url(), UNKNOWN_TOKEN, name=alias).headers[TOKEN_HEADER]
+
+    _, result = upsert_with_renewals(cluster.get_url(1), token, first_token, **request)
+
+    assert result["collection"] == "blue"
+    assert [target.count_points() for target in (red, blue, green)] == [0, 10, 0]
 
 
 def test_retry_is_checked_against_the_collection_of_its_first_attempt(

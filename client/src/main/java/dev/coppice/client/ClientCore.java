@@ -216,6 +216,11 @@ public final class ClientCore {
     return findRecord();
   }
 
+  /** See {@link CollectionRouter#listFormerTargets}. */
+  public CompletableFuture<List<CollectionRecord>> listFormerTargets() {
+    return router.listFormerTargets(createDeadline());
+  }
+
   CompletableFuture<CollectionRecord> confirmRecord() {
     return router.confirmRecord(createDeadline());
   }

@@ -294,9 +294,14 @@ public final class CoppiceClient implements AutoCloseable {
     return submit(() -> core.learnRecords(records));
   }
 
-  /** Yields the existing collections that this client's name has left, by the cached map. */
+  /** Yields false if the cached map proves that {@link #listFormerTargetsAsync} finds none. */
+  public CompletableFuture<Boolean> mayHaveFormerTargetsAsync() {
+    return submit(() -> CompletableFuture.completedFuture(core.getRouter().mayHaveFormerTargets()));
+  }
+
+  /** Yields the existing collections that this client's name has left, up to its cached binding. */
   public CompletableFuture<List<CollectionRecord>> listFormerTargetsAsync() {
-    return submit(() -> CompletableFuture.completedFuture(core.getRouter().listFormerTargets()));
+    return submit(core::listFormerTargets);
   }
 
   private CompletableFuture<CollectionRecord> findRecordAsync() {

@@ -41,9 +41,14 @@ final class WriteRouter {
         : routeWrite(write, target, sender, createDeadline());
   }
 
-  /** Throws unless a write whose caller has {@code target} may take {@code route}. */
+  /**
+   * Throws unless a write whose caller has {@code target} may take {@code route}. After a later
+   * fence the name may have left the collection and returned, so the caller must choose again.
+   */
   void checkTarget(CollectionRoute route, @Nullable WriteTarget target) {
-    if (target != null && target.record().getId() != route.getSpec().id()) {
+    if (target != null
+        && (target.record().getId() != route.getSpec().id()
+            || target.record().fenceVersion() < route.record().fenceVersion())) {
       throw new WrongTargetException(router.getName());
     }
   }

@@ -194,6 +194,11 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
+  public CompletableFuture<Boolean> mayHaveFormerTargets() {
+    return completedFuture(false);
+  }
+
+  @Override
   public CompletableFuture<List<CollectionRecord>> listFormerTargets() {
     return completedFuture(List.of());
   }

@@ -135,6 +135,29 @@ public final class CatalogSender {
     return call.future.thenApply(_ -> requireRecord(name));
   }
 
+  /** Completes once the map has all facts up to {@code version}, which any node may supply. */
+  CompletableFuture<@Nullable Void> awaitMapVersion(long version, long deadlineNanos) {
+    var future = new CompletableFuture<@Nullable Void>();
+    pollMapVersion(version, deadlineNanos, future);
+    return future;
+  }
+
+  private void pollMapVersion(
+      long version, long deadlineNanos, CompletableFuture<@Nullable Void> future) {
+    if (map.getVersion() >= version) {
+      future.complete(null);
+    } else if (scheduler.nanoTime() >= deadlineNanos) {
+      future.completeExceptionally(
+          new CoppiceException(
+              ErrorCode.UNAVAILABLE,
+              "no node has sent version=%d of the cluster map before the timeout"
+                  .formatted(version)));
+    } else {
+      synchronizer.refresh(null);
+      scheduler.schedule(RETRY_DELAY_NANOS, () -> pollMapVersion(version, deadlineNanos, future));
+    }
+  }
+
   /** Updates the record with all that was acknowledged, from one of the collection's ID shards. */
   CompletableFuture<@Nullable Void> confirmRecord(CollectionRoute route, long deadlineNanos) {
     var future = new CompletableFuture<@Nullable Void>();

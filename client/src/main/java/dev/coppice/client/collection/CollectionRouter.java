@@ -1,5 +1,6 @@
 package dev.coppice.client.collection;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.coppice.client.rpc.Replies;
@@ -32,6 +33,7 @@ public final class CollectionRouter {
   }
 
   private final Scheduler scheduler;
+  private final ClusterMap map;
   private final CollectionTable collections;
   private final CatalogSender catalog;
   private final String name;
@@ -50,6 +52,7 @@ public final class CollectionRouter {
       String name,
       @Nullable CollectionRecord fixedRecord) {
     this.scheduler = scheduler;
+    this.map = map;
     this.catalog = catalog;
     this.name = name;
     collections = map.getCollections();
@@ -77,8 +80,29 @@ public final class CollectionRouter {
     return lastBinding;
   }
 
-  /** Returns the collections that the name has stood for, and that still exist. */
-  public List<CollectionRecord> listFormerTargets() {
+  /** Returns false only if {@link #listFormerTargets} would yield an empty list at once. */
+  public boolean mayHaveFormerTargets() {
+    return !hasAllFormerTargets() || !listCachedFormerTargets().isEmpty();
+  }
+
+  /** Yields all collections that the name has left up to its cached binding, and that exist. */
+  public CompletableFuture<List<CollectionRecord>> listFormerTargets(long deadlineNanos) {
+    return hasAllFormerTargets()
+        ? completedFuture(listCachedFormerTargets())
+        : catalog
+            .awaitMapVersion(collections.getBinding(name).version(), deadlineNanos)
+            .thenCompose(_ -> listFormerTargets(deadlineNanos));
+  }
+
+  /**
+   * A record from a reply can have a later binding than the map's version. The map may then lack
+   * the targets in between.
+   */
+  private boolean hasAllFormerTargets() {
+    return map.getVersion() >= collections.getBinding(name).version();
+  }
+
+  private List<CollectionRecord> listCachedFormerTargets() {
     int currentId = collections.getBinding(name).collectionId();
     return collections
         .streamRecords()

@@ -42,6 +42,11 @@ public record ClientCluster(CoppiceClient client, CollectionRecord record) imple
   }
 
   @Override
+  public CompletableFuture<Boolean> mayHaveFormerTargets() {
+    return client.mayHaveFormerTargetsAsync();
+  }
+
+  @Override
   public CompletableFuture<List<CollectionRecord>> listFormerTargets() {
     return client.listFormerTargetsAsync();
   }

@@ -54,7 +54,10 @@ public interface Cluster extends AutoCloseable {
   /** Yields the collection that the name stands for once {@code records} are known too. */
   CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records);
 
-  /** Yields the existing collections that the name has left. */
+  /** Yields false if {@link #listFormerTargets} would find none. It sends no message. */
+  CompletableFuture<Boolean> mayHaveFormerTargets();
+
+  /** Yields all existing collections that the name has left, for which it may update the map. */
   CompletableFuture<List<CollectionRecord>> listFormerTargets();
 
   /**

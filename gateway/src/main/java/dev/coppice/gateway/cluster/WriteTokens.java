@@ -102,19 +102,22 @@ public final class WriteTokens {
     CollectionSpec current = cluster.getSpec();
     String name = cluster.getBinding().name();
     return cluster
-        .listFormerTargets()
+        .mayHaveFormerTargets()
         .thenCompose(
-            records -> {
-              List<WriteTarget> targets =
-                  records.stream()
-                      .map(each -> new WriteTarget(each, /* isFormer= */ true))
-                      .toList();
-              return targets.isEmpty()
-                  ? CompletableFuture.completedFuture(targets)
-                  : requireIssuer()
-                      .resolveToken(firstToken, name, current, write.findTokenIds(current))
-                      .thenApply(first -> first.tokensByShard() == null ? targets : List.of());
-            });
+            mayHaveTargets ->
+                mayHaveTargets
+                    ? requireIssuer()
+                        .resolveToken(firstToken, name, current, write.findTokenIds(current))
+                        .thenApply(first -> first.tokensByShard() == null)
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            mayHaveBegunElsewhere ->
+                mayHaveBegunElsewhere
+                    ? cluster.listFormerTargets()
+                    : CompletableFuture.completedFuture(List.<CollectionRecord>of()))
+        .thenApply(
+            records ->
+                records.stream().map(each -> new WriteTarget(each, /* isFormer= */ true)).toList());
   }
 
   /**
