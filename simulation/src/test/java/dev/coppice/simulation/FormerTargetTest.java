@@ -9,9 +9,12 @@ import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.client.write.WriteTarget;
 import dev.coppice.client.write.WrongTargetException;
+import dev.coppice.payload.Field;
+import dev.coppice.payload.FieldType;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
+import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.CollectionOptions;
 import java.util.List;
@@ -69,7 +72,8 @@ final class FormerTargetTest {
   @Test
   void writeIsRefusedIfTheAliasHasLeftItsTargetAndReturned() {
     changeCatalog(new SetAlias("live", "red"));
-    cluster.runSeconds(5);
+    // The ID shard commits this record, so that its refusal has the last binding.
+    changeCatalog(new DeclareField("red", new Field("drive", FieldType.INTEGER)));
     var caller = new TargetedCaller(new WriteTarget(cachedRecord, /* isFormer= */ false));
 
     assertThatThrownBy(
