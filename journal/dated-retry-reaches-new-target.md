@@ -1,8 +1,25 @@
-# A dated retry can apply to an alias's new target
+# A dated retry applied to an alias's new target too
 
-**Open.** `test_retry_stays_in_the_collection_of_its_first_attempt[True]` failed beside other tests on a busy machine. A write had succeeded in `blue`, the alias switched, and its retry, with a
-`dated-` `client_id` and its first token, was answered from `green`. By the position of a failure in its output, a full run of the checks had the same one. The test passed in other runs.
+**Found by** `test_retry_stays_in_the_collection_of_its_first_attempt[True]`, on a busy machine. A write had succeeded in `blue`, the alias switched, and its retry, with a
+`dated-` `client_id` and its first token, was answered from `green`. Repeated in one cluster on three cores beside three busy loops, the test failed 6 of 40 times.
 
-The cause is not known, and no fix was tried. The test sends the retry to each of three nodes at once after the switch, so a gateway with an outdated list of former targets is the first suspect.
+**Cause.** A gateway listed the former targets from its cached map, which it updates only on demand. It could miss one in two ways, both after two switches that it had not seen.
 
-**Test.** That test is an expected failure when this symptom shows, and fails on any other.
+1. It had cached an earlier target. The issuer of the retry's token sent the records of that one and of `green`, but not that of `blue`. In the test, the earlier target came from the preceding test.
+2. The alias had returned to the cached target. The fence refused the write, and the client routed it again to the same collection, although the list was from before both switches. Reading the code showed this one.
+
+The first guess, a gateway that looks the name up for the first time, did not reproduce it: the directory's reply has both records of the last switch.
+
+**Options.** None but the last was built. More records in the issuer's reply would repair one of several replies that carry a binding. A list of former targets in each record needs a new format.
+Asking the directory would put it on the data path. The map's version already says whether it is complete.
+
+**Fix.** The gateway chooses a retry's collection only from a map that is complete up to the binding by which the write is routed. If the map's version is below the binding's, it first fetches the map from any node.
+After a later fence it chooses again, even for the same collection. HTTP and Python share this path. The Java client's own retries stay in their collection until a fence has refused them, and use no such list.
+
+**Cost.** A dated retry whose first token is not valid for the current target waits at least 50 ms if its gateway's map is behind, and gets 503 if no node has the version. First attempts send no further message.
+
+**Not covered.** A retry still skips the former targets if its first token is valid for the current one. By the code, a second attempt with the token of an outdated node could begin in the old target while a switch is
+unfinished. If both responses are lost, the third would apply in the new one. That was not reproduced.
+
+**Test.** Each test of `FormerTargetTest` fails without its part of the fix. Before the fix, `test_retry_through_a_gateway_that_has_missed_two_switches` failed on real processes in 2 of 3 runs for the first way, and in 3 of 3 for the second.
+With the fix, the original test passed 150 of 150 times under the same load.
