@@ -21,5 +21,7 @@ After a later fence it chooses again, even for the same collection. HTTP and Pyt
 **Not covered.** A retry still skips the former targets if its first token is valid for the current one. By the code, a second attempt with the token of an outdated node could begin in the old target while a switch is
 unfinished. If both responses are lost, the third would apply in the new one. That was not reproduced.
 
-**Test.** Each test of `FormerTargetTest` fails without its part of the fix. Before the fix, `test_retry_through_a_gateway_that_has_missed_two_switches` failed on real processes in 2 of 3 runs for the first way, and in 3 of 3 for the second.
+A gateway that takes the alias's restored target for a former one answers 503 once, as before, and stores nothing. The first version of the new Python test did not repeat that request, and failed once under load.
+
+**Test.** Three tests of `FormerTargetTest` fail without their part of the fix; the fourth shows that 503. Before the fix, `test_retry_through_a_gateway_that_has_missed_two_switches` failed on real processes in 2 of 4 runs for the first way, and in 4 of 4 for the second.
 With the fix, the original test passed 150 of 150 times under the same load.

@@ -94,6 +94,9 @@ def test_retry_through_a_gateway_that_has_missed_two_switches(
     admin.get_collection(alias).count_points()
     token = send_upsert(cluster.get_url(), UNKNOWN_TOKEN, name=alias).headers[TOKEN_HEADER]
 
+    # A gateway that has learned only the first switch answers 503 if `red` refuses the retry with the second.
+    response = send_upsert(cluster.get_url(1), f"{token}, {first_token}", **request)
+    assert response.status in (200, 409, 503), response.data
     _, result = upsert_with_renewals(cluster.get_url(1), token, first_token, **request)
 
     assert result["collection"] == "blue"

@@ -85,6 +85,24 @@ final class FormerTargetTest {
         .containsExactly("blue");
   }
 
+  /** Another gateway may route a delayed attempt to {@code red}, so its refusal is not final. */
+  @Test
+  void retryInAFormerTargetFailsIfTheAliasHasReturned() {
+    cluster.await(gateway::describeCollection);
+    CollectionRecord red = cluster.await(gateway::listFormerTargets).getFirst();
+    changeCatalog(new SetAlias("live", "red"));
+    changeCatalog(new DeclareField("red", new Field("drive", FieldType.INTEGER)));
+    var caller = new TargetedCaller(new WriteTarget(red, /* isFormer= */ true));
+
+    assertThatThrownBy(
+            () -> cluster.await(() -> gateway.upsert(new long[] {1}, new float[1], null, caller)))
+        .hasMessageContaining(
+            "1 ids were refused and 0 have an unknown outcome: an alias has left");
+    assertThat(cluster.await(gateway::listFormerTargets))
+        .extracting(CollectionRecord::name)
+        .containsExactly("blue");
+  }
+
   /** Gives the gateway only the new target's record, as the issuer of a stale token can. */
   private void learnSwitchToGreen() {
     changeCatalog(new SetAlias("live", "green"));
