@@ -106,21 +106,18 @@
       <plugin>
         <!-- Runs the *IT classes, which start real processes from the packaged jar. -->
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
+        <configuration>
+          <argLine>${jvm.options}</argLine>
+          <environmentVariables>
+            <COPPICE_JAR>${project.build.directory}/coppice.jar</COPPICE_JAR>
+          </environmentVariables>
+          <systemPropertyVariables>
+            <coppice.launcher>${project.basedir}/../bin/coppice</coppice.launcher>
+            <coppice.archive>${project.build.directory}/coppice-${project.version}.tar.gz</coppice.archive>
+          </systemPropertyVariables>
+        </configuration>
         <executions>
-          <execution>
-            <goals><goal>integration-test</goal><goal>verify</goal></goals>
-            <configuration>
-              <argLine>${jvm.options}</argLine>
-              <environmentVariables>
-                <COPPICE_JAR>${project.build.directory}/coppice.jar</COPPICE_JAR>
-              </environmentVariables>
-              <systemPropertyVariables>
-                <coppice.launcher>${project.basedir}/../bin/coppice</coppice.launcher>
-                <coppice.archive>${project.build.directory}/coppice-${project.version}.tar.gz</coppice.archive>
-              </systemPropertyVariables>
-            </configuration>
-          </execution>
+          <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
         </executions>
       </plugin>
     </plugins>
