@@ -12,7 +12,12 @@ scan, 5 s until the directory serves, and the starts of the JVMs. Forks share on
 - The cases of `StoredDataIT` are in three classes. None has changed.
 - The models are checked during the build.
 - After one build, the unit, integration and Python tests run side by side. The profile `prebuilt` keeps the two Maven runs from writing classes.
-- The integration and Python tests each run one cluster per 8 cores: 4 and 4 on 32 cores, where they ran 3 and 2. The Python files took 2,840 s in all and the longest 591 s, so whole files still balance.
+- The integration and Python tests each run 3 clusters at a time on 32 cores, where they ran 3 and 2. The Python files took 2,840 s in all and the longest 591 s, so whole files still balance.
 
-**Why not more clusters.** The fault tests have time limits. With a load average of 80 on the 16 cores, `WriteFloodIT` failed once: a write ended as `OUTCOME_UNKNOWN` at its deadline, where the test
-accepts only `OVERLOADED`. That is a correct result on a starved node, and the test is unchanged.
+**Result.** With 3 clusters each, on those 16 cores and for the last minutes on 8, the integration tests took 24 minutes and the Python tests 20, down from 25. The unit tests took longest.
+An idle machine with 32 cores has not been measured.
+
+**Why not more clusters.** The unit tests would still end last, and two tests need spare CPU. Each failed in one of two runs, at a load average of 60 to 80 on the 16 cores. Both are unchanged.
+
+- `WriteFloodIT`: a write ended as `OUTCOME_UNKNOWN` at its deadline, where the test accepts only `OVERLOADED`.
+- `test_rolling_restart_to_new_addresses_fails_no_request`: the cluster reported `OVERLOADED` before its first node stopped, and a node took 28 s to restart.
