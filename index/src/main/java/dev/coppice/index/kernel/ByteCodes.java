@@ -141,29 +141,36 @@ public final class ByteCodes {
     int stageWordCount = getBlockCount() * BLOCK_WORD_COUNT;
     words = new int[dimension + stageCount * (1 + stageWordCount)];
     for (int stage = 0; stage < stageCount; stage++) {
-      int from = (int) order[stage] * STAGE_COMPONENT_COUNT;
-      words[dimension + stage] = from;
-      for (int index = Math.min(dimension, from + STAGE_COMPONENT_COUNT) - 1;
-          index >= from;
-          index--) {
-        encodeComponent(
-            vectors, index, center[index], dimension + stageCount + stage * stageWordCount);
+      words[dimension + stage] = (int) order[stage] * STAGE_COMPONENT_COUNT;
+    }
+    for (int index = 0; index < dimension; index++) {
+      words[index] = Float.floatToRawIntBits(center[index]);
+    }
+    int[] codes = new int[stageCount * STAGE_COMPONENT_COUNT];
+    for (int row = 0; row < getBlockCount() * BLOCK_SIZE; row++) {
+      System.arraycopy(vectors, Math.min(row, rowCount - 1) * dimension, vector, 0, dimension);
+      scaleComponents(vector, center, scale, codes);
+      int offset = dimension + stageCount + (row & -BLOCK_SIZE) + row;
+      for (int stage = 0; stage < stageCount; stage++, offset += stageWordCount) {
+        int from = words[dimension + stage];
+        words[offset] = packWord(codes, from);
+        words[offset + BLOCK_SIZE] = packWord(codes, from + Integer.BYTES);
       }
     }
   }
 
-  /** Requires that the later components of the same words are encoded. */
-  private void encodeComponent(float[] vectors, int index, float center, int stageOffset) {
-    words[index] = Float.floatToRawIntBits(center);
-    int position = index % STAGE_COMPONENT_COUNT;
-    int firstWord = stageOffset + position / Integer.BYTES * BLOCK_SIZE;
-    int shift = Byte.SIZE * (position % Integer.BYTES);
-    for (int row = 0; row < getBlockCount() * BLOCK_SIZE; row++) {
-      int offset = firstWord + (row & -BLOCK_SIZE) + row;
-      float component = vectors[Math.min(row, rowCount - 1) * dimension + index];
-      int code = (int) (((double) component - center) * scale);
-      words[offset] |= ((code - (words[offset] << shift) + STEP / 2) & -STEP) >>> shift;
+  private static void scaleComponents(float[] vector, float[] center, float scale, int[] codes) {
+    for (int index = 0; index < vector.length; index++) {
+      codes[index] = (int) (((double) vector[index] - center[index]) * scale);
     }
+  }
+
+  /** Rounds four codes, the last one first, because it is the fraction of those before it. */
+  private static int packWord(int[] codes, int from) {
+    int word = (codes[from + 3] + STEP / 2) >>> 24;
+    word |= ((codes[from + 2] - (word << 16) + STEP / 2) & -STEP) >>> 16;
+    word |= ((codes[from + 1] - (word << 8) + STEP / 2) & -STEP) >>> 8;
+    return word | ((codes[from] - word + STEP / 2) & -STEP);
   }
 
   public int getRowCount() {

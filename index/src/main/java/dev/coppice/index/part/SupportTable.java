@@ -47,20 +47,31 @@ public final class SupportTable {
 
   private SupportTable() {}
 
-  /** Returns the words by pivot and part, for parts whose rows are in {@code source}. */
-  public static int[] computeWords(VectorSource source, List<EncodedPart> parts) {
+  /** Returns the length of the result of {@link #computeWords}. */
+  public static int getWordCount(List<EncodedPart> parts) {
+    return getPivotCount(parts) * parts.size();
+  }
+
+  private static int getPivotCount(List<EncodedPart> parts) {
     int partCount = parts.size();
     if (partCount < 2) {
-      return new int[0];
+      return 0;
     }
     int rowCount = parts.stream().mapToInt(part -> part.rows().length).sum();
-    int pivotCount =
-        Math.min(Math.min(partCount, MAX_PIVOT_COUNT), MAX_WORDS_PER_ROW * rowCount / partCount);
+    return Math.min(Math.min(partCount, MAX_PIVOT_COUNT), MAX_WORDS_PER_ROW * rowCount / partCount);
+  }
+
+  /** Returns the words by pivot and part. {@code source} has the rows of one part after another. */
+  public static int[] computeWords(VectorSource source, List<EncodedPart> parts) {
+    int partCount = parts.size();
+    int pivotCount = getPivotCount(parts);
     List<float[]> pivots =
         parts.stream().limit(pivotCount).map(part -> part.model().featureMap().centroid()).toList();
     int[] words = new int[pivotCount * partCount];
+    int firstRow = 0;
     for (int part = 0; part < partCount; part++) {
-      Extents extents = measureExtents(source, parts.get(part), pivots);
+      Extents extents = measureExtents(source, firstRow, parts.get(part), pivots);
+      firstRow += parts.get(part).rows().length;
       for (int pivot = 0; pivot < pivotCount; pivot++) {
         words[pivot * partCount + part] =
             computeWord(
@@ -74,7 +85,7 @@ public final class SupportTable {
   }
 
   private static Extents measureExtents(
-      VectorSource source, EncodedPart part, List<float[]> pivots) {
+      VectorSource source, int firstRow, EncodedPart part, List<float[]> pivots) {
     float[] centroid = part.model().featureMap().centroid();
     int dimension = centroid.length;
     int stride = Matrices.padColumnCount(pivots.size());
@@ -92,10 +103,10 @@ public final class SupportTable {
     float[] maxProximities = new float[dots.length];
     Arrays.fill(maxProximities, Float.NEGATIVE_INFINITY);
     float[] halfSquaredNorms = new float[dots.length];
-    int[] rows = part.rows();
-    for (int first = 0; first < rows.length; first += TILE_ROW_COUNT) {
+    int rowCount = part.rows().length;
+    for (int first = 0; first < rowCount; first += TILE_ROW_COUNT) {
       for (int position = 0; position < TILE_ROW_COUNT; position++) {
-        source.copyVector(rows[Math.min(first + position, rows.length - 1)], vector, 0);
+        source.copyVector(firstRow + Math.min(first + position, rowCount - 1), vector, 0);
         for (int index = 0; index < dimension; index++) {
           vector[index] -= centroid[index];
         }

@@ -80,10 +80,9 @@ public final class SegmentWriter {
     if (!columns.isEmpty()) {
       sizes.put(SectionType.COLUMNS, SegmentColumns.getByteCount(columns));
     }
-    int[] supports =
-        hasSectionTable ? SupportTable.computeWords(this::copyVector, parts) : new int[0];
-    if (supports.length > 0) {
-      sizes.put(SectionType.SUPPORTS, (long) supports.length * Integer.BYTES);
+    int supportCount = hasSectionTable ? SupportTable.getWordCount(parts) : 0;
+    if (supportCount > 0) {
+      sizes.put(SectionType.SUPPORTS, (long) supportCount * Integer.BYTES);
     }
     long lookupBytes = LookupSection.getByteCount(parts.stream().map(EncodedPart::model).toList());
     if (hasSectionTable && lookupBytes > 0) {
@@ -98,9 +97,12 @@ public final class SegmentWriter {
         hasSectionTable
             ? SectionTable.divideFile(file, sizes)
             : LegacyFormat.divideFile(file, version, dimension, order.length);
-    IdIndex.Parameters ids = IdIndex.write(table, writeRows(table));
+    var vectors = new VectorSection(table, dimension, order.length);
+    IdIndex.Parameters ids = IdIndex.write(table, writeRows(table, vectors));
     (hasSectionTable ? PartSections.open(table) : LegacyFormat.openParts(table)).writeParts(parts);
-    if (supports.length > 0) {
+    if (supportCount > 0) {
+      // The file has the rows of a part in sequence, and the inputs at random positions.
+      int[] supports = SupportTable.computeWords(vectors::copyVector, parts);
       MemorySegment.copy(
           supports, 0, table.getSection(SectionType.SUPPORTS), FileLayouts.INT, 0, supports.length);
     }
@@ -182,19 +184,24 @@ public final class SegmentWriter {
   }
 
   /** Writes the vectors, keys and payloads, and returns the ids. */
-  private long[] writeRows(SectionTable table) {
-    var vectors = new VectorSection(table, dimension, order.length);
+  private long[] writeRows(SectionTable table, VectorSection vectors) {
     var keys = new KeySection(table, vectors, order.length);
     float[] vector = new float[dimension];
     long[] ids = new long[order.length];
-    var checksum = new RowChecksum();
+    long[] versions = new long[order.length];
+    // The cache misses of several rows overlap only in a short loop.
     for (int row = 0; row < order.length; row++) {
       RowSource source = getSource(order[row]);
-      int sourceRow = sourceRows[order[row]];
-      source.copyVector(sourceRow, vector, 0);
+      ids[row] = source.getId(sourceRows[order[row]]);
+      versions[row] = source.getVersion(sourceRows[order[row]]);
+    }
+    for (int row = 0; row < order.length; row++) {
+      copyVector(order[row], vector, 0);
       vectors.writeVector(row, vector);
-      ids[row] = source.getId(sourceRow);
-      keys.writeKey(row, ids[row], source.getVersion(sourceRow), checksum);
+    }
+    var checksum = new RowChecksum();
+    for (int row = 0; row < order.length; row++) {
+      keys.writeKey(row, ids[row], versions[row], checksum);
     }
     if (table.hasSection(SectionType.PAYLOADS)) {
       var payloads = new PayloadSection(table, keys, order.length);
