@@ -94,6 +94,9 @@ final class CellHandoffs {
 
   /** Returns the leaves for which {@link #isReadOnly} holds, sorted. */
   long[] getReadOnlyLeafIds() {
+    if (outgoing == null && incoming == null) {
+      return new long[0];
+    }
     return LongStream.concat(
             outgoing != null && outgoing.isFrozen()
                 ? Arrays.stream(outgoing.movedLeafIds())

@@ -13,6 +13,10 @@ final class WriteContent {
   private static final int BUFFER_ELEMENT_COUNT = 1024;
   private static final RecordCodec<Condition> CONDITION_CODEC = RecordCodec.of(Condition.class);
 
+  /** Finding the provider takes as long as hashing a small request. */
+  private static final ThreadLocal<MessageDigest> DIGESTS =
+      ThreadLocal.withInitial(WriteContent::createDigest);
+
   private WriteContent() {}
 
   /**
@@ -21,7 +25,8 @@ final class WriteContent {
   static long computeHash(WriteRequest request) {
     long[] ids = request.ids();
     float[] vectors = request.vectors();
-    MessageDigest digest = createDigest();
+    MessageDigest digest = DIGESTS.get();
+    digest.reset();
     int capacity = Math.min(BUFFER_ELEMENT_COUNT, Math.max(1, ids.length + vectors.length));
     ByteBuffer buffer = ByteBuffer.allocate(capacity * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     digest.update(buffer.putLong(0, ids.length).array(), 0, Long.BYTES);
