@@ -385,7 +385,7 @@ public final class Node {
         }
       }
       case Announcement announcement when joiner != null -> joiner.recordAnnouncement(announcement);
-      case Message _ when services != null -> services.dispatchRequest(request);
+      case Message _ when services != null -> services.receiveRequest(request);
       case MapPageRequest _, SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
           request.reply(createNotReadyError());
       default -> request.reply(new RedirectReply(0, null));

@@ -73,6 +73,7 @@ import dev.coppice.server.message.CatalogMessage.CollectionAnnouncement;
 import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.CellWriteMessage.CellWriteBatch;
 import dev.coppice.server.message.CellWriteMessage.MergeableCall;
+import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.message.FillMessage.FillPull;
 import dev.coppice.server.message.FillMessage.FillRequest;
 import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
@@ -156,6 +157,7 @@ final class NodeServices implements GroupFactory {
   private final CellWriter cellWriter;
   private final WriteRelay writeRelay;
   private final BatchDispatcher batchDispatcher;
+  private final WritePacer pacer;
   private final AdmissionBudget writeBudget;
   private final WriteQueue writeQueue;
   private final SlicedExecutor shardBatchExecutor;
@@ -207,7 +209,7 @@ final class NodeServices implements GroupFactory {
     writeRelay = new WriteRelay(context);
     batchDispatcher = new BatchDispatcher(context.scheduler(), this::dispatchRequest);
     shardBatchExecutor = new SlicedExecutor(context.scheduler());
-    var pacer = new WritePacer(context);
+    pacer = new WritePacer(context);
     store.getWal().setCommitExecutor(pacer::scheduleCommit);
     writeBudget = new AdmissionBudget(replicas, cellWriter.getBacklog(), this::getLoad);
     writeQueue = new WriteQueue(context, pacer, writeBudget, replicas::handleClientWrite);
@@ -342,7 +344,17 @@ final class NodeServices implements GroupFactory {
     return health.createStats(reporter.getLoad());
   }
 
-  void dispatchRequest(Request request) {
+  /** A call to a cell waits for its tick first, so that every check of it follows that wait. */
+  void receiveRequest(Request request) {
+    if (request.getMessage() instanceof CellWrite
+        || (request.getMessage() instanceof QuorumProbe probe && Ids.isCell(probe.groupId()))) {
+      pacer.scheduleCellCall(() -> dispatchRequest(request));
+    } else {
+      dispatchRequest(request);
+    }
+  }
+
+  private void dispatchRequest(Request request) {
     if (eviction.interceptRequest(request) || repair.interceptRequest(request)) {
       return;
     }

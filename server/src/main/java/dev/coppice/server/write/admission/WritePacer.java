@@ -15,16 +15,35 @@ import java.util.function.LongSupplier;
  * any groups can share. A node with many scans therefore starts small writes only at a {@link
  * ClockTick}. Once CPU time is scarce, it uses every second tick, and syncs its WAL on a tick too.
  * Any other node starts both at once.
+ *
+ * <p>Under a burst of writes, each tick needs an entry in every ID shard, and a probe and a write
+ * from each shard to the written cell. The node then uses longer ticks, and its cells take the
+ * calls of all shards together.
  */
 public final class WritePacer implements WriteQueue.Ticks {
   /** The period on a busy node. It leaves half of a write latency of 50 ms to the three commits. */
   public static final long WRITE_PERIOD_MILLIS = 24;
+
+  /** The period on a busy node during a burst, in which a write may take 100 ms. */
+  static final long BURST_PERIOD_MILLIS = 36;
 
   /** Several periods, and long enough for a change of the write rate to show in the load. */
   public static final long SAMPLING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** About the time of one commit on busy nodes, so that one sync covers a step of all writes. */
   private static final long SYNC_PERIOD_MILLIS = 4;
+
+  /** The calls that the ID shards send to a cell on one tick arrive within about this time. */
+  private static final long CELL_CALL_PERIOD_MILLIS = 2;
+
+  /** The small writes per second from which a node has a burst. */
+  private static final double MIN_BURST_WRITE_RATE = 200;
+
+  /** Above this rate a tick's writes amortize its messages, and a longer one limits throughput. */
+  private static final double MAX_BURST_WRITE_RATE = 2000;
+
+  /** The probes and writes per second from which the cells of a node take them on a tick. */
+  private static final double MIN_BURST_CALL_RATE = 400;
 
   /** The cores that scans must use before the CPU time of writes matters. */
   private static final double MIN_SCAN_CORES = 0.05;
@@ -45,13 +64,19 @@ public final class WritePacer implements WriteQueue.Ticks {
   private final int coreCount;
   private final ClockTick shortTick;
   private final ClockTick longTick;
+  private final ClockTick burstTick;
   private final ClockTick syncTick;
+  private final ClockTick cellCallTick;
   private long sampleStartNanos;
   private long startScanNanos;
   private long startLoopNanos;
   private long startProcessNanos;
   private Load load = Load.IDLE;
   private long lastWriteNanos;
+  private int sampledWriteCount;
+  private int sampledCallCount;
+  private boolean hasWriteBurst;
+  private boolean hasCallBurst;
 
   public WritePacer(NodeContext context) {
     this(
@@ -82,7 +107,9 @@ public final class WritePacer implements WriteQueue.Ticks {
     this.coreCount = coreCount;
     shortTick = new ClockTick(scheduler, WRITE_PERIOD_MILLIS / 2);
     longTick = new ClockTick(scheduler, WRITE_PERIOD_MILLIS);
+    burstTick = new ClockTick(scheduler, BURST_PERIOD_MILLIS);
     syncTick = new ClockTick(scheduler, SYNC_PERIOD_MILLIS);
+    cellCallTick = new ClockTick(scheduler, CELL_CALL_PERIOD_MILLIS);
     sampleStartNanos = scheduler.nanoTime();
   }
 
@@ -91,6 +118,7 @@ public final class WritePacer implements WriteQueue.Ticks {
   public boolean shouldWaitForTick(int timeoutMillis) {
     long gapNanos = scheduler.nanoTime() - lastWriteNanos;
     lastWriteNanos += gapNanos;
+    sampledWriteCount++;
     return sampleLoad() != Load.IDLE
         && gapNanos < SAMPLING_INTERVAL_NANOS
         && MILLISECONDS.toNanos(timeoutMillis) >= SAMPLING_INTERVAL_NANOS;
@@ -98,7 +126,24 @@ public final class WritePacer implements WriteQueue.Ticks {
 
   @Override
   public void scheduleWrites(Runnable startWrites) {
-    (sampleLoad() == Load.BUSY ? longTick : shortTick).add(startWrites);
+    if (sampleLoad() == Load.BUSY) {
+      (hasWriteBurst ? burstTick : longTick).add(startWrites);
+    } else {
+      (hasWriteBurst ? longTick : shortTick).add(startWrites);
+    }
+  }
+
+  /**
+   * Runs {@code handleCall}, which passes a probe or a write to a cell's leader, at once or on a
+   * tick. The calls of one tick share a round of confirmations and a log entry.
+   */
+  public void scheduleCellCall(Runnable handleCall) {
+    sampledCallCount++;
+    if (sampleLoad() != Load.IDLE && hasCallBurst) {
+      cellCallTick.add(handleCall);
+    } else {
+      handleCall.run();
+    }
   }
 
   /** Starts a commit of the WAL at the end of the turn, or at the next sync tick. */
@@ -124,6 +169,11 @@ public final class WritePacer implements WriteQueue.Ticks {
                 >= MIN_BUSY_UTILIZATION * elapsedNanos;
         load = isBusy ? Load.BUSY : Load.MODERATE;
       }
+      double writeRate = 1e9 * sampledWriteCount / elapsedNanos;
+      hasWriteBurst = writeRate >= MIN_BURST_WRITE_RATE && writeRate < MAX_BURST_WRITE_RATE;
+      hasCallBurst = 1e9 * sampledCallCount / elapsedNanos >= MIN_BURST_CALL_RATE;
+      sampledWriteCount = 0;
+      sampledCallCount = 0;
       sampleStartNanos += elapsedNanos;
       startScanNanos += scanNanos;
       startLoopNanos += loopNanos;

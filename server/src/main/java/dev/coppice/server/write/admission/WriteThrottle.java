@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
  */
 final class WriteThrottle {
   /** Covers the writes of a tick, and bounds the work of one turn. */
-  private static final long BURST_NANOS = MILLISECONDS.toNanos(WritePacer.WRITE_PERIOD_MILLIS + 1);
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(WritePacer.BURST_PERIOD_MILLIS + 1);
 
   /** Slow, because most of a write's cost arises later and on other nodes. */
   private static final double INCREASE_FACTOR = 1.06;

@@ -53,6 +53,32 @@ final class WritePacerTest {
     assertThat(delays).containsExactly(commitDelayMillis, writeDelayMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.1, 1, 23", "0.3, 1, 35", "0.1, 3, 11", "0.3, 3, 23"})
+  void usesALongerTickDuringABurstButNotDuringAFlood(
+      double scanCores, int writesPerMillisecond, long expectedDelayMillis) {
+    runLoad(scanCores, writesPerMillisecond, () -> pacer.shouldWaitForTick(10_000));
+    List<Long> delays = new ArrayList<>();
+    pacer.scheduleWrites(recordDelay(delays));
+
+    scheduler.advanceMillis(WritePacer.BURST_PERIOD_MILLIS);
+
+    assertThat(delays).containsExactly(expectedDelayMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, 1, 1", "0.01, 1, 0", "0.1, 0, 0"})
+  void delaysCellCallsOnlyDuringABurstBesideScans(
+      double scanCores, int callsPerMillisecond, long expectedDelayMillis) {
+    runLoad(scanCores, callsPerMillisecond, () -> pacer.scheduleCellCall(() -> {}));
+    List<Long> delays = new ArrayList<>();
+    pacer.scheduleCellCall(recordDelay(delays));
+
+    scheduler.advanceMillis(10);
+
+    assertThat(delays).containsExactly(expectedDelayMillis);
+  }
+
   @Test
   void commitsOnTheSyncTickOnlyBesideScans() {
     sendWrites(0.5, 7, 10_000);
@@ -63,6 +89,18 @@ final class WritePacerTest {
     pacer.scheduleCommit(recordDelay(delays));
     scheduler.advanceMillis(0);
     assertThat(delays).containsExactly(1L, 0L);
+  }
+
+  /** Runs for several sampling intervals, until 1 ms after an instant that all ticks share. */
+  private void runLoad(double scanCores, int requestsPerMillisecond, Runnable sendRequest) {
+    for (int millis = 0; millis < 300 || scheduler.currentTimeMillis() % 72 != 1; millis++) {
+      for (int index = 0; index < requestsPerMillisecond; index++) {
+        sendRequest.run();
+      }
+      pacer.scheduleCommit(() -> {});
+      scheduler.advanceMillis(1);
+      scanNanos += scanCores * 1e6;
+    }
   }
 
   /** Returns for each of 100 writes whether it waits for the tick. */
