@@ -18,10 +18,30 @@ After a later fence it chooses again, even for the same collection. HTTP and Pyt
 
 **Cost.** A dated retry whose first token is not valid for the current target waits at least 50 ms if its gateway's map is behind, and gets 503 if no node has the version. First attempts send no further message.
 
-**Not covered.** A retry still skips the former targets if its first token is valid for the current one. By the code, a second attempt with the token of an outdated node could begin in the old target while a switch is
-unfinished. If both responses are lost, the third would apply in the new one. That was not reproduced.
-
 A gateway that takes the alias's restored target for a former one answers 503 once, as before, and stores nothing. The first version of the new Python test did not repeat that request, and failed once under load.
 
 **Test.** Three tests of `FormerTargetTest` fail without their part of the fix; the fourth shows that 503. Before the fix, `test_retry_through_a_gateway_that_has_missed_two_switches` failed on real processes in 2 of 4 runs for the first way, and in 4 of 4 for the second.
 With the fix, the original test passed 150 of 150 times under the same load.
+
+## A node that has missed a switch
+
+**Found by** reading the code after that fix, and then reproduced in the simulator. In each case both collections got the row.
+
+1. The first token is for `green`, and `blue` has not committed its fence. A retry through an outdated node, with that node's token, begins in `blue`. The next retry skips the former targets, and applies in `green`.
+2. The same, but the first attempt has applied in `green`. One lost response is then enough.
+3. An outdated node issues the first token for `blue`. A retry applies in `green`, and the alias returns. The issuer still finds the token valid, so the next retry applies in `blue`. So does a delayed first attempt.
+
+**Cause.** A token did not say how recent its issuer's bindings were. The gateway could only ask the issuer, which compared collections, and did not ask if its own map had no former target.
+
+**Options.** Only the last was built. Always trying the former targets leaves the second case, and brings back [the dependence on them](former-target-outage-blocks-alias-writes.md). Always asking the issuer fails if its crash has lost the response.
+Asking the directory would put it on the data path. The token can carry the version itself.
+
+**Fix.** A token names the highest binding version that its issuer knows, and the gateway compares its own map with that. If the map is older than a retry's first token, it fetches the map before it routes the retry.
+If the alias's binding is newer than a token, that token is stale.
+
+**Cost.** A token has 17 more characters. A dated retry through an alias waits at least 50 ms if its gateway has missed a change of any name. During an unfinished switch, a retry whose first token's issuer does not answer
+gets 503 until the old target has committed its fence; an outdated gateway now does that too. First attempts send no further message.
+
+**What remains.** A token has no version before feature level 5, because a node of 0.7.0 would refuse it. The version of a token from before a `recover` is ignored, because the repair may have lost it. The three cases remain possible with such a first token.
+
+**Test.** All six cases of `UnfinishedSwitchTest` store the row twice if tokens have no version. They use the real `WriteTokens`, issuer and client, but a copy of `WriteEndpoint`'s loop over the targets. The cases were not reproduced on real processes.

@@ -33,6 +33,7 @@ import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
@@ -214,6 +215,19 @@ public final class ClientCore {
   public CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records) {
     map.learnFacts(List.copyOf(records));
     return findRecord();
+  }
+
+  /** See {@link CollectionRouter#getLastBinding}. Thread-safe. */
+  public NameBinding getLastBinding() {
+    return router.getLastBinding();
+  }
+
+  /** Yields the cached record once the map has all facts up to {@code version}. */
+  public CompletableFuture<CollectionRecord> learnMapVersion(long version) {
+    return shared
+        .catalog()
+        .awaitMapVersion(version, createDeadline())
+        .thenCompose(_ -> findRecord());
   }
 
   /** See {@link CollectionRouter#listFormerTargets}. */

@@ -286,12 +286,17 @@ public final class CoppiceClient implements AutoCloseable {
 
   /** Returns what this client's name stood for in its last request, or later. */
   public NameBinding getLastBinding() {
-    return core.getRouter().getLastBinding();
+    return core.getLastBinding();
   }
 
   /** Merges {@code records} into the cached map, and yields that of this client's collection. */
   public CompletableFuture<CollectionRecord> learnRecordsAsync(List<CollectionRecord> records) {
     return submit(() -> core.learnRecords(records));
+  }
+
+  /** Yields the record of this client's collection once the map is complete to {@code version}. */
+  public CompletableFuture<CollectionRecord> learnMapVersionAsync(long version) {
+    return submit(() -> core.learnMapVersion(version));
   }
 
   /** Yields false if the cached map proves that {@link #listFormerTargetsAsync} finds none. */

@@ -129,6 +129,11 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
+  public long getBindingVersion() {
+    return 0;
+  }
+
+  @Override
   public void recordShardToken(int shardIndex, WriteToken token) {
     recordedTokens.put(shardIndex, token);
   }
@@ -190,6 +195,11 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
 
   @Override
   public CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records) {
+    return completedFuture(getRecord());
+  }
+
+  @Override
+  public CompletableFuture<CollectionRecord> learnMapVersion(long version) {
     return completedFuture(getRecord());
   }
 

@@ -32,6 +32,11 @@ record GatewayTokenIssuer(HttpTokenIssuer issuer, Executor ownerThread) implemen
   }
 
   @Override
+  public long getBindingVersion() {
+    return issuer.getBindingVersion();
+  }
+
+  @Override
   public void recordShardToken(int shardIndex, WriteToken token) {
     issuer.recordShardToken(shardIndex, token);
   }

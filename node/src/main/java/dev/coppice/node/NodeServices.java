@@ -249,6 +249,8 @@ final class NodeServices implements GroupFactory {
               for (Fact fact : facts) {
                 if (fact instanceof Placement placement) {
                   replicas.onPlacementChanged(placement);
+                } else if (fact instanceof Fact.Recovery) {
+                  tokenIssuer.recordAllNames();
                 } else if (fact instanceof CollectionRecord record) {
                   collectionFence.updateRecord(record);
                   tokenIssuer.recordNames(record);

@@ -136,7 +136,7 @@ public final class CatalogSender {
   }
 
   /** Completes once the map has all facts up to {@code version}, which any node may supply. */
-  CompletableFuture<@Nullable Void> awaitMapVersion(long version, long deadlineNanos) {
+  public CompletableFuture<@Nullable Void> awaitMapVersion(long version, long deadlineNanos) {
     var future = new CompletableFuture<@Nullable Void>();
     pollMapVersion(version, deadlineNanos, future);
     return future;

@@ -42,6 +42,11 @@ public record ClientCluster(CoppiceClient client, CollectionRecord record) imple
   }
 
   @Override
+  public CompletableFuture<CollectionRecord> learnMapVersion(long version) {
+    return client.learnMapVersionAsync(version);
+  }
+
+  @Override
   public CompletableFuture<Boolean> mayHaveFormerTargets() {
     return client.mayHaveFormerTargetsAsync();
   }

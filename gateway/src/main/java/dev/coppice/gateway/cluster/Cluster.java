@@ -54,6 +54,9 @@ public interface Cluster extends AutoCloseable {
   /** Yields the collection that the name stands for once {@code records} are known too. */
   CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records);
 
+  /** The same once the map has all facts up to {@code version}, which any node may supply. */
+  CompletableFuture<CollectionRecord> learnMapVersion(long version);
+
   /** Yields false if {@link #listFormerTargets} would find none. It sends no message. */
   CompletableFuture<Boolean> mayHaveFormerTargets();
 

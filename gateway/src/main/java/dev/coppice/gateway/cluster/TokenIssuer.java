@@ -17,6 +17,9 @@ public interface TokenIssuer {
   /** Returns the date of a write whose first attempt has a token that is issued now. */
   FirstAttempt issueDate();
 
+  /** Returns the highest version of the bindings for which the tokens so far stand, or 0. */
+  long getBindingVersion();
+
   /** Records the token of a reply to one of the gateway's writes. */
   void recordShardToken(int shardIndex, WriteToken token);
 

@@ -27,9 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tokens with which an HTTP caller proves that it still waited at some point. The text is an
- * {@link HttpToken} in hexadecimal, and its date. In a redirect a random turn key follows, by which
- * an ID shard recognizes the retries of a caller that has no client id. After a comma, a retry may
- * name the token of its first attempt, which then gives the {@link FirstAttempt}.
+ * {@link HttpToken} in hexadecimal, its date, and its binding version: no binding for which it
+ * stands is later. In a redirect a random turn key follows, by which an ID shard recognizes the
+ * retries of a caller that has no client id. After a comma, a retry may name the token of its first
+ * attempt, which then gives the {@link FirstAttempt}.
  */
 public final class WriteTokens {
   public static final String HEADER = "Coppice-Write-Token";
@@ -37,10 +38,12 @@ public final class WriteTokens {
   private static final Pattern TOKEN =
       Pattern.compile(
           "([0-9a-f]{16})([0-9a-f]{16})([0-7][0-9a-f]{15})"
-              + "(?:-([0-7][0-9a-f]{15})([0-7][0-9a-f]{15}))?([0-9a-f]{16}|)");
+              + "(?:-([0-7][0-9a-f]{15})([0-7][0-9a-f]{15})(?:-([0-7][0-9a-f]{15}))?)?"
+              + "([0-9a-f]{16}|)");
   private static final int START_GROUP = 4;
   private static final int RECOVERY_VERSION_GROUP = 5;
-  private static final int TURN_KEY_GROUP = 6;
+  private static final int BINDING_VERSION_GROUP = 6;
+  private static final int TURN_KEY_GROUP = 7;
   private static final HexFormat HEX = HexFormat.of();
 
   private final NodeAccess node;
@@ -54,7 +57,7 @@ public final class WriteTokens {
     TokenIssuer issuer = node.getTokenIssuer();
     return issuer == null || node.isIsolated()
         ? null
-        : formatToken(issuer.issueToken()) + formatDate(issuer.issueDate());
+        : formatToken(issuer.issueToken()) + formatSuffix(issuer);
   }
 
   /** Returns a token for a redirect, which covers all acknowledged writes of the write's ids. */
@@ -86,29 +89,41 @@ public final class WriteTokens {
     return identity != null
         && FirstAttempt.isDatingClient(identity.clientId())
         && text.indexOf(',') >= 0
-        && !cluster.getBinding().name().equals(cluster.getRecord().name());
+        && isAlias(cluster);
   }
 
   /**
    * Yields the collections that the alias has left, and in which the first attempt of {@code write}
-   * may have begun. There are none if that attempt's token is valid for the current target.
+   * may have begun. There are none if that attempt's token is valid for the current target. It
+   * first updates the map to that token's binding version, so that the retry cannot begin in an
+   * earlier target, which accepts writes until it has committed its fence. It fails with {@link
+   * WrongTargetException} if that changes the target.
    */
   public CompletableFuture<List<WriteTarget>> listFormerTargets(
       Cluster cluster, Write write, String text) {
     if (!isRetryThroughAlias(cluster, write, text)) {
       return CompletableFuture.completedFuture(List.of());
     }
-    HttpToken firstToken = parseToken(matchToken(text.substring(text.indexOf(',') + 1).strip()));
+    Matcher firstToken = matchToken(text.substring(text.indexOf(',') + 1).strip());
     CollectionSpec current = cluster.getSpec();
     String name = cluster.getBinding().name();
     return cluster
-        .mayHaveFormerTargets()
+        .learnMapVersion(parseBindingVersion(firstToken))
+        .thenCompose(
+            record ->
+                record.getId() == current.id()
+                    ? cluster.mayHaveFormerTargets()
+                    : CompletableFuture.<Boolean>failedFuture(new WrongTargetException(name)))
         .thenCompose(
             mayHaveTargets ->
                 mayHaveTargets
                     ? requireIssuer()
-                        .resolveToken(firstToken, name, current, write.findTokenIds(current))
-                        .thenApply(first -> first.tokensByShard() == null)
+                        .resolveToken(
+                            parseToken(firstToken), name, current, write.findTokenIds(current))
+                        .thenApply(
+                            first ->
+                                first.tokensByShard() == null
+                                    || precedesBinding(firstToken, cluster))
                     : CompletableFuture.completedFuture(false))
         .thenCompose(
             mayHaveBegunElsewhere ->
@@ -146,6 +161,10 @@ public final class WriteTokens {
         .<@Nullable Void>thenCompose(
             resolution -> {
               Map<Integer, WriteToken> tokens = resolution.tokensByShard();
+              if (tokens != null && !target.isFormer() && precedesBinding(matcher, cluster)) {
+                return refuseAsStale(
+                    cluster, collection, write, describeSwitch(name, target.record()));
+              }
               return tokens == null
                   ? refuseToken(cluster, collection, write, resolution.records())
                   : cluster.write(
@@ -161,10 +180,40 @@ public final class WriteTokens {
         + HEX.toHexDigits(token.counter());
   }
 
-  private static String formatDate(FirstAttempt date) {
-    return date.equals(FirstAttempt.UNDATED)
-        ? ""
-        : "-" + HEX.toHexDigits(date.startMillis()) + HEX.toHexDigits(date.recoveryVersion());
+  /** Call it after the token is issued, so that the binding version covers that token. */
+  private static String formatSuffix(TokenIssuer issuer) {
+    FirstAttempt date = issuer.issueDate();
+    if (date.equals(FirstAttempt.UNDATED)) {
+      return "";
+    }
+    long bindingVersion = issuer.getBindingVersion();
+    return "-"
+        + HEX.toHexDigits(date.startMillis())
+        + HEX.toHexDigits(date.recoveryVersion())
+        + (bindingVersion == 0 ? "" : "-" + HEX.toHexDigits(bindingVersion));
+  }
+
+  /** Returns 0 if the token has none, or precedes a repair, which may have lost that version. */
+  private long parseBindingVersion(Matcher token) {
+    return parseGroup(token, RECOVERY_VERSION_GROUP) < requireIssuer().issueDate().recoveryVersion()
+        ? 0
+        : parseGroup(token, BINDING_VERSION_GROUP);
+  }
+
+  /**
+   * Returns whether the alias has switched after the binding version of {@code token}. The issuer
+   * may not know that yet, and finds the token valid if the alias has returned to the same target.
+   */
+  private boolean precedesBinding(Matcher token, Cluster cluster) {
+    if (!isAlias(cluster)) {
+      return false;
+    }
+    long bindingVersion = parseBindingVersion(token);
+    return bindingVersion != 0 && bindingVersion < cluster.getBinding().version();
+  }
+
+  private static boolean isAlias(Cluster cluster) {
+    return !cluster.getBinding().name().equals(cluster.getRecord().name());
   }
 
   /** The issuer's {@code records} may show that only this gateway's map was out of date. */
@@ -184,13 +233,13 @@ public final class WriteTokens {
         .<@Nullable Void>thenCompose(
             current ->
                 current.getId() == collection.id()
-                    ? refuseAsStale(
-                        cluster,
-                        collection,
-                        write,
-                        "the write token is from before name=%s stood for collection %s"
-                            .formatted(name, current.name()))
+                    ? refuseAsStale(cluster, collection, write, describeSwitch(name, current))
                     : CompletableFuture.failedFuture(new WrongTargetException(name)));
+  }
+
+  private static String describeSwitch(String name, CollectionRecord target) {
+    return "the write token is from before name=%s stood for collection %s"
+        .formatted(name, target.name());
   }
 
   private CompletableFuture<@Nullable Void> refuseAsStale(

@@ -80,7 +80,12 @@ public final class HttpTokenIssuer {
 
     counter = recentWrites.getCounter();
     history = recentWrites.getShardTokens();
-    bindings = new TokenBindings(counter);
+    bindings = new TokenBindings(counter, () -> map.getRecovery().version());
+    recordAllNames();
+  }
+
+  /** Call it after each repair, which can take the directory back to an earlier version. */
+  public void recordAllNames() {
     map.getCollections().streamRecords().forEach(this::recordNames);
   }
 
@@ -91,7 +96,7 @@ public final class HttpTokenIssuer {
 
   /** Makes later tokens stand for {@code binding}, unless a later one is known. Thread-safe. */
   public void recordBinding(NameBinding binding) {
-    bindings.recordBinding(binding, map.getRecovery().version());
+    bindings.recordBinding(binding);
   }
 
   /** Sends no message. Thread-safe. */
@@ -110,6 +115,14 @@ public final class HttpTokenIssuer {
             Math.max(1, rpc.getScheduler().currentTimeMillis()),
             map.getRecovery().version(),
             /* mayHaveEffect= */ false);
+  }
+
+  /**
+   * Returns the highest version of the bindings for which the tokens issued so far stand. It is 0
+   * while a node of release 0.7.0 may remain, which refuses tokens with one. Thread-safe.
+   */
+  public long getBindingVersion() {
+    return map.getFeatureLevel() < FeatureLevel.VERSIONED_CATALOG ? 0 : bindings.getLatestVersion();
   }
 
   /** Records the token of a reply to one of the gateway's writes. Thread-safe. */
