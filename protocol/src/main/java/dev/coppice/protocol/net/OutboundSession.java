@@ -17,13 +17,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,13 +35,11 @@ final class OutboundSession extends Session {
   private static final Executor RESOLVER =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver-", 0).daemon().factory());
 
-  private static final long NAME_CHECK_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
-
   private final OutboundConnection connection;
   private final CompletableFuture<@Nullable Void> handshakeEnd = new CompletableFuture<>();
   private @Nullable ErrorReply rejection;
   private @Nullable Timer idleTimer;
-  private @Nullable Timer nameCheckTimer;
+  private NameWatcher.@Nullable Entry watchedName;
   private boolean wasUsed;
 
   OutboundSession(NettyTransport transport, OutboundConnection connection) {
@@ -87,12 +82,7 @@ final class OutboundSession extends Session {
       resolveEndpoint(endpoint, 0).run();
       return;
     }
-    runLookup(() -> resolveEndpoint(endpoint, addressIndex));
-  }
-
-  /** Runs {@code lookup} on another thread, and its result on the owner thread. */
-  private void runLookup(Supplier<Runnable> lookup) {
-    RESOLVER.execute(() -> submitTask(lookup.get()));
+    RESOLVER.execute(() -> submitTask(resolveEndpoint(endpoint, addressIndex)));
   }
 
   /** Looks up the host, and returns what the owner thread must do next. */
@@ -101,31 +91,19 @@ final class OutboundSession extends Session {
       InetSocketAddress address = endpoint.resolve(addressIndex);
       return () -> {
         connect(address);
-        scheduleNameCheck(endpoint, address.getAddress());
+        watchName(endpoint.host(), address.getAddress());
       };
     } catch (UnknownHostException failure) {
       return () -> close(failure.toString());
     }
   }
 
-  private void scheduleNameCheck(HostAndPort endpoint, InetAddress peer) {
-    if (!isEnded() && !NetUtil.isValidIpV4Address(endpoint.host())) {
-      nameCheckTimer =
-          loop.schedule(
-              NAME_CHECK_INTERVAL_NANOS, () -> runLookup(() -> checkName(endpoint, peer)));
+  private void watchName(String host, InetAddress peer) {
+    if (!isEnded() && !NetUtil.isValidIpV4Address(host)) {
+      Runnable closeTask = () -> close("the name no longer resolves to " + peer.getHostAddress());
+      watchedName = new NameWatcher.Entry(host, peer, () -> submitTask(closeTask));
+      NameWatcher.PROCESS.addEntry(watchedName);
     }
-  }
-
-  /** A stale name can lead to another node, which would keep the session open indefinitely. */
-  private Runnable checkName(HostAndPort endpoint, InetAddress peer) {
-    try {
-      if (!List.of(InetAddress.getAllByName(endpoint.host())).contains(peer)) {
-        return () -> close("the name no longer resolves to " + peer.getHostAddress());
-      }
-    } catch (UnknownHostException failure) {
-      LOGGER.debug("Keeping the connection to {}, which does not resolve", endpoint, failure);
-    }
-    return () -> scheduleNameCheck(endpoint, peer);
   }
 
   private void connect(InetSocketAddress address) {
@@ -262,8 +240,8 @@ final class OutboundSession extends Session {
     if (idleTimer != null) {
       idleTimer.cancel();
     }
-    if (nameCheckTimer != null) {
-      nameCheckTimer.cancel();
+    if (watchedName != null) {
+      NameWatcher.PROCESS.removeEntry(watchedName);
     }
     connection.onSessionEnd(wasOpen, rejection);
   }
