@@ -44,6 +44,7 @@ public final class PeerState {
 
   private final List<CreditWindow> windowsByClass = new ArrayList<>(1);
 
+  private final SharedDelay sharedDelay;
   private double reportedLoad;
   private final MovingAverage meanLoad = new MovingAverage(0, MEAN_LOAD_WINDOW_NANOS);
   private long lastLoadNanos;
@@ -76,6 +77,9 @@ public final class PeerState {
   /** When the first request since the last received envelope was sent. */
   long unansweredSinceNanos = NOT_WAITING;
 
+  /** When the call was sent for which {@link SharedDelay} lists this peer. */
+  long unprovenCallNanos = NOT_WAITING;
+
   /** An envelope has arrived since the last disconnect. */
   boolean isConnected;
 
@@ -96,8 +100,9 @@ public final class PeerState {
 
   Consumer<PingReply> onSample = _ -> {};
 
-  PeerState(String address) {
+  PeerState(String address, SharedDelay sharedDelay) {
     this.address = address;
+    this.sharedDelay = sharedDelay;
   }
 
   public String getAddress() {
@@ -165,13 +170,17 @@ public final class PeerState {
         && nowNanos - scanReplyNanos < (calls.isEmpty() ? 2 : 4) * scanDelayNanos;
   }
 
+  /** Returns how long the peer has been silent, beyond the delay that all peers share. */
   long getUnansweredNanos(long nowNanos) {
-    return isAwaited() ? nowNanos - unansweredSinceNanos : 0;
+    return isAwaited()
+        ? Math.max(0, nowNanos - unansweredSinceNanos - sharedDelay.getNanos(nowNanos))
+        : 0;
   }
 
   /** A peer that has reported a long queue is expected to be slow, and has no time for pings. */
   long getExpectedDelayNanos() {
-    return Math.max((long) (4e3 * reportedLoad), cacheLatencyNanos);
+    return Math.max(
+        (long) (4e3 * reportedLoad), Math.max(cacheLatencyNanos, sharedDelay.getMinLatencyNanos()));
   }
 
   /** Notes the latency of an answer from a cache, whose load omits the wait for its pulls. */

@@ -46,7 +46,7 @@ final class PeerWatcher {
    */
   void ping(PeerState peer) {
     long nowNanos = scheduler.nanoTime();
-    long unansweredNanos = peer.getUnansweredNanos(peer.lastPingNanos);
+    long unansweredNanos = peer.isAwaited() ? peer.lastPingNanos - peer.unansweredSinceNanos : 0;
     long intervalNanos =
         Math.clamp(
                 peer.isDisconnected ? unansweredNanos / 2 : unansweredNanos * 2,
@@ -140,7 +140,8 @@ final class PeerWatcher {
     if (!rpc.isLocal(peer.address)
         && nowNanos
                 - Math.max(peer.lastReceiveNanos, peer.isAwaited() ? peer.unansweredSinceNanos : 0)
-            >= Math.max(quietNanos, WATCH_INTERVAL_NANOS / 2 + peer.getExpectedDelayNanos())) {
+            >= Math.max(quietNanos, WATCH_INTERVAL_NANOS / 2 + peer.getExpectedDelayNanos())
+                + rpc.sharedDelay.getNanos(nowNanos)) {
       ping(peer);
     }
     watch(peer);

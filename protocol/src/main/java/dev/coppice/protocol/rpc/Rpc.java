@@ -87,6 +87,7 @@ public final class Rpc implements Transport.Listener {
 
   final PeerWatcher watcher;
 
+  final SharedDelay sharedDelay = new SharedDelay();
   private final Scheduler scheduler;
   private final Transport transport;
   private final ReleaseFilter releaseFilter;
@@ -203,7 +204,7 @@ public final class Rpc implements Transport.Listener {
   public PeerState getPeer(String address) {
     PeerState peer = peersByAddress.get(address);
     if (peer == null) {
-      peer = new PeerState(address);
+      peer = new PeerState(address, sharedDelay);
       peersByAddress.put(address, peer);
       if (isLocal(address)) {
         peer.isConnected = true;
@@ -292,6 +293,10 @@ public final class Rpc implements Transport.Listener {
       peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
       peer.lastCallNanos = nowNanos;
       peer.unreportedRequestCount++;
+      // A node must notice its own congestion, to give up its leaderships and queries.
+      if (localAddress == null) {
+        sharedDelay.recordCall(peer, nowNanos);
+      }
       transmitRequest(peer, requestId, request);
     }
   }
@@ -549,13 +554,19 @@ public final class Rpc implements Transport.Listener {
     if (reply instanceof CollectionChanged change && map != null) {
       map.learnFacts(List.of(change.record()));
     }
-    endCall(peer, requestId, reply);
-  }
-
-  private static void endCall(PeerState peer, long requestId, Message reply) {
     Call call = peer.calls.remove(requestId);
     if (call != null) {
+      if (localAddress == null) {
+        sharedDelay.recordReply(call.startNanos(), scheduler.nanoTime());
+      }
       call.onReply().accept(reply);
+    }
+  }
+
+  private static void failCall(PeerState peer, long requestId) {
+    Call call = peer.calls.remove(requestId);
+    if (call != null) {
+      call.onReply().accept(new NoReply());
     }
   }
 
@@ -566,7 +577,7 @@ public final class Rpc implements Transport.Listener {
         requestIds.add(entry.getLongKey());
       }
     }
-    requestIds.forEach((long requestId) -> endCall(peer, requestId, new NoReply()));
+    requestIds.forEach((long requestId) -> failCall(peer, requestId));
   }
 
   private record LocalRequest(Message message, Consumer<Message> onReply) implements Request {
