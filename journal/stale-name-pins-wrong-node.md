@@ -9,4 +9,4 @@
   session. This covers Java clients too, and needs no change of the handshake. The Python client is not affected: any node of its cluster
   can answer its requests.
 - **Test:** `test_connection_follows_a_name_that_led_to_another_node`, which fails without the fix.
-- **Cost:** One lookup per connected name every 5 s, off the event loop.
+- **Cost:** One lookup per connected name every 5 s, off the event loop. With a timer per session, that took [a tenth of the CPU time of 1,008 nodes](where-the-time-goes.md). One pass now serves a whole process.

@@ -10,6 +10,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,9 +19,9 @@ final class CongestedClientTest {
   private static final int NODE_COUNT = 40;
   private static final int POINT_COUNT = 800;
   private static final int MAX_CELL_SIZE = 20;
-  private static final int CLIENT_COUNT = 8;
   private static final int QUERY_RATE = 400;
   private static final int QUERY_SECONDS = 20;
+  private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(50);
 
   /** Two thirds of the link's capacity go to one request per query. */
   private static final long MESSAGE_NANOS = SECONDS.toNanos(2) / (3 * QUERY_RATE);
@@ -33,6 +34,22 @@ final class CongestedClientTest {
   @ParameterizedTest
   @ValueSource(ints = {500, 2000})
   void backlogDrainsWithoutAFailure(int stallMillis) {
+    long backlogNanos = runStall(/* clientCount= */ 8, stallMillis);
+
+    assertThat(failureCount).isZero();
+    assertThat(messageCount).isLessThan(QUERY_SECONDS * QUERY_RATE * 11 / 10);
+    assertThat(backlogNanos).isLessThan(MAX_BACKLOG_NANOS);
+  }
+
+  @Test
+  void lightClientsDrainTheBacklog() {
+    long backlogNanos = runStall(/* clientCount= */ 50, /* stallMillis= */ 500);
+
+    KnownIssue.expectFailure(() -> assertThat(backlogNanos).isLessThan(MAX_BACKLOG_NANOS));
+  }
+
+  /** Returns the link's backlog after the last query. */
+  private long runStall(int clientCount, int stallMillis) {
     cluster.settings = new ClusterSettings(1, 1, MAX_CELL_SIZE, true);
     List<String> addresses = IntStream.range(0, NODE_COUNT).mapToObj("a%d:1"::formatted).toList();
     cluster.foundCluster(addresses, 3);
@@ -43,7 +60,7 @@ final class CongestedClientTest {
     cluster.await(() -> writer.upsert(ids, vectors, null));
     cluster.runSeconds(40);
     List<ClientCore> clients =
-        IntStream.range(0, CLIENT_COUNT).mapToObj(_ -> cluster.connect(addresses)).toList();
+        IntStream.range(0, clientCount).mapToObj(_ -> cluster.connect(addresses)).toList();
     sendQueries(clients, 10);
     cluster.runSeconds(1);
 
@@ -53,10 +70,7 @@ final class CongestedClientTest {
     sendQueries(clients, QUERY_SECONDS);
     long backlogNanos = linkFreeNanos - cluster.events.getNowNanos();
     cluster.runSeconds(11);
-
-    assertThat(failureCount).isZero();
-    assertThat(messageCount).isLessThan(QUERY_SECONDS * QUERY_RATE * 11 / 10);
-    assertThat(backlogNanos).isLessThan(MILLISECONDS.toNanos(50));
+    return backlogNanos;
   }
 
   private long enqueueMessage() {
@@ -68,7 +82,7 @@ final class CongestedClientTest {
 
   private void sendQueries(List<ClientCore> clients, int seconds) {
     for (int index = 0; index < seconds * QUERY_RATE; index++) {
-      ClientCore client = clients.get(index % CLIENT_COUNT);
+      ClientCore client = clients.get(index % clients.size());
       float[] vector = {cluster.events.getRandom().nextInt(POINT_COUNT)};
       cluster.clientProcess.execute(() -> sendQuery(client, vector));
       cluster.events.runFor(SECONDS.toNanos(1) / QUERY_RATE);
