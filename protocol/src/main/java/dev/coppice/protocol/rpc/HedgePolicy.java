@@ -63,7 +63,8 @@ public final class HedgePolicy {
   public boolean isStopped(PeerState peer, long nowNanos) {
     return peer.isUnresponsive(nowNanos)
         || (peer.calls.size() >= STOPPED_CALL_COUNT
-            && peer.getUnansweredNanos(nowNanos) > getDelayNanos() * 3 / 2)
+            && peer.getUnansweredNanos(nowNanos)
+                > getDelayNanos() * 3 / 2 + rpc.sharedDelay.getNanos(nowNanos))
         || rpc.watcher.testStopped(peer, getDelayNanos(), nowNanos);
   }
 

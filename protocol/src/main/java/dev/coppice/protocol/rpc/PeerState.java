@@ -170,17 +170,18 @@ public final class PeerState {
         && nowNanos - scanReplyNanos < (calls.isEmpty() ? 2 : 4) * scanDelayNanos;
   }
 
-  /** Returns how long the peer has been silent, beyond the delay that all peers share. */
   long getUnansweredNanos(long nowNanos) {
-    return isAwaited()
-        ? Math.max(0, nowNanos - unansweredSinceNanos - sharedDelay.getNanos(nowNanos))
-        : 0;
+    return isAwaited() ? nowNanos - unansweredSinceNanos : 0;
+  }
+
+  /** Returns the silence that the peer's load, or the caller's own congestion, explains. */
+  long getExpectedDelayNanos(long nowNanos) {
+    return Math.max(getOwnDelayNanos(), sharedDelay.getNanos(nowNanos));
   }
 
   /** A peer that has reported a long queue is expected to be slow, and has no time for pings. */
-  long getExpectedDelayNanos() {
-    return Math.max(
-        (long) (4e3 * reportedLoad), Math.max(cacheLatencyNanos, sharedDelay.getMinLatencyNanos()));
+  long getOwnDelayNanos() {
+    return Math.max((long) (4e3 * reportedLoad), cacheLatencyNanos);
   }
 
   /** Notes the latency of an answer from a cache, whose load omits the wait for its pulls. */
@@ -190,7 +191,7 @@ public final class PeerState {
 
   public boolean isUnresponsive(long nowNanos) {
     return isDisconnected
-        || getUnansweredNanos(nowNanos) > UNRESPONSIVE_NANOS + getExpectedDelayNanos();
+        || getUnansweredNanos(nowNanos) > UNRESPONSIVE_NANOS + getExpectedDelayNanos(nowNanos);
   }
 
   /** Returns whether the peer is unresponsive, and nothing has arrived for {@code minNanos}. */

@@ -46,13 +46,13 @@ final class PeerWatcher {
    */
   void ping(PeerState peer) {
     long nowNanos = scheduler.nanoTime();
-    long unansweredNanos = peer.isAwaited() ? peer.lastPingNanos - peer.unansweredSinceNanos : 0;
+    long unansweredNanos = peer.getUnansweredNanos(peer.lastPingNanos);
     long intervalNanos =
         Math.clamp(
                 peer.isDisconnected ? unansweredNanos / 2 : unansweredNanos * 2,
                 PING_INTERVAL_NANOS,
                 MAX_PING_INTERVAL_NANOS)
-            + (peer.isDisconnected ? 0 : peer.getExpectedDelayNanos());
+            + (peer.isDisconnected ? 0 : peer.getExpectedDelayNanos(nowNanos));
     if ((peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos)
         && (!isBackgroundDial(peer, nowNanos) || tryAcquireDialToken(nowNanos))) {
       rpc.sendPing(peer, nowNanos);
@@ -77,7 +77,7 @@ final class PeerWatcher {
    * delayNanos}, and then ignored a ping for as long. The first part sends that ping.
    */
   boolean testStopped(PeerState peer, long delayNanos, long nowNanos) {
-    if (peer.getUnansweredNanos(nowNanos) < delayNanos + peer.getExpectedDelayNanos()) {
+    if (peer.getUnansweredNanos(nowNanos) < delayNanos + peer.getExpectedDelayNanos(nowNanos)) {
       return false;
     }
     if (peer.lastPingNanos < peer.unansweredSinceNanos) {
@@ -131,7 +131,7 @@ final class PeerWatcher {
       return;
     }
     long nowNanos = scheduler.nanoTime();
-    long unansweredNanos = peer.getUnansweredNanos(nowNanos) - peer.getExpectedDelayNanos();
+    long unansweredNanos = peer.getUnansweredNanos(nowNanos) - peer.getExpectedDelayNanos(nowNanos);
     // A peer that has shown life since the last request is only slow, and is asked less often.
     long quietNanos =
         peer.isAwaited()
@@ -140,8 +140,8 @@ final class PeerWatcher {
     if (!rpc.isLocal(peer.address)
         && nowNanos
                 - Math.max(peer.lastReceiveNanos, peer.isAwaited() ? peer.unansweredSinceNanos : 0)
-            >= Math.max(quietNanos, WATCH_INTERVAL_NANOS / 2 + peer.getExpectedDelayNanos())
-                + rpc.sharedDelay.getNanos(nowNanos)) {
+            >= Math.max(
+                quietNanos, WATCH_INTERVAL_NANOS / 2 + peer.getExpectedDelayNanos(nowNanos))) {
       ping(peer);
     }
     watch(peer);

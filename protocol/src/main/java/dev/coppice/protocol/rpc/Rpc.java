@@ -381,7 +381,7 @@ public final class Rpc implements Transport.Listener {
       peer.recordLoad(envelope.load(), peer.lastReceiveNanos);
       if (peer.isConnected
           && peer.getUnansweredNanos(peer.lastReceiveNanos)
-              > LATE_REPLY_NANOS + peer.getExpectedDelayNanos()) {
+              > LATE_REPLY_NANOS + peer.getOwnDelayNanos()) {
         lateReplyListener.run();
       }
       peer.unansweredSinceNanos = PeerState.NOT_WAITING;
@@ -557,7 +557,7 @@ public final class Rpc implements Transport.Listener {
     Call call = peer.calls.remove(requestId);
     if (call != null) {
       if (localAddress == null) {
-        sharedDelay.recordReply(call.startNanos(), scheduler.nanoTime());
+        sharedDelay.recordReply(peer, call.startNanos(), scheduler.nanoTime());
       }
       call.onReply().accept(reply);
     }

@@ -3,7 +3,9 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The delay that all peers of a client share, because its own machine or link is congested. Pings,
@@ -16,6 +18,12 @@ final class SharedDelay {
   /** More than the voters of a lost cell and the fallbacks that one search tries. */
   private static final int MIN_PEER_COUNT = 8;
 
+  /** A shorter silence causes hardly any pings, so it needs no explanation. */
+  private static final long MIN_DELAY_NANOS = PeerState.UNRESPONSIVE_NANOS / 8;
+
+  /** A call may also be slow by its nature, which must not hide a paused peer for long. */
+  private static final long MAX_LATENCY_NANOS = PeerState.UNRESPONSIVE_NANOS / 2;
+
   /** TCP closes a connection whose data stays unacknowledged for longer. */
   private static final long MAX_DELAY_NANOS = SECONDS.toNanos(3);
 
@@ -24,7 +32,12 @@ final class SharedDelay {
    */
   private final Deque<PeerState> peers = new ArrayDeque<>();
 
-  /** Falls to each shorter latency at once, and rises slowly. */
+  /** The peers that have replied since {@link #minLatencyNanos} last rose or could have. */
+  private final List<PeerState> sampledPeers = new ArrayList<>();
+
+  private long sampledLatencyNanos = MAX_LATENCY_NANOS;
+
+  /** The shortest latency among the recent replies of many peers, beyond their own loads. */
   private long minLatencyNanos;
 
   void recordCall(PeerState peer, long nowNanos) {
@@ -34,25 +47,27 @@ final class SharedDelay {
     }
   }
 
-  void recordReply(long callNanos, long nowNanos) {
-    long latencyNanos = Math.min(nowNanos - callNanos, PeerState.UNRESPONSIVE_NANOS / 2);
-    minLatencyNanos =
-        Math.min(latencyNanos, minLatencyNanos + (latencyNanos - minLatencyNanos) / MIN_PEER_COUNT);
+  void recordReply(PeerState peer, long callNanos, long nowNanos) {
+    long latencyNanos = Math.max(0, nowNanos - callNanos - peer.getOwnDelayNanos());
+    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+    sampledLatencyNanos = Math.min(sampledLatencyNanos, latencyNanos);
+    if (!sampledPeers.contains(peer)) {
+      sampledPeers.add(peer);
+    }
+    if (sampledPeers.size() == MIN_PEER_COUNT) {
+      minLatencyNanos = sampledLatencyNanos;
+      sampledLatencyNanos = MAX_LATENCY_NANOS;
+      sampledPeers.clear();
+    }
     while (!peers.isEmpty() && peers.element().unprovenCallNanos <= callNanos) {
       peers.remove().unprovenCallNanos = PeerState.NOT_WAITING;
     }
   }
 
   long getNanos(long nowNanos) {
-    return peers.size() < MIN_PEER_COUNT
-        ? 0
-        : Math.min(nowNanos - peers.element().unprovenCallNanos, MAX_DELAY_NANOS);
-  }
-
-  /**
-   * Returns how long the fastest recent calls took, which a client with few calls can also tell.
-   */
-  long getMinLatencyNanos() {
-    return minLatencyNanos;
+    long silenceNanos =
+        peers.size() < MIN_PEER_COUNT ? 0 : nowNanos - peers.element().unprovenCallNanos;
+    long delayNanos = Math.clamp(silenceNanos, minLatencyNanos, MAX_DELAY_NANOS);
+    return delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos;
   }
 }
