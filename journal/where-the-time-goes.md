@@ -4,3 +4,5 @@
 price without batching, periodic work, or the test network? One machine cannot answer that, because it has neither 1,000 peers per node nor 2,000 clients.
 
 **Second question.** Which changes lower the price of a message on 128 separate one-core machines, where each wake-up finds cold caches and every packet needs TLS?
+
+**Third question.** Do 1,000 node cores serve 250,000 queries/s from 2,000 clients after these changes, and do congested generator machines now recover?
