@@ -135,6 +135,7 @@ final class FaultInjector {
     Path directory = node.getDataDirectory();
     Path copy = directory.resolveSibling(directory.getFileName() + ".snapshot-" + snapshotCount++);
     node.pause();
+    node.awaitPause();
     PathUtils.copyDirectory(directory, copy);
     node.resume();
     List<Path> paths = snapshots.computeIfAbsent(node, _ -> new ArrayList<>());

@@ -1,10 +1,12 @@
 package dev.coppice.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The process of one node of a {@link LocalCluster}. Thread-safe. */
@@ -87,6 +90,31 @@ public final class LocalNode {
   /** Sends SIGSTOP. */
   public void pause() throws IOException, InterruptedException {
     runOnProcess("kill -s STOP");
+  }
+
+  /**
+   * Waits until {@link #pause} has stopped every thread. One that is in a system call, such as a
+   * rename, finishes it first. Only Linux shows that.
+   */
+  public void awaitPause() throws IOException, InterruptedException {
+    Path threads = Path.of("/proc", String.valueOf(getPid()), "task");
+    if (!Polling.waitUntil(() -> areAllStopped(threads), EXIT_TIMEOUT)) {
+      throw new IOException("node %d (pid=%d) did not stop on SIGSTOP".formatted(index, getPid()));
+    }
+  }
+
+  private static boolean areAllStopped(Path threadsDirectory) {
+    try (Stream<Path> threads = Files.list(threadsDirectory)) {
+      for (Path thread : threads.toList()) {
+        if (!Files.readString(thread.resolve("status"), ISO_8859_1).contains("State:\tT")) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException | UncheckedIOException _) {
+      // Either a thread has exited, or the whole process.
+      return !Files.exists(threadsDirectory);
+    }
   }
 
   /** Sends SIGCONT. */
