@@ -90,12 +90,16 @@ public final class IdReservations {
 
   /** Keeps the turn of {@code attempt}, which is refused as stale, for its retry. */
   public void reserveId(long id, Attempt attempt) {
+    // A caller that only follows redirects has no client id, and no attempt after its third.
+    boolean isLastTurn =
+        attempt.getRequestKey().clientId().isEmpty() && hasReservation(id, attempt);
     Reservation reservation =
         reservationsByKey.computeIfAbsent(
             new Key(id, attempt), key -> new Reservation(key, attempt.getStartCounter()));
     reservation.renewalNanos = scheduler.nanoTime();
     reservation.expiryNanos =
-        reservation.renewalNanos + computeTimeoutNanos(attempt.getRequestKey());
+        reservation.renewalNanos
+            + (isLastTurn ? MAX_TIMEOUT_NANOS : computeTimeoutNanos(attempt.getRequestKey()));
     reservation.attempt = null;
     queuesById.computeIfAbsent(id, (long _) -> new TreeSet<>(START_ORDER)).add(reservation);
     scheduleExpiry();
