@@ -76,6 +76,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 ### Writes
 
+- [The cost of a write in a burst](write-bursts.md)
 - [Write tokens without clocks](write-tokens-without-clocks.md)
 - [An HTTP write without a token is redirected](http-write-redirect.md)
 - [A write that is delayed before a node reads it](delayed-plain-write.md) **Removed:** timing rules for late writes.
@@ -149,6 +150,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 ### Tests and measurements
 
+- [Where the time goes on 1,000 nodes](where-the-time-goes.md)
+- [CI ran its slowest tests last, and in sequence](ci-duration.md)
 - [Baseline](baseline.md)
 - [Independent audit of the guarantees](audit.md)
 - [A promise check of backups and rebuilds](promise-check-of-backups-and-rebuilds.md)
@@ -324,6 +327,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 ### Java client
 
+- [A client kept its own link congested](congested-client.md)
 - [An `Error` on the Java client's I/O thread left a future unfinished](client-error-leaves-future.md)
 - [A write with its own `WriteCaller` replaced a later one of its client](custom-caller-loses-write-order.md)
 - [Java: a timeout on a derived future did not end the caller's wait (partly open)](derived-future-timeout.md)
@@ -542,6 +546,9 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 ### Tests and simulator
 
+- [A scripted node ignored relayed writes](scripted-node-ignored-relays.md)
+- [A test assumed the order in which connections become idle](idle-connection-order.md)
+- [`chaos` copied a node's disk before the node had stopped](snapshot-before-the-pause.md)
 - [`chaos` went on while a cell lacked a voter](chaos-overlooks-demoted-voter.md)
 - [The mutation `restarted-seed-needs-no-proof` survived the simulator](restarted-seed-mutation-survived.md)
 - [The rolling restart test failed on a busy machine](rolling-change-outlasts-load.md)

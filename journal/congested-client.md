@@ -15,9 +15,23 @@ In the simulator, 8 clients send 400 queries/s to 40 idle nodes for 20 s, throug
 |---|---|---|---|---|---|
 | None | 1 | 3.4; 3.3 | 7,549; 7,647 | | 15 s |
 | Subtract the time since the latest answered call, once 8 peers have later calls | 3 | 1.12 to 1.47; 1.07 to 1.09 | 0 | 2,164 to 7,961; about 3,300 | Up to 0.1 s |
-| **That, and expect at least the latency of the fastest recent calls** | 6 | 1.02; 1.03 to 1.04 | 0 | About 720; 2,730 | 0 |
+| That, and expect at least the latency of the fastest recent calls | 6 | 1.02; 1.03 to 1.04 | 0 | About 720; 2,730 | 0 |
+| **The same, but only for a delay over 50 ms, which 8 different peers share and their loads do not explain** | 2 | 1.03; 1.04 | 0 | | 0 |
 
 With the first rule alone, the backlog settled at 0.1 s in one seed. A client then had fewer than 8 calls in flight, and pinged for every second one.
+The second rule also took the saturated voters of a hotspot for a congested link, and failed four cases of `HotspotScaleOutTest` and `OverloadTest`.
+
+## Real machines
+
+**The fix helps less there.** On 128 nodes, one generator machine with 51 clients had its packets delayed by 0.7 s for 3 s, and its link capped at 45 Mbit/s from then on. The builds alternated.
+
+| Sent by that machine, per query | 0.7.0 | With the fix |
+|---|---|---|
+| Pings | 1.26; 1.44; 1.46 | 0.53; 0.49; 0.50 |
+| Search requests | 1.00; 1.04; 0.94 | 1.22; 1.20; 1.19 |
+| Reports of failed requests, in all | 700; 809; 766 | 320; 303; 342 |
+
+Both builds failed requests; the runs kept no count of those. On 1,000 nodes with the fix, five generator machines with 27 to 59% of steal still failed queries.
 
 Not built: a budget for pings. It would leave the retries and hedges, and slow the return of many nodes after a partition.
 
@@ -25,14 +39,14 @@ Not built: a budget for pings. It would leave the retries and hedges, and slow t
 
 - A client whose calls are all slow notices a paused node up to 0.2 s later. One that hears from none of 8 or more nodes fails those calls up to 3 s later. A closed connection fails them at once, as before.
 - Nodes do not use the rule, because [a slow node](slow-nodes.md) must notice its own congestion.
-- **Many light clients behind one full link still collapse.** Each has too few calls in flight to see a shared delay before it has escalated. The table divides the same 400 queries/s among more clients, with one seed.
+- **Many light clients behind one full link still collapse.** Each has too few calls in flight to see a shared delay before it has escalated. The table divides the same 400 queries/s among more clients, with one seed, under an earlier form of the last rule.
   The evidence would have to be shared among the clients of a machine.
 
 | Clients | Failed queries after a stall of 0.5 s | 2 s | 4 s |
 |---|---|---|---|
 | 1, 8 | 0 | 0 | 0 |
-| 20 | 0 | 0 | 464 |
-| 50 | 0, at a lasting backlog of 1 s | The same | 3,303 |
-| 200 | 4,447 | 4,722 | 4,761 |
+| 20 | 0 | 0 | 1,078 |
+| 50 | 0, at a lasting backlog of 1 s | The same | 4,855 |
+| 200 | 4,637 | 4,843 | 4,970 |
 
 `lightClientsDrainTheBacklog` is the expected failure.

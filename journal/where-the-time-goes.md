@@ -39,7 +39,7 @@ Latencies are p50, p99 in ms. The node machines' time is in percent: user, syste
 | | Jump | 35, timeout | 104, 3,801 | 4.9, 107 | 105,238; 634 | 26, 24, 10, 2, 37 | 1.3 | 8.3 |
 | | Kills | 30, 4,784 | 89, 4,489 | 4.8, 134 | 51,466; 726 | 24, 24, 12, 2, 38 | 1.2 | |
 
-A phase at 250,000 queries/s has 10 million queries. No write was lost in either run. Of the checked answers, 0 of 6,822 were wrong before, and CHECKED after.
+A phase at 250,000 queries/s has 10 million queries. No write was lost in either run. Of the checked answers, 0 of 6,822 were wrong before, and 0 of 8,972 after.
 In steps of 7.5 s without writes, the first cluster failed 4 queries at 80,000 per second. At 130,000 it failed 3%, with saturated generators.
 
 ## The limit
@@ -104,6 +104,9 @@ In the same six runs, a loop that waits between polls traded latency for CPU tim
 | None, but probes wait for their tick at any load | 239 to 261 | 1.8 to 2.0 | 7 to 11 |
 
 The first row always ran first, which may overstate it by 5%. Even 2 ms does not halve the cost. It saves only time that would be idle, since a saturated loop never waits, and it would slow every caller that waits for each answer. It was not kept.
+
+**Together, the kept changes gain nothing measurable there.** In alternating runs on those machines (seed 2704), 0.7.0 took 1,104, 1,008 and 1,037 us per query, and 0768b483 took 1,037, 997 and 1,020, at 5.8 to 6.0 messages.
+The goal of half is missed. The script ended the generators before they wrote their records, so those six runs have no latencies and no checked answers.
 
 ## What stands in the way
 
