@@ -242,6 +242,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [`backup verify` exhausted its heap after 20 incremental backups](many-layers-exhaust-verify.md)
 - [A prune of 0.7.0 left a marker that counted as damage](old-prune-leaves-marker.md)
 - [`prune` advised deleting an intact backup](prune-advises-deleting-intact-backup.md)
+- [A dated retry applied to an alias's new target too](dated-retry-reaches-new-target.md)
 
 ### Full, slow and damaged disks
 
@@ -625,3 +626,4 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Concurrent small gets were refused for memory](small-gets-refused-for-memory.md)
 - [What the fixes of 0.8.0 cost](cost-of-the-0.8.0-fixes.md)
 - [A directory outage made some nodes refuse requests for points](directory-outage-refuses-point-requests.md)
+- [The last redirect of a contended write could miss its turn](last-redirect-misses-its-turn.md)
