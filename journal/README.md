@@ -150,6 +150,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 ### Tests and measurements
 
+- [The speed of 0.8.0 beside 0.7.0](speed-of-0.8.0.md)
 - [Where the time goes on 1,000 nodes](where-the-time-goes.md)
 - [CI ran its slowest tests last, and in sequence](ci-duration.md)
 - [Baseline](baseline.md)
