@@ -42,6 +42,6 @@ If the alias's binding is newer than a token, that token is stale.
 **Cost.** A token has 17 more characters. A dated retry through an alias waits at least 50 ms if its gateway has missed a change of any name. During an unfinished switch, a retry whose first token's issuer does not answer
 gets 503 until the old target has committed its fence; an outdated gateway now does that too. First attempts send no further message.
 
-**What remains.** A token has no version before feature level 5, because a node of 0.7.0 would refuse it. The version of a token from before a `recover` is ignored, because the repair may have lost it. The three cases remain possible with such a first token.
+**What remains.** A token has no version before feature level 5, because a node of 0.7.0 would refuse it. The version of a token from before a `recover` is ignored, because the repair may have lost it. The three cases remain possible with such a first token. `retryWithoutABindingVersionStaysInItsTarget` is the expected failure.
 
-**Test.** All six cases of `UnfinishedSwitchTest` store the row twice if tokens have no version. They use the real `WriteTokens`, issuer and client, but a copy of `WriteEndpoint`'s loop over the targets. The cases were not reproduced on real processes.
+**Test.** The six other cases of `UnfinishedSwitchTest` store the row twice if tokens have no version. They use the real `WriteTokens`, issuer and client, but a copy of `WriteEndpoint`'s loop over the targets. The cases were not reproduced on real processes.

@@ -2,6 +2,7 @@
 
 import json
 import threading
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -200,6 +201,33 @@ def test_call_does_not_enter_a_new_collection_with_the_name_of_its_target(
 
     assert new_collections[0].count_points() == 1
     assert targets[1].count_points() == (POINT_COUNT if operation == "upsert" else 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="later batches name the collection, not its id")
+def test_direct_call_does_not_enter_a_recreated_collection(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    handle = client.create_collection("recreated", 1, shard_count=1)
+    send_to_node = Transport.send_to_node
+    lock = threading.Lock()
+    new_collections: list[Client] = []
+
+    def recreate_after_first_batch(
+        transport: Transport, url: str, method: str, path: str, *arguments: Any
+    ) -> Response | Failure:
+        if not path.endswith("/upsert"):
+            return send_to_node(transport, url, method, path, *arguments)
+        with lock:
+            reply = send_to_node(transport, url, method, path, *arguments)
+            if isinstance(reply, Response) and not new_collections:
+                client.delete_collection("recreated")
+                new_collections.append(client.create_collection("recreated", 1, shard_count=1))
+            return reply
+
+    monkeypatch.setattr(Transport, "send_to_node", recreate_after_first_batch)
+    monkeypatch.setattr("coppice._client._MAX_POINTS_PER_BATCH", 500)
+    with suppress(CoppiceError):
+        handle.upsert(range(POINT_COUNT), np.zeros((POINT_COUNT, 1)))
+
+    assert new_collections[0].count_points() in (0, POINT_COUNT)
 
 
 def test_call_stays_in_its_collection_after_a_lost_first_response(

@@ -111,6 +111,20 @@ final class UnfinishedSwitchTest {
     assertThat(countPoints()).containsExactly(0L, 1L);
   }
 
+  /** A token from before feature level 5 has no binding version. */
+  @Test
+  void retryWithoutABindingVersionStaysInItsTarget() {
+    String firstToken = applyRetryBetweenTwoSwitches();
+    String unversionedToken = firstToken.replaceFirst("(-[0-9a-f]{32})-[0-9a-f]{16}", "$1");
+    assertThat(unversionedToken).isNotEqualTo(firstToken);
+
+    sendRetry(new AliasGateway(cluster, servers.getFirst(), "live"), unversionedToken);
+
+    List<Long> counts = countPoints();
+    assertThat(counts.getLast()).isOne();
+    KnownIssue.expectFailure(() -> assertThat(counts.getFirst()).isZero());
+  }
+
   @Test
   void delayedFirstAttemptIsStaleAfterTheAliasHasReturned() {
     String firstToken = applyRetryBetweenTwoSwitches();
