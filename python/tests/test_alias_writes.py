@@ -1,5 +1,6 @@
 """A write through an alias applies once, to one collection, on real processes."""
 
+import itertools
 import json
 import threading
 from contextlib import suppress
@@ -203,7 +204,6 @@ def test_call_does_not_enter_a_new_collection_with_the_name_of_its_target(
     assert targets[1].count_points() == (POINT_COUNT if operation == "upsert" else 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="later batches name the collection, not its id")
 def test_direct_call_does_not_enter_a_recreated_collection(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
     handle = client.create_collection("recreated", 1, shard_count=1)
     send_to_node = Transport.send_to_node
@@ -273,35 +273,38 @@ def switch_alias_and_drop_response(client: Client, monkeypatch: pytest.MonkeyPat
     monkeypatch.setattr(Transport, "send_to_node", drop_first_response)
 
 
-@pytest.mark.parametrize(
-    "allows_unknown_outcome",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=CoppiceError, reason="the call ends with OUTCOME_UNKNOWN"),
-        ),
-    ],
-)
 def test_delete_by_filter_stays_in_its_collection_after_a_lost_response(
-    cluster: LocalCluster,
-    client: Client,
-    targets: tuple[Client, Client],
-    monkeypatch: pytest.MonkeyPatch,
-    allows_unknown_outcome: bool,
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], monkeypatch: pytest.MonkeyPatch
 ) -> None:
     for target in targets:
         target.upsert([0], [[0]])
     # With one URL, the retry reaches the gateway that has cached the former target.
     live = Client(cluster.get_url(), discover=False).get_collection("live")
     switch_alias_and_drop_response(client, monkeypatch, "green")
-    try:
-        live.delete(filter={"has_id": [0]})
-    except CoppiceError as error:
-        assert error.code == "OUTCOME_UNKNOWN"  # noqa: PT017
-        if not allows_unknown_outcome:
-            raise
+    live.delete(filter={"has_id": [0]})
     assert [target.count_points() for target in targets] == [0, 1]
+
+
+def test_delete_by_filter_with_a_lost_request_spares_the_target_that_a_gateway_has_cached(
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for target in targets:
+        target.upsert([0], [[0]])
+    live = Client(cluster.get_url(1), discover=False).get_collection("live")
+    live.count_points()
+    Client(cluster.get_url(), discover=False).set_alias("live", "green")
+    send_to_node = Transport.send_to_node
+    request_numbers = itertools.count(1)
+
+    def drop_second_request(transport: Transport, *arguments: Any) -> Response | Failure:
+        if transport is live._transport and next(request_numbers) == 2:
+            return Failure(CoppiceError("scripted", "UNAVAILABLE"), is_transient=True, is_unanswered=True, fields={})
+        return send_to_node(transport, *arguments)
+
+    monkeypatch.setattr(Transport, "send_to_node", drop_second_request)
+
+    assert live.delete(filter={"has_id": [0]}) == 1
+    assert [target.count_points() for target in targets] == [1, 0]
 
 
 def test_delete_by_filter_after_a_switch_reaches_the_new_target(

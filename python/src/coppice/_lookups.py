@@ -14,7 +14,7 @@ from coppice._arguments import parse_ids
 from coppice._errors import CoppiceError, NotFoundError
 from coppice._json import encode_json
 from coppice._tasks import StopFlag, run_tasks
-from coppice._transport import INITIAL_WRITE_TOKEN, JSON_MEDIA_TYPE, Response, TokenRenewal, Transport
+from coppice._transport import INITIAL_WRITE_TOKEN, JSON_MEDIA_TYPE, Failure, Response, TokenRenewal, Transport
 from coppice._write_target import WriteTarget
 
 MAX_SCROLL_LIMIT = 10_000
@@ -95,44 +95,32 @@ def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
     target = WriteTarget(may_be_alias=True)
     deleted_count = 0
     renewal: TokenRenewal | None = None
-    # The name and id of the alias's target for the last token, and for an attempt with an unknown outcome.
-    token_target: tuple[str, str | None] | None = None
-    uncertain_target: tuple[str, str | None] | None = None
-    attempts = transport.generate_attempts(lambda: renewal is None, lambda: deleted_count)
-    for _ in attempts:
+    # The refusal that has supplied `renewal`. Its gateway has confirmed the collection that it names.
+    refusal: Failure | None = None
+    for _ in transport.generate_attempts(lambda: renewal is None, lambda: deleted_count):
         request = ("POST", target.format_path("/v1/points/delete"), body, JSON_MEDIA_TYPE, timeout_s)
-        # A 409 names the gateway's cached target, and its token may be valid for the alias's next one.
-        expected_id = token_target[1] if renewal and token_target and not target.alias_target else None
+        # The token may also be valid for the name's next collection.
+        expected_id = target.collection_id or (refusal.collection_id if refusal else "")
         # A token of this client's last write would spare all that others have written since.
         if renewal is None:
-            reply = transport.send(*request, INITIAL_WRITE_TOKEN, target.collection_id)
+            reply = transport.send(*request, INITIAL_WRITE_TOKEN, expected_id)
         else:
-            reply = transport.send_to_node(
-                renewal.url, *request, renewal.write_token, expected_id or target.collection_id
-            )
+            reply = transport.send_to_node(renewal.url, *request, renewal.write_token, expected_id)
         if isinstance(reply, Response):
             return deleted_count + int(json.loads(reply.body)["deleted_count"])
         failure = reply
         deleted_count += failure.fields.get("deleted_count", 0)
-        if deleted_count:
-            target.record_acknowledgment(failure.fields)
-        if target.alias_target and isinstance(failure.error, NotFoundError):
-            # The alias has left the collection, which was then deleted.
+        if failure.fields.get("deleted_count"):
+            target.record_acknowledgment(failure.fields, failure.collection_id)
+        elif refusal and (failure.is_unanswered or failure.fields.get("unknown_ids")):
+            target.record_acknowledgment(refusal.fields, refusal.collection_id)
+        if target.is_deleted(failure.error):
             return delete_points(transport, fields)
         if expected_id and isinstance(failure.error, NotFoundError):
-            # The alias has switched, and this attempt has deleted nothing.
+            # The name has left the collection, and this attempt has deleted nothing.
             failure = replace(failure, error=CoppiceError(failure.error.message, "UNAVAILABLE"), is_transient=True)
-        if renewal is not None and (failure.is_unanswered or failure.fields.get("unknown_ids")):
-            uncertain_target = token_target
         renewal = failure.renewal
-        target_name = failure.fields.get("collection")
-        token_target = (target_name, failure.fields.get("collection_id")) if target_name else None
-        if uncertain_target and token_target not in (None, uncertain_target):
-            raise CoppiceError(
-                f"the delete may have begun in collection {uncertain_target[0]}, but the alias now stands for "
-                f"{target_name}; repeat it with the name of the intended collection",
-                "OUTCOME_UNKNOWN",
-            )
+        refusal = failure if renewal else None
         if not failure.is_transient:
             break
     raise failure.error

@@ -43,10 +43,11 @@ _BINARY_PROTOCOL_MAGIC = "CPPC"
 
 @dataclass(frozen=True)
 class Response:
-    """The body of a successful response, and the node that sent it."""
+    """The body of a successful response, the node that sent it, and the collection that a write has reached."""
 
     url: str
     body: bytes
+    collection_id: str = ""
 
 
 @dataclass(frozen=True)
@@ -71,6 +72,7 @@ class Failure:
         is_isolated: Whether the node is cut off from the others, and so has issued no write token.
         write_token: The token of the response, if it has one.
         location: The `Location` of a redirect.
+        collection_id: The collection that a write has reached, if the response names one.
     """
 
     error: CoppiceError
@@ -83,6 +85,7 @@ class Failure:
     is_isolated: bool = False
     write_token: str = ""
     location: str = ""
+    collection_id: str = ""
 
 
 class Transport:
@@ -327,10 +330,11 @@ class Transport:
         # After a server error, the next node may be unable to reach this one to check its token.
         if new_token and is_useful and response.status != _WRONG_CLUSTER_STATUS and response.status < 500:
             self._write_token = new_token
+        reached_id = response.headers.get(_COLLECTION_ID_HEADER, "")
         if response.status == 200:
             self.cluster_id = self.cluster_id or _get_cluster_id(response)
-            return Response(url, response.data)
-        failure = _parse_failure(url, response)
+            return Response(url, response.data, reached_id)
+        failure = replace(_parse_failure(url, response), collection_id=reached_id)
         if response.status == _REDIRECT_STATUS:
             return replace(failure, location=response.headers.get("Location", ""))
         if new_token and failure.error.code == STALE_TOKEN_CODE:

@@ -1,4 +1,4 @@
-"""Keeps the requests of one call in one collection while an alias switches."""
+"""Keeps the requests of one call in one collection while an alias switches, or a collection is created again."""
 
 import threading
 from collections.abc import Iterator, Mapping
@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from typing import Any
 
 from coppice._collections import format_collection_path
+from coppice._errors import CoppiceError, NotFoundError
 from coppice._tasks import StopFlag
 
 _STOP_CHECK_INTERVAL_S = 0.05
@@ -16,7 +17,7 @@ class WriteTarget:
 
     Attributes:
         alias_target: That name, if the call's name is an alias.
-        collection_id: With `alias_target`, the id that excludes a later collection of that name.
+        collection_id: The id that excludes a later collection of that name.
         is_known: Whether a response has acknowledged a row.
     """
 
@@ -31,12 +32,16 @@ class WriteTarget:
     def format_path(self, path: str) -> str:
         return format_collection_path(self.alias_target) + path.removeprefix("/v1") if self.alias_target else path
 
-    def record_acknowledgment(self, fields: Mapping[str, Any]) -> None:
-        """Records the fields of a response, or of its error, that acknowledges a row."""
-        if self.alias_target is None:
-            self.collection_id = fields.get("collection_id", "")
+    def record_acknowledgment(self, fields: Mapping[str, Any], collection_id: str) -> None:
+        """Records a response that acknowledges a row, from its fields or those of its error, and its header."""
+        if not self.collection_id:
             self.alias_target = fields.get("collection")
+            self.collection_id = fields.get("collection_id", collection_id)
         self.is_known = True
+
+    def is_deleted(self, error: CoppiceError | None) -> bool:
+        """Returns whether `error` shows that the collection is gone, with all effects of the call."""
+        return bool(self.collection_id) and isinstance(error, NotFoundError)
 
     def may_switch(self) -> bool:
         """Returns whether the next request may reach another collection than an earlier one."""

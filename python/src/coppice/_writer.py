@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from coppice._arguments import parse_ids
 from coppice._call_scope import get_scope
-from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError, NotFoundError, WriteError
+from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError, WriteError
 from coppice._memory_waiters import MemoryWaiters
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import NODE_TIMEOUT_S, Failure, Response, TokenRenewal, Transport
@@ -123,8 +123,8 @@ class Writer:
             if len(rows):
                 tasks.append(partial(self._write_rows, write, target, pool, rows, outcomes, waiters))
         run_tasks(tasks, len(self._pools))
-        if target.alias_target and any(isinstance(outcome.error, NotFoundError) for outcome in outcomes):
-            # The alias has left the collection, which was then deleted with the rows that this call has stored.
+        if any(target.is_deleted(outcome.error) for outcome in outcomes):
+            # The name may stand for another collection now, which must get all rows or none.
             if write.missing_ids:
                 write.missing_ids.clear()
             self.write(write)
@@ -207,7 +207,7 @@ class Writer:
             reply = self._send_attempt(write, target, body, renewal, token_header)
             fields = json.loads(reply.body) if isinstance(reply, Response) else reply.fields
             if isinstance(reply, Response) or _acknowledges_rows(fields, body_row_count):
-                target.record_acknowledgment(fields)
+                target.record_acknowledgment(fields, reply.collection_id)
             if write.missing_ids is not None:
                 write.missing_ids.extend(fields.get("missing_ids", ()))
             if isinstance(reply, Response):

@@ -279,7 +279,7 @@ public final class CoppiceClient implements AutoCloseable {
                 if (!core.getRouter().mayDependOnRecord(e)) {
                   throw e;
                 }
-                return submit(core::confirmRecord).<T>thenCompose(call);
+                return confirmRecordAsync().<T>thenCompose(call);
               }
             });
   }
@@ -287,6 +287,11 @@ public final class CoppiceClient implements AutoCloseable {
   /** Returns what this client's name stood for in its last request, or later. */
   public NameBinding getLastBinding() {
     return core.getLastBinding();
+  }
+
+  /** Yields the record that this client's name stands for now, as an ID shard confirms it. */
+  public CompletableFuture<CollectionRecord> confirmRecordAsync() {
+    return submit(core::confirmRecord);
   }
 
   /** Merges {@code records} into the cached map, and yields that of this client's collection. */

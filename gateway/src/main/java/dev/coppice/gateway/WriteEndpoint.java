@@ -1,5 +1,6 @@
 package dev.coppice.gateway;
 
+import io.netty.util.AsciiString;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -51,6 +52,9 @@ final class WriteEndpoint {
 
   /** The intent of a write in its ID shard. */
   private static final int BYTES_PER_WRITTEN_ID = 256;
+
+  private static final AsciiString COLLECTION_ID_HEADER =
+      AsciiString.cached(Request.COLLECTION_ID_HEADER);
 
   private static final ApiError REDIRECT_ERROR =
       new ApiError(
@@ -196,7 +200,10 @@ final class WriteEndpoint {
                 isWrongTarget(failure)
                     ? CompletableFuture.failedFuture(failure)
                     : completedFuture(createFailureResponse(request, write, aliasTarget, failure)),
-            executor);
+            executor)
+        .thenApply(
+            response ->
+                response.withHeader(COLLECTION_ID_HEADER, Integer.toString(record.getId())));
   }
 
   private static boolean isWrongTarget(Throwable failure) {

@@ -199,6 +199,11 @@ final class FakeCluster implements Cluster, NodeAccess, TokenIssuer {
   }
 
   @Override
+  public CompletableFuture<CollectionRecord> confirmRecord() {
+    return completedFuture(getRecord());
+  }
+
+  @Override
   public CompletableFuture<CollectionRecord> learnMapVersion(long version) {
     return completedFuture(getRecord());
   }

@@ -37,6 +37,11 @@ public record ClientCluster(CoppiceClient client, CollectionRecord record) imple
   }
 
   @Override
+  public CompletableFuture<CollectionRecord> confirmRecord() {
+    return client.confirmRecordAsync();
+  }
+
+  @Override
   public CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records) {
     return client.learnRecordsAsync(records);
   }

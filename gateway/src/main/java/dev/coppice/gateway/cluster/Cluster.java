@@ -51,6 +51,9 @@ public interface Cluster extends AutoCloseable {
   /** Returns the latest known binding of the name by which this instance addresses it. */
   NameBinding getBinding();
 
+  /** Yields the collection that the name stands for now, as one of its ID shards confirms. */
+  CompletableFuture<CollectionRecord> confirmRecord();
+
   /** Yields the collection that the name stands for once {@code records} are known too. */
   CompletableFuture<CollectionRecord> learnRecords(List<CollectionRecord> records);
 

@@ -244,7 +244,8 @@ public final class WriteTokens {
 
   private CompletableFuture<@Nullable Void> refuseAsStale(
       Cluster cluster, CollectionSpec collection, Write write, String reason) {
-    return prepareNextToken(cluster, collection, write)
+    return confirmTarget(cluster, collection, write)
+        .thenCompose(_ -> prepareNextToken(cluster, collection, write))
         .<@Nullable Void>thenCompose(
             _ ->
                 CompletableFuture.failedFuture(
@@ -254,6 +255,26 @@ public final class WriteTokens {
                         Arrays.stream(write.ids()).distinct().toArray(),
                         new long[0],
                         /* isStale= */ true)));
+  }
+
+  /**
+   * A delete by filter has no identity by which a retry could find its first attempt. Its caller
+   * continues in the collection that the refusal names, so the alias must still stand for that.
+   */
+  private static CompletableFuture<?> confirmTarget(
+      Cluster cluster, CollectionSpec collection, Write write) {
+    if (!(write instanceof Write.FilteredDelete) || !isAlias(cluster)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    String name = cluster.getBinding().name();
+    return cluster
+        .confirmRecord()
+        .thenAccept(
+            current -> {
+              if (current.getId() != collection.id()) {
+                throw new WrongTargetException(name);
+              }
+            });
   }
 
   private CompletableFuture<@Nullable Void> prepareNextToken(
