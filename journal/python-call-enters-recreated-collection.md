@@ -9,6 +9,6 @@ The call succeeded with none of 4,000 rows in the alias's target and 2,999 in th
 
 **Fix.** A response through an alias names the `collection_id`, and the client sends it back in `Coppice-Collection-Id`. The gateway answers 404 if its confirmed record has another id, and the call starts again through the alias.
 
-**Cost.** One field and one header. Gateways of 0.7.0 ignore the header. A call by a collection's own name is not bound to an id.
+**Cost.** One field and one header. Gateways of 0.7.0 ignore the header. A call by a collection's own name was [bound later](python-direct-call-enters-recreated-collection.md).
 
 **Test.** `test_call_does_not_enter_a_new_collection_with_the_name_of_its_target`.

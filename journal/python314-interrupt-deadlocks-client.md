@@ -9,4 +9,4 @@
 - **Test:** `test_request_takes_no_lock`, which needs no 3.14.
 - **Cost:** Threads that read the clock at the same moment get different clock ids, and a node uses no lease for a new id for 1.1 s. Pools are
   evicted in the order of their creation, not of their use.
-- **Not covered:** The locks inside `threading.Thread.start`, which concurrent batches and discovery call.
+- The locks inside `threading.Thread.start` [followed later](python-interrupt-in-thread-start.md).

@@ -92,7 +92,6 @@ def test_client_without_failures_discovers_added_node(
     assert client.get(1) is not None
 
 
-@pytest.mark.xfail(strict=True, raises=coppice.CoppiceError, reason="only requests refresh the node list")
 def test_idle_client_discovers_added_node(nodes: list[ScriptedNode], monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("coppice._client._MIN_PERIODIC_DISCOVERY_INTERVAL_S", 0.05)
     monkeypatch.setattr("coppice._client._PERIODIC_DISCOVERY_INTERVAL_PER_NODE_S", 0.05)
@@ -102,6 +101,15 @@ def test_idle_client_discovers_added_node(nodes: list[ScriptedNode], monkeypatch
     time.sleep(1)
     seed.stop_server()
     assert client.get(1) is not None
+
+
+def test_closed_or_discarded_client_sends_no_refresh(nodes: list[ScriptedNode], clock: OffsetClock) -> None:
+    closed_client = coppice.Client(nodes[0].url)
+    closed_client.close()
+    coppice.Client(nodes[0].url)
+    clock.offset_s += 21
+    time.sleep(1)
+    assert nodes[0].summary_count == 0
 
 
 def test_call_does_not_wait_for_refresh(nodes: list[ScriptedNode], clock: OffsetClock) -> None:

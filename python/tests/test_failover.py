@@ -241,7 +241,6 @@ def test_partial_result_is_replaced_although_the_node_with_the_oldest_failure_is
     assert not client.search(np.zeros(1024), allow_partial=True).partial
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second node waits for the cell too")
 def test_partial_result_waits_only_once_for_a_lost_cell(start_node: NodeFactory) -> None:
     nodes = [start_node(OWN_ID) for _ in range(2)]
     for node in nodes:

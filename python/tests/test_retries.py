@@ -353,6 +353,29 @@ client.delete(2)
     assert server.get_requests()[-1]["ids"] == [2]
 
 
+def test_interrupt_in_the_start_of_a_thread_does_not_block_later_calls(server: ScriptedServer) -> None:
+    """Python 3.14 can raise it just after `Thread.start` has taken the lock that every new thread needs."""
+    source = """
+import faulthandler, sys, threading
+
+def interrupt_start(frame, event, _):
+    if frame.f_code is threading.Thread.start.__code__:
+        threading._active_limbo_lock.acquire()
+        raise KeyboardInterrupt
+
+faulthandler.dump_traceback_later(30, exit=True)
+sys.settrace(interrupt_start)
+try:
+    client.delete(range(2000))
+except KeyboardInterrupt:
+    pass
+sys.settrace(None)
+client.delete(range(2000, 4000))
+"""
+    run_program(server, source)
+    assert {point_id for request in server.get_requests() for point_id in request["ids"]} >= set(range(2000, 4000))
+
+
 def test_repeated_id_has_one_outcome(server: ScriptedServer) -> None:
     server.replies = [OK, create_write_error([7], [])]
     with pytest.raises(coppice.WriteError) as failure:

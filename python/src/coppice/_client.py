@@ -4,7 +4,6 @@ import copy
 import json
 import os
 import re
-import threading
 import time
 import weakref
 from collections.abc import Iterable, Mapping, Sequence, Set
@@ -21,11 +20,13 @@ from coppice._arguments import MAX_DIMENSION, MAX_ID, convert_ids, convert_integ
 from coppice._call_scope import CallScope, apply_timeout, get_scope
 from coppice._collections import CollectionInfo
 from coppice._errors import CoppiceError, InvalidArgumentError, NotFoundError
+from coppice._idle_poller import get_idle_poller
 from coppice._lookups import Points
 from coppice._payloads import Payloads, encode_payloads, measure_payloads, merge_repeated_ids
 from coppice._process_local import ProcessLocal
 from coppice._results import SearchResult, stack_results
 from coppice._seeds import find_cluster_id
+from coppice._tasks import start_thread
 from coppice._transport import JSON_MEDIA_TYPE, Response, Transport
 from coppice._writer import Write, Writer, refuse_at_deadline
 
@@ -127,7 +128,8 @@ class Client:
         return self._transport.cluster_id
 
     def close(self) -> None:
-        """Closes the idle connections."""
+        """Closes the idle connections, and suspends the refresh of the node list until the next call."""
+        get_idle_poller().remove_callback((self._owner or self)._start_idle_discovery)
         self._transport.close()
 
     @apply_timeout
@@ -505,18 +507,30 @@ class Client:
         return transport, Writer(transport)
 
     def _start_due_discovery(self) -> None:
-        if self._discover and self._is_discovery_due():
-            self._discovery_time = time.monotonic()
-            # No thread can start during the interpreter's shutdown.
-            with suppress(RuntimeError):
-                threading.Thread(target=self._refresh_nodes, name="coppice-discovery").start()
+        if self._discover:
+            get_idle_poller().record_request(self._start_idle_discovery)
+            if self._is_periodic_discovery_due() or self._is_discovery_due_after_failure():
+                self._start_discovery("coppice-discovery")
 
-    def _is_discovery_due(self) -> bool:
-        elapsed_s = time.monotonic() - self._discovery_time
+    def _start_idle_discovery(self) -> None:
+        """Without this, all nodes that an idle client knows could be replaced before its next call."""
+        if self._is_periodic_discovery_due():
+            self._start_discovery("coppice-idle-discovery")
+
+    def _start_discovery(self, thread_name: str) -> None:
+        self._discovery_time = time.monotonic()
+        # No thread can start during the interpreter's shutdown.
+        with suppress(RuntimeError):
+            start_thread(self._refresh_nodes, thread_name)
+
+    def _is_periodic_discovery_due(self) -> bool:
+        interval_s = _PERIODIC_DISCOVERY_INTERVAL_PER_NODE_S * len(self._discovered_urls)
+        return time.monotonic() - self._discovery_time > max(_MIN_PERIODIC_DISCOVERY_INTERVAL_S, interval_s)
+
+    def _is_discovery_due_after_failure(self) -> bool:
         node_count = max(1, len(self._discovered_urls))
-        if elapsed_s > max(_MIN_PERIODIC_DISCOVERY_INTERVAL_S, _PERIODIC_DISCOVERY_INTERVAL_PER_NODE_S * node_count):
-            return True
         interval_s = min(_MAX_DISCOVERY_INTERVAL_S, _DISCOVERY_INTERVAL_PER_NODE_S * node_count)
+        elapsed_s = time.monotonic() - self._discovery_time
         return elapsed_s > interval_s and self._transport.has_failure_since(self._discovery_time)
 
     def _refresh_nodes(self) -> None:

@@ -97,7 +97,8 @@ def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:
     renewal: TokenRenewal | None = None
     # The refusal that has supplied `renewal`. Its gateway has confirmed the collection that it names.
     refusal: Failure | None = None
-    for _ in transport.generate_attempts(lambda: renewal is None, lambda: deleted_count):
+    attempts = transport.generate_attempts(lambda: renewal is None, lambda: deleted_count)
+    for _ in attempts:
         request = ("POST", target.format_path("/v1/points/delete"), body, JSON_MEDIA_TYPE, timeout_s)
         # The token may also be valid for the name's next collection.
         expected_id = target.collection_id or (refusal.collection_id if refusal else "")

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from coppice import _binary
 from coppice._arguments import convert_integer
-from coppice._call_scope import get_scope
+from coppice._call_scope import CallScope, get_scope
 from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError
 from coppice._json import decode_json, encode_json
 from coppice._results import END_CURSOR, PARTIAL_CURSOR, QueryResult, parse_partial_info
@@ -28,7 +28,7 @@ _MAX_NEIGHBORS_PER_BATCH = 100_000
 _MAX_FIELD_BYTES_PER_BATCH = 1 << 20
 _CONGESTION_CODES = ("DEADLINE_EXCEEDED", "OVERLOADED")
 _WINDOW_DIVISOR = 8
-_MIN_REPEAT_TIMEOUT_S = 1.0
+_PROBE_TIMEOUT_S = 1.0
 _EMPTY_PAGE = QueryResult(np.empty(0, np.uint64), np.empty(0), None, False, 0, 0, {})
 
 T = TypeVar("T", bound=QueryResult | CoppiceError)
@@ -310,20 +310,45 @@ def _improve_partial_results(
 ) -> list[T | QueryResult]:
     """Asks a second node for the partial results of `url`, because `url` may be the one that is cut off.
 
+    That node would wait for a lost cell as long as the first has. So it gets `_PROBE_TIMEOUT_S`,
+    and more only once it has read further than `url`.
+
     Args:
-        start_time: When the attempts began. The second node gets the rest of `timeout_s`.
+        start_time: When the attempts began. The second node gets at most the rest of `timeout_s`.
         repeat_search: Sends rows to a URL with a timeout. Returns their outcomes, or none on a failure.
     """
-    improved_outcomes: list[T | QueryResult] = list(outcomes)
-    rows = [row for row, outcome in enumerate(outcomes) if isinstance(outcome, QueryResult) and outcome.partial]
-    if rows and (other_url := transport.find_other_url(url) or transport.find_returned_url(url)):
-        timeout_s = min(NODE_TIMEOUT_S, max(start_time + transport.timeout_s - time.monotonic(), _MIN_REPEAT_TIMEOUT_S))
-        timeout_s = get_scope().limit_node_timeout(timeout_s)
-        for row, outcome in zip(rows, repeat_search(other_url, rows, timeout_s), strict=False):
-            if isinstance(outcome, QueryResult) and _get_exact_distance(outcome) > _get_exact_distance(outcomes[row]):
-                improved_outcomes[row] = outcome
-                transport.record_failure(url)
-    return improved_outcomes
+    best_outcomes: list[T | QueryResult] = list(outcomes)
+
+    def list_partial_rows() -> list[int]:
+        return [
+            row for row, outcome in enumerate(best_outcomes) if isinstance(outcome, QueryResult) and outcome.partial
+        ]
+
+    def improve_results(other_url: str, timeout_s: float) -> bool:
+        """Returns whether any result has improved."""
+        rows = list_partial_rows()
+        new_outcomes = repeat_search(other_url, rows, get_scope().limit_node_timeout(timeout_s))
+        improvements = {
+            row: outcome
+            for row, outcome in zip(rows, new_outcomes, strict=False)
+            if isinstance(outcome, QueryResult)
+            and _get_exact_distance(outcome) > _get_exact_distance(best_outcomes[row])
+        }
+        for row, outcome in improvements.items():
+            best_outcomes[row] = outcome
+        return bool(improvements)
+
+    if not list_partial_rows() or not (other_url := transport.find_other_url(url) or transport.find_returned_url(url)):
+        return best_outcomes
+    scope = get_scope()
+    if not scope.has_ended() and scope.get_remaining_s() > _PROBE_TIMEOUT_S:
+        scope = CallScope(_PROBE_TIMEOUT_S)
+    if scope.run_function(partial(improve_results, other_url, _PROBE_TIMEOUT_S)):
+        transport.record_failure(url)
+        remaining_s = start_time + transport.timeout_s - time.monotonic()
+        if list_partial_rows() and remaining_s > _PROBE_TIMEOUT_S:
+            improve_results(other_url, min(NODE_TIMEOUT_S, remaining_s))
+    return best_outcomes
 
 
 def _get_exact_distance(outcome: QueryResult | CoppiceError) -> float:
