@@ -29,7 +29,7 @@ FAILED_OUTCOMES = "failed|partial|refused|unknown"
 DEFAULT_REQUEST_RATE = 200
 # Exceeds an election timeout , so that a paused leader wakes up deposed.
 PAUSE_S = 3
-# Outlasts the read lease under which an isolated leader of 0.6.0 keeps answering, while the others elect its successor.
+# Exceeds an election timeout, so that the others replace an isolated leader.
 ISOLATION_S = 1.5
 NAMESPACE_VARIABLE = "COPPICE_HAS_NETWORK_NAMESPACE"
 # The time for which each combination of releases serves the load, and the planner spreads the leaders again.

@@ -106,7 +106,8 @@ def create_results(ids_by_query: list[list[int]], incomplete: list[dict[str, Any
     ids = [point_id for query_ids in ids_by_query for point_id in query_ids]
     counts = [value for query_ids in ids_by_query for value in (len(query_ids), 1, 1)]
     layout = f"<4s3I{len(ids)}Q{len(ids)}d{len(counts)}I"
-    body = struct.pack(layout, b"CPRE", 1, len(ids_by_query), len(ids), *ids, *ids, *counts)
+    body = struct.pack(layout, b"CPRE", 2, len(ids_by_query), len(ids), *ids, *ids, *counts)
+    body += bytes([True] * len(ids_by_query))
     return (200, body + json.dumps(incomplete).encode())
 
 
@@ -394,15 +395,12 @@ def test_only_failed_queries_are_repeated(server: ScriptedServer) -> None:
     assert result.partial == {1: coppice.PartialInfo((7,), 0.5)}
 
 
-def test_has_more_needs_no_answer_of_the_node(server: ScriptedServer) -> None:
-    """The results have version 1, like those of a node of 0.6.0."""
-    partial = {"index": 3, "missing_cells": ["7"], "exact_within_distance": 0.5}
-    server.replies = [create_results([[1], [1, 2], [1, 2], [1]], [partial]), create_results([[1, 2], [1, 2, 3]], [])]
-    result = server.connect_client().search(np.zeros((4, 1)), k=2, max_distance=5, allow_partial=True)
-    # The two full results are requested again, with one more neighbor.
-    assert [struct.unpack_from("<III", body, 8) for body in server.bodies] == [(4, 1, 2), (2, 1, 3)]
-    assert np.array_equal(result.has_more, [False, False, True, True])
-    assert result.ids[2].tolist() == [1, 2]
+@pytest.mark.parametrize("reply", [(200, struct.pack("<4s3I", b"CPRE", 1, 0, 0)), (200, b'{"neighbors": []}')])
+def test_results_of_release_060_are_refused(server: ScriptedServer, reply: tuple[int, bytes]) -> None:
+    server.replies = [reply]
+    client = server.connect_client()
+    with pytest.raises(coppice.CoppiceError, match=r"needs nodes of release 0\.7\.0"):
+        client.search([1.0]) if reply[1].startswith(b"CPRE") else client.search_by_id(1)
 
 
 def test_queries_that_time_out_together_are_repeated_in_smaller_batches(server: ScriptedServer) -> None:

@@ -13,7 +13,6 @@ from coppice._json import decode_json
 from coppice._results import QueryResult, parse_partial_info
 
 MEDIA_TYPE = "application/vnd.coppice.binary"
-# A node of 0.6.0 ignores the version, and returns results of version 1.
 ACCEPTED_MEDIA_TYPES = f"{MEDIA_TYPE}; version=3, */*"
 
 _UPSERT_VERSION = 1
@@ -21,6 +20,7 @@ _UPSERT_WITH_PAYLOADS_VERSION = 2
 _POINTS_VERSION = 1
 _QUERIES_VERSION = 2
 _QUERIES_WITH_OPTIONS_VERSION = 3
+_MIN_RESULTS_VERSION = 2
 _RESULTS_VERSION = 3
 _UPSERT_HEADER = struct.Struct("<4sIIIqI")
 _QUERIES_HEADER = struct.Struct("<4sIIIIIId")
@@ -67,9 +67,9 @@ def encode_queries(
 
 def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
     magic, version, query_count, neighbor_count = _RESULTS_HEADER.unpack_from(body)
-    if magic != b"CPRE" or not 1 <= version <= _RESULTS_VERSION:
+    if magic != b"CPRE" or not _MIN_RESULTS_VERSION <= version <= _RESULTS_VERSION:
         raise CoppiceError(
-            f"the response has magic={magic!r} and version={version}; this client reads 1 to {_RESULTS_VERSION}",
+            f"the response has magic={magic!r} and version={version}; the client needs nodes of release 0.7.0 or later",
             "INTERNAL",
         )
     offset = _RESULTS_HEADER.size
@@ -79,10 +79,8 @@ def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
     offset += distances.nbytes
     counts = np.frombuffer(body, "<u4", 3 * query_count, offset)
     offset += counts.nbytes
-    has_more_flags: Sequence[bool | None] = [None] * query_count
-    if version > 1:
-        has_more_flags = list(map(bool, body[offset : offset + query_count]))
-        offset += query_count
+    has_more_flags = list(map(bool, body[offset : offset + query_count]))
+    offset += query_count
     fields_by_index = {fields["index"]: fields for fields in decode_json(body[offset:])}
 
     outcomes: list[QueryResult | CoppiceError] = []

@@ -70,14 +70,14 @@ class QueryResult:
     """The neighbors of one query.
 
     Attributes:
-        has_more: The node's answer. A node of 0.6.0 gives none.
+        has_more: The node's answer.
         details: Its fields `payloads`, `next_cursor`, `profile` and `vectors_scanned`, as far as it has them.
     """
 
     ids: NDArray[np.uint64]
     distances: NDArray[np.float64]
     partial: PartialInfo | None
-    has_more: bool | None
+    has_more: bool
     cells_visited: int
     nodes_visited: int
     details: Mapping[str, Any]
@@ -87,7 +87,7 @@ class QueryResult:
             self.ids.copy(),
             self.distances.copy(),
             {0: self.partial} if self.partial else {},
-            self.has_more is not False,
+            self.has_more,
             self.details.get("payloads", []) if has_payloads else None,
             self.details.get("next_cursor"),
             _sum_stats([self]),
@@ -131,7 +131,7 @@ def stack_results(results: Sequence[QueryResult], has_payloads: bool, has_profil
         ids,
         distances,
         partial,
-        np.array([result.has_more is not False for result in results], dtype=np.bool_),
+        np.array([result.has_more for result in results], dtype=np.bool_),
         [result.details.get("payloads", []) for result in results] if has_payloads else None,
         _list_cursors(results),
         _sum_stats(results),

@@ -116,33 +116,15 @@ def search_vectors(transport: Transport, queries: NDArray[Any], options: SearchO
         open_options = replace(options.select_rows(rows), ended_rows=frozenset())
         pages = dict(zip(rows, search_vectors(transport, queries[rows], open_options), strict=True))
         return [pages.get(row, _EMPTY_PAGE) for row in range(len(queries))]
-    results = _search_in_batches(transport, queries, options)
-    rows = [row for row, result in enumerate(results) if _needs_extra_neighbor(result, options)]
-    longer_results = _search_in_batches(transport, queries[rows], replace(options, k=options.k + 1)) if rows else []
-    for row, result in zip(rows, longer_results, strict=True):
-        results[row] = _trim_result(result, options.k)
-    return [_infer_end(result, options.k) for result in results]
-
-
-def search_point(transport: Transport, point_id: int, options: SearchOptions) -> QueryResult:
-    result = _send_point_search(transport, point_id, options)
-    if _needs_extra_neighbor(result, options):
-        longer_result = _send_point_search(transport, point_id, replace(options, k=options.k + 1))
-        result = _trim_result(longer_result, options.k, point_id)
-    return _infer_end(result, options.k)
+    return _search_in_batches(transport, queries, options)
 
 
 def attempt_searches(transport: Transport, queries: NDArray[Any], options: SearchOptions) -> list[QueryResult | None]:
-    """Makes one attempt for one batch. A query that has failed, or needs a further request, gets None."""
+    """Makes one attempt for one batch. A query that has failed gets None."""
     outcomes = _send_queries(
         transport, queries, options, next(transport.generate_attempts()), time.monotonic(), raises_query_errors=False
     )
-    return [
-        _infer_end(outcome, options.k)
-        if isinstance(outcome, QueryResult) and not _needs_extra_neighbor(outcome, options)
-        else None
-        for outcome in outcomes
-    ]
+    return [outcome if isinstance(outcome, QueryResult) else None for outcome in outcomes]
 
 
 def compute_batch_size(k: int, row_fields: Sequence[bytes]) -> int:
@@ -163,7 +145,7 @@ def _search_in_batches(transport: Transport, queries: NDArray[Any], options: Sea
     return [result for batch in run_tasks(tasks, transport.concurrency) for result in batch]
 
 
-def _send_point_search(transport: Transport, point_id: int, options: SearchOptions) -> QueryResult:
+def search_point(transport: Transport, point_id: int, options: SearchOptions) -> QueryResult:
     search = {"id": point_id, "k": options.k, "allow_partial": options.allow_partial}
     search |= decode_json(options.encoded_fields[0]) if options.encoded_fields else {}
 
@@ -183,34 +165,17 @@ def _send_point_search(transport: Transport, point_id: int, options: SearchOptio
     return _improve_partial_results(transport, response.url, [result], start_time, repeat_search)[0]
 
 
-def _needs_extra_neighbor(result: QueryResult, options: SearchOptions) -> bool:
-    """A node of 0.6.0 does not say whether `k` has cut a result off within `max_distance`."""
-    return result.has_more is None and options.max_distance is not None and len(result.ids) == options.k < MAX_K
-
-
-def _trim_result(result: QueryResult, k: int, kept_id: int | None = None) -> QueryResult:
-    """Removes the extra neighbor, but not `kept_id`, which is last if all others tie with it."""
-    if len(result.ids) <= k:
-        return replace(result, has_more=result.partial is not None)
-    index = k - (int(result.ids[-1]) == kept_id)
-    ids, distances = np.delete(result.ids, index), np.delete(result.distances, index)
-    return replace(result, ids=ids, distances=distances, has_more=True, details={})
-
-
-def _infer_end(result: QueryResult, k: int) -> QueryResult:
-    is_short = result.has_more is None and not result.partial and len(result.ids) < k
-    return replace(result, has_more=False) if is_short else result
-
-
 def _parse_result(response: Response) -> QueryResult:
     fields = decode_json(response.body)
+    if "has_more" not in fields:
+        raise CoppiceError("the response lacks has_more; this client needs nodes of release 0.7.0 or later", "INTERNAL")
     neighbors = fields.pop("neighbors")
     stats = fields.get("stats", {})
     return QueryResult(
         np.array([int(neighbor["id"]) for neighbor in neighbors], dtype=np.uint64),
         np.array([neighbor["distance"] for neighbor in neighbors], dtype=np.float64),
         parse_partial_info(fields),
-        fields.get("has_more"),
+        fields["has_more"],
         stats.get("cells_visited", 0),
         stats.get("nodes_visited", 0),
         fields | stats | {"payloads": [neighbor.get("payload") for neighbor in neighbors]},

@@ -231,7 +231,7 @@ class Writer:
                 # The rows may fit a former target of the alias, which a gateway tries only if it gets two tokens.
                 must_name_first_token = True
                 continue
-            if not first_token and _is_dated(sent_token) and (len(uncertain_ids) or len(pending_ids) < body_row_count):
+            if not first_token and (len(uncertain_ids) or len(pending_ids) < body_row_count):
                 first_token = sent_token
             concerns_only_ids = (
                 failure.is_transient
@@ -277,11 +277,6 @@ def _acknowledges_rows(error_fields: dict[str, Any], row_count: int) -> bool:
         "refused_ids" in error_fields
         and len(error_fields["refused_ids"]) + len(error_fields["unknown_ids"]) < row_count
     )
-
-
-def _is_dated(token: str) -> bool:
-    """A cluster with a node of release 0.6.0 issues no such token, and accepts only one token per request."""
-    return "-" in token
 
 
 def _format_token_header(token: str, first_token: str, must_name_first_token: bool) -> str:

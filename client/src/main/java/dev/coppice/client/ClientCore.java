@@ -137,7 +137,7 @@ public final class ClientCore {
             caller,
             catalog,
             new OverlappingWrites(),
-            new FailureReporter(rpc, map, synchronizer),
+            new FailureReporter(rpc, synchronizer),
             timeout,
             new ConcurrentHashMap<>());
     CollectionRecord record = map.getCollections().getRecord(CollectionSpec.DEFAULT_ID);
@@ -167,11 +167,12 @@ public final class ClientCore {
   private static ClusterMap checkRelease(ClusterMap map, List<String> seeds) {
     // A node's own record is current, even if those of the others are from before an upgrade.
     if (!map.getNodes().isEmpty()
+        && map.getEnabledFeatureLevel() < FeatureLevel.MIN_SUPPORTED
         && map.getNodes().stream()
-            .allMatch(node -> node.featureLevel() < FeatureLevel.MIN_SUPPORTED)) {
+            .allMatch(node -> node.featureLevel() <= FeatureLevel.MIN_SUPPORTED)) {
       throw new CoppiceException(
           ErrorCode.INVALID_ARGUMENT,
-          "the nodes of seeds=%s run a release before 0.6.0; use their release's client, or %s"
+          "the nodes of seeds=%s run a release before 0.7.0, or the upgrade to 0.7.0 still waits for a node; use their release's client, or %s"
               .formatted(seeds, FeatureLevel.UPGRADE_ADVICE));
     }
     return map;
@@ -585,7 +586,7 @@ public final class ClientCore {
             points -> points.ids().length == 0 ? Optional.empty() : Optional.of(points.vectors()));
   }
 
-  /** Yields one point or none. Unlike {@link #getPoints}, it also works on nodes of 0.6.0. */
+  /** Yields one point or none. */
   public CompletableFuture<PointBatch> getPoint(long id) {
     long deadlineNanos = createDeadline();
     return router.route(deadlineNanos, route -> fetchPoint(route, id, deadlineNanos));

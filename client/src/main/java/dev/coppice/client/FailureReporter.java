@@ -4,12 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.write.WrongTargetException;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.AdminMessage.FailureReport;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -34,7 +32,7 @@ final class FailureReporter {
           ErrorCode.OUTCOME_UNKNOWN);
 
   private final Rpc rpc;
-  private final ClusterMap map;
+
   private final MapSynchronizer synchronizer;
   private final Scheduler scheduler;
 
@@ -43,9 +41,9 @@ final class FailureReporter {
 
   private long firstFailureNanos;
 
-  FailureReporter(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
+  FailureReporter(Rpc rpc, MapSynchronizer synchronizer) {
     this.rpc = rpc;
-    this.map = map;
+
     this.synchronizer = synchronizer;
     scheduler = rpc.getScheduler();
   }
@@ -63,7 +61,6 @@ final class FailureReporter {
         // A stale token is the first step of an HTTP write, which its caller repeats.
         && !(exception instanceof WriteException write && write.isStale())
         && !(exception instanceof WrongTargetException)
-        && map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
         && unreportedCount++ == 0) {
       firstFailureNanos = scheduler.nanoTime();
       scheduler.schedule(INTERVAL_NANOS, this::sendReport);

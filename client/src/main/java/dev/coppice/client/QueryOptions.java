@@ -5,8 +5,7 @@ import dev.coppice.payload.PayloadSelection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The options of a {@link Query} that a cluster refuses while it has a node of release 0.6.0. The
- * methods of {@link Query} set and describe them.
+ * The optional parts of a {@link Query}, whose methods set and describe them.
  *
  * @param maxCellCount 0 for no limit
  */

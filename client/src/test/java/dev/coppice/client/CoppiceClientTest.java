@@ -178,7 +178,6 @@ final class CoppiceClientTest {
             });
   }
 
-  /** The scripted node refuses {@code k > MAX_K}, like one of 0.6.0. */
   @ParameterizedTest
   @CsvSource({
     "5, 4, 1, false",
@@ -188,6 +187,7 @@ final class CoppiceClientTest {
     "5, 6, Infinity, true",
     "9999, 9999, 1, false",
     "10000, 9999, 1, false",
+    "10000, 10000, 1, false",
     "10000, 10001, 1, true"
   })
   void searchReportsWhetherKHasCutItOff(
@@ -261,7 +261,7 @@ final class CoppiceClientTest {
         firstWriteToken.complete(write.requirePrecondition().token());
         firstWriteRowCount.complete(write.ids().length);
       }
-      case SearchRequest search when search.k() > Limits.MAX_K ->
+      case SearchRequest search when search.k() > Limits.MAX_K + 1 ->
           request.reply(new ClientMessage.ErrorReply(ErrorCode.INVALID_ARGUMENT, "k is too large"));
       case SearchRequest search -> request.reply(createSearchReply(search.k()));
       default -> {}

@@ -25,7 +25,7 @@ public final class MaintenanceTask implements Runnable {
   private final SegmentCatalog catalog;
   private final MaintenancePolicy.Plan plan;
   private final List<RowView> views;
-  private final boolean hasSectionTable;
+
   private final List<Field> columnFields;
   private volatile @Nullable Result result;
   private volatile boolean isCancelled;
@@ -58,10 +58,6 @@ public final class MaintenanceTask implements Runnable {
     this.catalog = catalog;
     this.plan = plan;
     this.views = views;
-    // A payload proves that the cluster has left 0.6.0, even if this node has not heard so yet.
-    hasSectionTable =
-        catalog.allowsSectionTable()
-            || views.stream().anyMatch(view -> view.source().getPayloadBytes() > 0);
     columnFields = listColumnFields(fields, views);
     catalog.retainAll(views);
   }
@@ -106,7 +102,6 @@ public final class MaintenanceTask implements Runnable {
         contents =
             writer.buildFile(
                 plan.hasCodes(),
-                hasSectionTable,
                 columnFields,
                 byteCount -> catalog.getStorage().allocateContents(arena, byteCount));
       } catch (CancellationException _) {

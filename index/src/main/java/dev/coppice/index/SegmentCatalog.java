@@ -9,7 +9,6 @@ import java.nio.BufferUnderflowException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,46 +33,32 @@ public final class SegmentCatalog {
   public static final int HEAP_SHARE_DIVISOR = 8;
 
   private final SegmentStorage storage;
-  private final BooleanSupplier allowsSectionTable;
+
   private final Map<Long, Entry> entries = new HashMap<>();
   private final HeapAccount codeAccount;
   private final HeapAccount columnAccount;
 
-  /** Creates a catalog that writes the current format. */
-  public SegmentCatalog(SegmentStorage storage) {
-    this(storage, () -> true);
-  }
-
   /** Creates a catalog whose heap is charged to no budget. */
-  public SegmentCatalog(SegmentStorage storage, BooleanSupplier allowsSectionTable) {
-    this(storage, allowsSectionTable, createDefaultAccount(), createDefaultAccount());
+  public SegmentCatalog(SegmentStorage storage) {
+    this(storage, createDefaultAccount(), createDefaultAccount());
   }
 
   /**
    * Creates a catalog in which no file is referenced yet.
    *
-   * @param allowsSectionTable whether every process that may open a new file reads format version
-   *     5. A store's owner thread calls it when it creates a task.
    * @param codeAccount for loaded codes. A segment for which it has no room uses those in its file.
    * @param columnAccount for the columns of fields that are newer than their segment
    */
   public SegmentCatalog(
-      SegmentStorage storage,
-      BooleanSupplier allowsSectionTable,
-      HeapAccount codeAccount,
-      HeapAccount columnAccount) {
+      SegmentStorage storage, HeapAccount codeAccount, HeapAccount columnAccount) {
+
     this.codeAccount = codeAccount;
     this.columnAccount = columnAccount;
     this.storage = storage;
-    this.allowsSectionTable = allowsSectionTable;
   }
 
   private static HeapAccount createDefaultAccount() {
     return HeapAccount.createLimited(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
-  }
-
-  boolean allowsSectionTable() {
-    return allowsSectionTable.getAsBoolean();
   }
 
   /**

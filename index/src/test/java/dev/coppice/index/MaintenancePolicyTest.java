@@ -141,7 +141,7 @@ class MaintenancePolicyTest {
     var checkCount = new AtomicInteger();
     var writer = new SegmentWriter(DIMENSION, views, () -> checkCount.incrementAndGet() > 1);
 
-    assertThatThrownBy(() -> writer.buildFile(true, true, List.of(), Arena.ofAuto()::allocate))
+    assertThatThrownBy(() -> writer.buildFile(true, List.of(), Arena.ofAuto()::allocate))
         .isInstanceOf(CancellationException.class);
     assertThat(checkCount).hasValue(2);
   }

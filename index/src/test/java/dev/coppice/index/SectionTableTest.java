@@ -12,7 +12,6 @@ import dev.coppice.index.search.Searcher;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -27,24 +26,17 @@ class SectionTableTest {
   private static final int ENTRY_BYTES = 16;
 
   private final InMemorySegmentStorage storage = new InMemorySegmentStorage();
-  private final AtomicBoolean allowsSectionTable = new AtomicBoolean(true);
-  private final PointStore store =
-      new PointStore(DIMENSION, true, new SegmentCatalog(storage, allowsSectionTable::get));
+
+  private final PointStore store = new PointStore(DIMENSION, true, new SegmentCatalog(storage));
   private final Supplier<float[]> sampler = VectorFamily.SHEETS.createSampler(DIMENSION, 3, 1);
   private final List<Row> rows = insertRows(store, sampler, 0, 2000);
 
   @Test
-  void writesVersion4UntilSectionTableIsAllowed() {
-    allowsSectionTable.set(false);
-    ByteBuffer oldFile = buildFile();
-    allowsSectionTable.set(true);
-    rows.addAll(insertRows(store, sampler, rows.size(), 2000));
-    ByteBuffer newFile = buildFile();
+  void writesVersion5() {
+    ByteBuffer file = buildFile();
 
-    assertThat(oldFile.getInt(VERSION_OFFSET)).isEqualTo(4);
-    assertThat(newFile.getInt(VERSION_OFFSET)).isEqualTo(5);
-    assertServesRows(openStore(oldFile), rows.subList(0, 2000));
-    assertServesRows(openStore(newFile), rows);
+    assertThat(file.getInt(VERSION_OFFSET)).isEqualTo(5);
+    assertServesRows(openStore(file), rows);
   }
 
   @Test

@@ -311,11 +311,7 @@ public final class Node {
             map,
             synchronizer,
             new GroupCaller(rpc, map, synchronizer),
-            // Snapshots carry segment files to other nodes, and 0.6.0 cannot read a section table.
-            SegmentAccounts.createCatalog(
-                store.getSegments(),
-                () -> map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE,
-                memory),
+            SegmentAccounts.createCatalog(store.getSegments(), memory),
             config.tuning(),
             new Counters(),
             memory);

@@ -36,7 +36,6 @@ import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
-import dev.coppice.protocol.message.WriteMessage.ClockRequest;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
@@ -383,7 +382,7 @@ final class NodeServices implements GroupFactory {
           writeQueue.addWrite(write, new MeasuredWrite(context, request, context.nanoTime()));
 
       case TokenLookup lookup -> request.reply(tokenIssuer.answerLookup(lookup));
-      case ClockRequest _ -> request.reply(tokenIssuer.answerClockRequest());
+
       case MergeableCall call -> writeRelay.addCall(call, request);
       case CellWriteBatch batch -> batchDispatcher.addBatch(batch, request);
       case ImportChunk chunk -> imports.handleChunk(chunk, request);
@@ -497,7 +496,7 @@ final class NodeServices implements GroupFactory {
 
   private void tick() {
     store.saveFeatureLevel();
-    tokenIssuer.checkFeatureLevel();
+
     eviction.tick();
     repair.tick();
     replicas.getSoleVoterCheck().tick();

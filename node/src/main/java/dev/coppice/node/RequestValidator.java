@@ -131,8 +131,7 @@ final class RequestValidator {
 
   private static void checkWrite(WriteRequest write, CollectionSpec collection) {
     if (write.precondition() == null) {
-      throw Limits.createInvalidArgument(
-          "the write has no precondition; its client or gateway must be of release 0.6.0 or later");
+      throw Limits.createInvalidArgument("the write has no precondition");
     }
     Limits.checkTimeout(write.timeoutMillis());
     Limits.checkWriteIdentity(write.clientId(), write.sequence());

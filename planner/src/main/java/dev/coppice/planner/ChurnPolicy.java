@@ -67,7 +67,7 @@ final class ChurnPolicy {
     return switch (model.random.nextInt(group.isCell() ? 7 : 2)) {
       case 0 -> tryTransferLeader(group);
       case 1 -> tryMove(group);
-      case 2 -> view.areCachesEnabled() && tryAddCache(group);
+      case 2 -> tryAddCache(group);
       case 3 ->
           model.getRelativeSize(group) >= MIN_SPLIT_SIZE
               && splitPolicy.trySplit(group, Priority.OPTIONAL, view, REASON);

@@ -139,7 +139,7 @@ public final class Planner {
     model.removeReleasedCells();
     membershipPolicy.planRepairs();
     cacheTracker.startRound(view);
-    if (model.settings.isBalancerEnabled() && view.areCachesEnabled()) {
+    if (model.settings.isBalancerEnabled()) {
       cachePolicy.planAdditions();
     }
     splitPolicy.planSplits(view);
@@ -147,9 +147,7 @@ public final class Planner {
       return;
     }
     cachePolicy.planRemovals();
-    if (view.areCachesEnabled()) {
-      membershipPolicy.planLearnerRemovals();
-    }
+    membershipPolicy.planLearnerRemovals();
     rebuildPolicy.planRebuilds(view);
     mergePolicy.planMerges(view);
     ballPolicy.planChecks();

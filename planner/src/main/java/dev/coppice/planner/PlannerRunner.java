@@ -8,7 +8,6 @@ import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Invariants;
@@ -190,11 +189,6 @@ public final class PlannerRunner {
     @Override
     public Collection<CacheSet> getCacheSets() {
       return map.getCacheSets();
-    }
-
-    @Override
-    public boolean areCachesEnabled() {
-      return map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
     }
 
     @Override

@@ -109,7 +109,7 @@ final class RebuildPolicy {
             planDrains(state, tree);
           } else {
             state.assignedTimer.reset();
-            planEstimate(state, writeRate, view);
+            planEstimate(state, writeRate);
           }
         });
   }
@@ -125,7 +125,7 @@ final class RebuildPolicy {
   /** Orders a rebuild of the cell's collection whatever it gains, and returns whether it could. */
   boolean tryForceRebuild(GroupModel cell, ClusterView view) {
     CollectionState state = statesByCollectionId.get(Ids.getCollectionId(cell.id));
-    boolean isPossible = state != null && !cell.treeHistory.isInRebuild && canEstimate(state, view);
+    boolean isPossible = state != null && !cell.treeHistory.isInRebuild && canEstimate(state);
     if (state != null && isPossible) {
       startEstimate(state, 0, /* isForced= */ true);
     }
@@ -154,12 +154,12 @@ final class RebuildPolicy {
         });
   }
 
-  private void planEstimate(CollectionState state, double writeRate, ClusterView view) {
+  private void planEstimate(CollectionState state, double writeRate) {
     long pointCount = state.countPoints();
     if (state.cells.getFirst().hasRunningImport && pointCount == 0) {
       state.schedule.recordImport();
     }
-    if (!model.settings.isBalancerEnabled() || pointCount == 0 || !canEstimate(state, view)) {
+    if (!model.settings.isBalancerEnabled() || pointCount == 0 || !canEstimate(state)) {
       return;
     }
     OptionalDouble minCost = state.schedule.findDueEstimate(pointCount, writeRate, model.nowNanos);
@@ -178,11 +178,8 @@ final class RebuildPolicy {
     }
   }
 
-  private boolean canEstimate(CollectionState state, ClusterView view) {
-    return !isEstimating
-        && view.areCachesEnabled()
-        && state.cells.size() > 1
-        && !state.cells.getFirst().hasRunningImport;
+  private boolean canEstimate(CollectionState state) {
+    return !isEstimating && state.cells.size() > 1 && !state.cells.getFirst().hasRunningImport;
   }
 
   private void startEstimate(CollectionState state, double minCost, boolean isForced) {

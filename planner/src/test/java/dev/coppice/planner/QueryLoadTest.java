@@ -499,9 +499,9 @@ final class QueryLoadTest {
   }
 
   @Test
-  void replacesReadReplicasOfAnEarlierReleaseOnceCachesAreEnabled() {
+  void replacesReadReplicasOfAnEarlierRelease() {
     SimulatedCluster cluster = createServing(22, 80);
-    cluster.areCachesEnabled = false;
+
     SimulatedGroup cell = cluster.getCells().get(10);
     cluster.nodes.values().stream()
         .filter(node -> !node.groups.contains(cell))
@@ -509,11 +509,6 @@ final class QueryLoadTest {
         .forEach(node -> cell.addReplica(node, /* isVoter= */ false, 0));
     cluster.publish(cell);
     cluster.setHotspot(10, 1, 0.4);
-    cluster.runFor(30);
-    assertThat(cell.getNodes(false)).hasSize(4);
-    assertThat(cluster.getCacheSets()).isEmpty();
-
-    cluster.areCachesEnabled = true;
     cluster.runFor(20);
 
     assertThat(cell.getNodes(false)).isEmpty();

@@ -80,7 +80,7 @@ final class SimulatedCluster implements ClusterView {
   double lostOperationShare = 0.05;
 
   long maxCacheBytes = 512 << 20;
-  boolean areCachesEnabled = true;
+
   boolean hasRunningImport;
 
   /** Runs before every step. */
@@ -300,11 +300,6 @@ final class SimulatedCluster implements ClusterView {
   @Override
   public boolean hasRunningImport(int collectionId) {
     return hasRunningImport;
-  }
-
-  @Override
-  public boolean areCachesEnabled() {
-    return areCachesEnabled;
   }
 
   @Override

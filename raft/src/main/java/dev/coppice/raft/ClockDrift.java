@@ -1,8 +1,7 @@
 package dev.coppice.raft;
 
 /**
- * Converts durations between the monotonic clocks of two nodes. The protocols of release 0.6.0
- * allow their rates to differ by 5%, and this bound allows 6.25%.
+ * Converts durations between the monotonic clocks of two nodes. Their rates may differ by 6.25%.
  */
 public final class ClockDrift {
   private static final int MARGIN_DIVISOR = 16;

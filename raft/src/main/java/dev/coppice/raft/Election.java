@@ -348,7 +348,7 @@ final class Election {
         new VoteGrant(
             replica.getTerm(),
             request.isPreVote(),
-            replica.getLeaseHorizonNanos(),
+            /* leaseHorizonNanos= */ 0,
             request.status().bootId(),
             replica.getStatus()));
   }

@@ -8,7 +8,6 @@ import dev.coppice.raft.RaftMessage.ReadRequest;
 import dev.coppice.raft.RaftMessage.TimeoutNow;
 import dev.coppice.raft.state.Configuration;
 import dev.coppice.raft.state.Entry;
-import dev.coppice.raft.state.PersistentState;
 import dev.coppice.raft.state.RunFence;
 import java.util.Arrays;
 import java.util.List;
@@ -23,11 +22,6 @@ final class Leader {
   private final ReadConfirmer readConfirmer;
   private final RemovalNotifier removalNotifier;
   private final long termStartIndex;
-
-  /** The end of the {@linkplain RaftHost#getLeaseHorizonNanos leases} of earlier terms. */
-  private final long leaseExpiryNanos;
-
-  private boolean awaitsLeaseExpiry;
 
   /** The target of the running leadership transfer, or 0. */
   private long transfereeId;
@@ -54,11 +48,6 @@ final class Leader {
       long nowNanos) {
     this.replica = replica;
     replication = new Replication(replica, ballot, minQuorumTimeoutNanos);
-    // The first term after the bootstrap follows no leader.
-    long horizonNanos =
-        replica.getTerm() > PersistentState.BOOTSTRAP_TERM + 1 ? replica.getLeaseHorizonNanos() : 0;
-    leaseExpiryNanos = nowNanos + horizonNanos;
-    awaitsLeaseExpiry = horizonNanos > 0;
     readConfirmer = new ReadConfirmer(replica, replication, localReads);
     removalNotifier = new RemovalNotifier(replica);
     LongStream unprovenVoters =
@@ -80,7 +69,6 @@ final class Leader {
 
   boolean isReady() {
     return replica.appliedIndex >= termStartIndex
-        && !awaitsLeaseExpiry
         && !isTransfereeConfirmed()
         && !dependsOnErasedVoter();
   }
@@ -210,10 +198,6 @@ final class Leader {
     replication.releaseErasedVoters(termStartIndex);
     if (replica.getCommitIndex() >= termStartIndex) {
       readConfirmer.poll(nowNanos);
-    }
-    awaitsLeaseExpiry &= nowNanos < leaseExpiryNanos;
-    if (awaitsLeaseExpiry) {
-      replica.scheduleTick(leaseExpiryNanos);
     }
     replication.compactLog(nowNanos);
     replication.sendAppends(nowNanos);

@@ -338,7 +338,7 @@ final class Progress {
             entries,
             commitIndex,
             log.getCompactedIndex(),
-            replica.getLeaseHorizonNanos(),
+            /* leaseHorizonNanos= */ 0,
             isUrgent,
             recoveryPoint),
         !isUrgent && entries.isEmpty());

@@ -69,15 +69,6 @@ public interface RaftHost {
     return false;
   }
 
-  /**
-   * Returns for how long a member of release 0.6.0 may still use a read lease that was granted
-   * before now. Votes and appends report this time, and a new leader is not {@linkplain
-   * RaftNode#isReadyLeader ready} until it has passed.
-   */
-  default long getLeaseHorizonNanos() {
-    return 0;
-  }
-
   /** Applies a committed entry. {@link RaftNode#getAppliedIndex} already includes it. */
   void apply(Entry entry);
 

@@ -31,7 +31,7 @@ public sealed interface RaftMessage {
    *
    * @param sequence increases with every append of this leader; responses echo it
    * @param compactedIndex the leader has no entries up to this index
-   * @param leaseHorizonNanos see {@link RaftHost#getLeaseHorizonNanos}
+   * @param leaseHorizonNanos unused
    * @param isUrgent whether to respond at once, as well as when the entries are durable
    * @param recoveryPoint ends the recipient's recovery once it is committed
    */
@@ -54,7 +54,7 @@ public sealed interface RaftMessage {
    * @param sequence the highest sequence accepted in this term
    * @param receivedIndex the log equals the leader's up to this index
    * @param matchIndex the durable prefix of {@code receivedIndex}
-   * @param sentNanos the sender's monotonic time, by which a leader of 0.6.0 checks its leases
+   * @param sentNanos unused
    */
   record AppendResponse(
       long term,
@@ -86,7 +86,12 @@ public sealed interface RaftMessage {
       long term, boolean isPreVote, long lastIndex, long lastTerm, MemberStatus status)
       implements RaftMessage {}
 
-  /** Grants a vote, and reports the voter's {@link RaftHost#getLeaseHorizonNanos}. */
+  /**
+   * Grants a vote.
+   *
+   * @param leaseHorizonNanos positive from a voter of release 0.7.0 that may still back a read
+   *     lease of 0.6.0. Such a vote does not count.
+   */
   record VoteGrant(
       long term,
       boolean isPreVote,
@@ -107,7 +112,7 @@ public sealed interface RaftMessage {
   /** Makes the target of a leadership transfer start an election without a pre-vote. */
   record TimeoutNow(long term) implements RaftMessage {}
 
-  /** Asks the leader for a read index. Only release 0.6.0 uses the last two components. */
+  /** Asks the leader for a read index. The last two components are unused. */
   record ReadRequest(long term, ReadContext context, long appliedIndex, boolean isDeferrable)
       implements RaftMessage {
     ReadRequest(long term, ReadContext context) {
@@ -118,7 +123,7 @@ public sealed interface RaftMessage {
   /**
    * Carries a commit index that was confirmed after the request arrived. It is valid in any term.
    *
-   * @param isLeaseGranted true only between members of release 0.6.0
+   * @param isLeaseGranted unused
    */
   record ReadResponse(long term, ReadContext context, long readIndex, boolean isLeaseGranted)
       implements RaftMessage {
@@ -128,8 +133,8 @@ public sealed interface RaftMessage {
   }
 
   /**
-   * The part of a read request that the leader echoes, so that the requester stores nothing. Only
-   * release 0.6.0 uses the last two components.
+   * The part of a read request that the leader echoes, so that the requester stores nothing. The
+   * last two components are unused.
    *
    * @param bootId distinguishes the requester from its instances before a restart
    * @param readId the latest read at the time of the request

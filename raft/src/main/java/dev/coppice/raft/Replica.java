@@ -147,10 +147,6 @@ final class Replica {
     return host.isErased(otherId);
   }
 
-  long getLeaseHorizonNanos() {
-    return host.getLeaseHorizonNanos();
-  }
-
   boolean mayLead(boolean areAllRecovering, long[] absentVoters) {
     return host.mayLead(areAllRecovering, absentVoters);
   }

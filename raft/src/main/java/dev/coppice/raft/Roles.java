@@ -158,7 +158,8 @@ final class Roles {
         follower.onAppendRequest(fromId, request);
       }
       case VoteRequest request when isCurrent -> election.onVoteRequest(fromId, request, nowNanos);
-      case VoteGrant grant when isCurrent -> election.onVoteGrant(fromId, grant, nowNanos);
+      case VoteGrant grant when isCurrent && grant.leaseHorizonNanos() == 0 ->
+          election.onVoteGrant(fromId, grant, nowNanos);
       case CommitNotice notice when replica.log.matches(notice.index(), notice.entryTerm()) ->
           replica.advanceCommitIndex(notice.index());
       case TimeoutNow _ when isCurrent && election.canCampaign() ->

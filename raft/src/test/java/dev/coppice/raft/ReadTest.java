@@ -8,9 +8,9 @@ import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.ReadContext;
 import dev.coppice.raft.RaftMessage.ReadRequest;
-import dev.coppice.raft.RaftMessage.ReadResponse;
 import dev.coppice.raft.RaftMessage.VoteGrant;
 import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** ReadIndex in a simulated group. Durations are virtual. */
@@ -72,43 +72,33 @@ final class ReadTest {
   }
 
   @Test
-  void newLeaderAcknowledgesNothingWithinTheLeaseHorizonButConfirmsReads() {
+  void voteOfAMemberThatMayBackALeaseDoesNotCount() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
-    group.getMember(2).leaseHorizonNanos = SECOND;
+    var grants = new ArrayList<VoteGrant>();
+    group.network.filter =
+        (fromId, _, message) ->
+            message instanceof VoteGrant grant && (fromId != 1 || grants.add(grant));
     group.getMember(1).submit(node -> node.transferLeadership(2));
+    group.waitUntil("votes", () -> !grants.isEmpty());
+    VoteGrant grant = grants.getFirst();
+
+    var leaseGrant =
+        new VoteGrant(
+            grant.term(), grant.isPreVote(), SECOND, grant.candidateBootId(), grant.status());
+
+    var hasStepped = new AtomicBoolean();
+    group
+        .getMember(2)
+        .submit(
+            node -> {
+              node.step(1, leaseGrant);
+              hasStepped.set(true);
+            });
+    group.waitUntil("the step", hasStepped::get);
+    assertThat(group.getNode(2).isLeader()).isFalse();
+
+    group.getMember(2).submit(node -> node.step(1, grant));
     group.waitUntil("election", () -> group.getNode(2).isLeader());
-    // The wait outlasts the end of the upgrade.
-    group.getMember(2).leaseHorizonNanos = 0;
-
-    assertThat(group.readUntilReady(3)).isLessThan(20 * MILLISECOND);
-    assertThat(group.writeUntilReported(2)).isBetween(950 * MILLISECOND, 1150 * MILLISECOND);
-  }
-
-  @Test
-  void votesAndAppendsReportTheLeaseHorizonAndNoLeaseIsGranted() {
-    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
-    group.getMembers().forEach(member -> member.leaseHorizonNanos = SECOND);
-    var messages = new ArrayList<RaftMessage>();
-    group.network.filter = (_, _, message) -> !messages.add(message);
-    group.getMember(1).submit(node -> node.transferLeadership(2));
-    group.waitUntilIdle();
-    var leaseRequest =
-        new ReadRequest(group.getNode(2).getTerm(), new ReadContext(1, 0, 1, true), 9, true);
-    group.getMember(2).submit(node -> node.step(3, leaseRequest));
-    group.waitUntilIdle();
-
-    assertThat(messages)
-        .filteredOn(VoteGrant.class::isInstance)
-        .extracting("leaseHorizonNanos")
-        .containsOnly(SECOND);
-    assertThat(messages)
-        .filteredOn(AppendRequest.class::isInstance)
-        .extracting("leaseHorizonNanos")
-        .containsOnly(SECOND);
-    assertThat(messages)
-        .filteredOn(ReadResponse.class::isInstance)
-        .extracting("isLeaseGranted")
-        .containsExactly(false);
   }
 
   @Test

@@ -34,9 +34,6 @@ final class SimulatedMember implements RaftHost {
   RaftNode node;
   boolean canSendToLearners = true;
 
-  /** The result of {@link #getLeaseHorizonNanos}. */
-  long leaseHorizonNanos;
-
   /** Runs inside the host callbacks, to exercise reentrant calls. */
   Runnable callbackHook = () -> {};
 
@@ -336,11 +333,6 @@ final class SimulatedMember implements RaftHost {
       group.checker.checkFirstWin(term);
     }
     callbackHook.run();
-  }
-
-  @Override
-  public long getLeaseHorizonNanos() {
-    return leaseHorizonNanos;
   }
 
   @Override

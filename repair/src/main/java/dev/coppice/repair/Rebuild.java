@@ -12,7 +12,6 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.FieldDeclarations;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -355,9 +354,7 @@ final class Rebuild {
     }
     long mapVersion = map.getVersion() + MAP_VERSION_GAP;
     var facts = new ArrayList<>(map.createDelta(0).facts());
-    if (map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
-      facts.add(createIdReservation(mapVersion));
-    }
+    facts.add(createIdReservation(mapVersion));
     byte[] firstCommand =
         Directory.createFirstCommand(
             facts, mapVersion, findMaxCellNumber(RepairFence.DONOR_LABEL) + LABEL_GAP);

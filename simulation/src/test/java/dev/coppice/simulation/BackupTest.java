@@ -12,7 +12,6 @@ import dev.coppice.backup.format.Layer;
 import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
 import dev.coppice.backup.format.ShardIndex;
-import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
@@ -332,16 +331,5 @@ final class BackupTest {
               ErrorReply.class,
               error -> assertThat(error.code()).isEqualTo(ErrorCode.PERMISSION_DENIED));
     }
-  }
-
-  @Test
-  void clusterWithANodeOfRelease060Refuses() {
-    var cluster = new ManualCluster(1);
-    List<String> addresses = List.of("a0:1", "a1:1", "a2:1");
-    new OldNodeStub(cluster).foundCluster(addresses);
-    ClientCore client = cluster.connect(addresses);
-
-    assertThatThrownBy(() -> cluster.await(() -> client.createBackupSender().readCatalog()))
-        .hasMessageContaining("need release 0.7.0 on every node");
   }
 }

@@ -3,7 +3,6 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.PointBatch;
@@ -91,18 +90,6 @@ final class FilteredQueryTest {
     assertThat(servers)
         .allMatch(
             server -> server.node.getContext().counters().get(Counter.DEPARTURES_FOLLOWED) == 0);
-  }
-
-  @Test
-  void clusterWithANodeOfTheLastReleaseRefusesTheOptions() {
-    new OldNodeStub(cluster).foundCluster(ADDRESSES.subList(0, 3));
-    client = cluster.connect(ADDRESSES.subList(0, 3));
-    Query query = Query.create(new float[1], 1);
-    assertThat(search(query).neighbors()).isEmpty();
-    for (Query refused :
-        List.of(query.withFilter(Filter.hasId(1)), query.withPayload(), query.withProfile())) {
-      assertThatThrownBy(() -> search(refused)).hasMessageContaining("finish the upgrade");
-    }
   }
 
   private void startCluster(long seed) {

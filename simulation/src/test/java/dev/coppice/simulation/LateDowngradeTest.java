@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A node goes back to 0.6.0, and the directory hears of that only after the last upgrade. */
+/** A node goes back to 0.7.0, and the directory hears of that only after the last upgrade. */
 final class LateDowngradeTest {
   private static final int OLD_LEVEL = FeatureLevel.MIN_SUPPORTED;
   private static final int NEW_LEVEL = FeatureLevel.CURRENT;
@@ -57,7 +57,7 @@ final class LateDowngradeTest {
     assertThat(FeatureLevel.getClusterLevel(map.getNodes())).isEqualTo(FeatureLevel.CURRENT);
   }
 
-  /** The first node has not reported since its upgrade, so it may run 0.6.0 again. */
+  /** The first node has not reported since its upgrade, so it may run 0.7.0 again. */
   @Test
   void levelWaitsForANodeThatIsDown() {
     var directoryMap = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true));

@@ -13,7 +13,7 @@ import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A founding member with the feature level of 0.6.0, which keeps its cluster at that level. */
+/** A founding member with the feature level of 0.7.0, which keeps its cluster at that level. */
 final class OldNodeStub {
   static final String ADDRESS = "old:1";
   static final NodeRecord RECORD =

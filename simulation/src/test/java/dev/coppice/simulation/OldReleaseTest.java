@@ -31,12 +31,11 @@ import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes and Java clients before 0.6.0 are refused. */
+/** Nodes and Java clients before 0.7.0 are refused. */
 final class OldReleaseTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
   private static final int LEVEL_OF_0_5_0 = 2;
@@ -58,7 +57,7 @@ final class OldReleaseTest {
         assertThat(sendAsOldRelease(cluster, leader, requestId, request))
             .isInstanceOfSatisfying(
                 ErrorReply.class,
-                error -> assertThat(error.message()).contains("before release 0.6.0"));
+                error -> assertThat(error.message()).contains("before release 0.7.0"));
       }
     }
 
@@ -68,8 +67,12 @@ final class OldReleaseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, runs a release before 0.6.0", "3, the upgrade to that release still waits"})
-  void upgradedNodeExitsBesideAMemberBelowLevel3(int memberLevel, String expectedMessage) {
+  @CsvSource({
+    "2, runs a release before 0.7.0",
+    "3, runs a release before 0.7.0",
+    "4, the upgrade to that release still waits"
+  })
+  void upgradedNodeExitsBesideAMemberBelowLevel4(int memberLevel, String expectedMessage) {
     var cluster = new ManualCluster(1);
     var member = new OldNodeStub(cluster);
     ClusterMap map = createOldMap(cluster);
@@ -86,14 +89,17 @@ final class OldReleaseTest {
         .hasMessageContainingAll(OldNodeStub.ADDRESS, expectedMessage, FeatureLevel.UPGRADE_ADVICE);
   }
 
-  @Test
-  void clientRefusesAClusterBefore060() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void clientRefusesAClusterBelowLevel4(int nodeLevel) {
     var cluster = new ManualCluster(1);
-    var page = new MapPage(createOldMap(cluster).createDelta(0), null);
+    ClusterMap map = createOldMap(cluster);
+    map.publishFacts(List.of(createRecord(nodeLevel, /* version= */ 2)));
+    var page = new MapPage(map.createDelta(0), null);
     new OldNodeStub(cluster).rpc.setRequestHandler(request -> request.reply(page));
 
     assertThatThrownBy(() -> cluster.connect(List.of(OldNodeStub.ADDRESS)))
-        .hasMessageContaining("run a release before 0.6.0");
+        .hasMessageContaining("run a release before 0.7.0");
   }
 
   private static ClusterMap createOldMap(ManualCluster cluster) {

@@ -19,9 +19,7 @@ import dev.coppice.payload.FieldType;
 import dev.coppice.payload.Filter;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
-import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.Projection;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -245,30 +243,6 @@ final class PayloadWriteTest {
     assertThat(searches).allSatisfy(search -> assertThat(search.join().payloads()).hasSize(4));
     assertThat(servers)
         .anyMatch(server -> server.node.getContext().counters().get(Counter.QUERIES_SHED) > 0);
-  }
-
-  @Test
-  void aClientThatWouldDropPayloadsCannotExportThem() {
-    startCluster(1);
-    upsert(first, "{\"job\":1}", 7);
-    var request = new ExportRequest(0, 0, null, /* acceptsPayloads= */ false);
-    assertThat(cluster.await(() -> cluster.call(ADDRESSES.getFirst(), request)))
-        .isInstanceOfSatisfying(
-            ErrorReply.class, error -> assertThat(error.message()).contains("would drop"));
-  }
-
-  @Test
-  void aClusterWithANodeOfTheLastReleaseRefusesPayloads() {
-    new OldNodeStub(cluster).foundCluster(ADDRESSES);
-    first = cluster.connect(ADDRESSES);
-    second = first;
-    upsert(first, "", 7);
-    assertThatThrownBy(() -> upsert(first, "{\"a\":1}", 7))
-        .hasMessageContaining("finish the upgrade");
-    assertThatThrownBy(
-            () -> cluster.await(() -> first.delete(Filter.hasId(7), WriteCaller.WAITING, _ -> {})))
-        .hasMessageContaining("finish the upgrade");
-    assertThat(cluster.await(() -> first.getPoint(7)).getPayloadJson(0)).isEqualTo("{}");
   }
 
   private void startCluster(int shardCount) {

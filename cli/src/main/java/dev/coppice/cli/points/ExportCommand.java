@@ -202,13 +202,13 @@ public final class ExportCommand implements Callable<Integer> {
 
   private static ProgressBar startProgress(CoppiceClient client) {
     ClusterStatus status = client.getStatusSummary();
-    // A summary omits small collections, and that of a node of 0.6.0 all.
+    // A summary omits small collections.
     long pointCount =
         status.collections().stream()
             .filter(collection -> collection.spec().equals(client.getSpec()))
             .mapToLong(CollectionStatus::pointCount)
             .findAny()
-            .orElse(status.collectionCount() == 0 ? status.cellCounts().pointCount() : 0);
+            .orElse(0);
     return ProgressBars.start("Exporting", pointCount);
   }
 }

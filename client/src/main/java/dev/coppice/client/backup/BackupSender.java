@@ -8,13 +8,11 @@ import dev.coppice.client.lookup.TaskWindow;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionTable;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CatalogOperation.ReadCollections;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.LookupMessage.BackupProgress;
 import dev.coppice.protocol.message.LookupMessage.BackupRequest;
 import dev.coppice.protocol.message.Message;
@@ -68,7 +66,7 @@ public final class BackupSender {
     this.timeoutNanos = timeoutNanos;
   }
 
-  /** Yields the collections, sorted by name. It fails while a node of 0.6.0 remains. */
+  /** Yields the collections, sorted by name. */
   public CompletableFuture<List<CatalogEntry>> readCatalog() {
     var sync = new CompletableFuture<Boolean>();
     synchronizer.syncCompletely(() -> sync.complete(true));
@@ -76,11 +74,6 @@ public final class BackupSender {
             _ -> catalog.runOperation(ReadCollections.ALL, scheduler.nanoTime() + timeoutNanos))
         .thenApply(
             _ -> {
-              if (map.getFeatureLevel() < FeatureLevel.CLOCK_FREE) {
-                throw Limits.createInvalidArgument(
-                    "backups and restores need release 0.7.0 on every node; finish the upgrade"
-                        + " first, or use export and import");
-              }
               CollectionTable collections = map.getCollections();
               return collections
                   .streamRecords()

@@ -7,7 +7,6 @@ import dev.coppice.client.rpc.Replies;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionTable;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CatalogOperation.ReadCollections;
@@ -18,7 +17,6 @@ import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CollectionMessage.RecordRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -173,8 +171,7 @@ public final class CatalogSender {
           if (outcome.reply() instanceof CatalogReply reply) {
             map.learnFacts(reply.facts());
             future.complete(null);
-          } else if (outcome.reply() instanceof CollectionChanged
-              || isOldRelease(outcome.reply())) {
+          } else if (outcome.reply() instanceof CollectionChanged) {
             future.complete(null);
           } else {
             future.completeExceptionally(Replies.toError(outcome.reply()).toException());
@@ -189,13 +186,6 @@ public final class CatalogSender {
       throw new CoppiceException(ErrorCode.NOT_FOUND, "no collection or alias has name=" + name);
     }
     return record;
-  }
-
-  /** The arguments are checked, so such a refusal shows that a node of 0.6.0 remains. */
-  private boolean isOldRelease(Message reply) {
-    return reply instanceof ErrorReply error
-        && error.code() == ErrorCode.INVALID_ARGUMENT
-        && map.getFeatureLevel() < FeatureLevel.CLOCK_FREE;
   }
 
   private final class Call {
@@ -292,13 +282,6 @@ public final class CatalogSender {
         } else {
           sendRequest();
         }
-      } else if (isOldRelease(reply) && !operation.isChange()) {
-        future.complete(null);
-      } else if (isOldRelease(reply) && startVersion == 0) {
-        future.completeExceptionally(
-            Limits.createInvalidArgument(
-                "collections, aliases and fields need release 0.7.0 on every node; finish the"
-                    + " upgrade first"));
       } else if (reply instanceof ErrorReply error && Replies.isFinal(error.code())) {
         future.completeExceptionally(error.toException());
       } else {

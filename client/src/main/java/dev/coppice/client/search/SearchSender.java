@@ -9,9 +9,6 @@ import dev.coppice.client.rpc.Replies;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.QueryRegion;
-import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
@@ -70,7 +67,7 @@ public final class SearchSender {
     /**
      * Within a maximum distance, one neighbor more than {@code k} shows whether {@code k} cuts off.
      */
-    private int requestedCount;
+    private final int requestedCount;
 
     /** The tree in which {@link #homeLabel} was found exactly, or -1 while it is only likely. */
     private long homeTreeChangeCount = -1;
@@ -149,12 +146,6 @@ public final class SearchSender {
         future.complete(createResult(reply, bound, requestedCount));
       } else if (outcome.reply() instanceof WideQueryReply && !isWide) {
         isWide = true;
-        send();
-      } else if (requestedCount > Limits.MAX_K
-          && outcome.reply() instanceof ErrorReply error
-          && error.code() == ErrorCode.INVALID_ARGUMENT) {
-        // A node of 0.6.0 finds at most MAX_K, so a full result counts as cut off.
-        requestedCount = Limits.MAX_K;
         send();
       } else {
         future.completeExceptionally(Replies.toError(outcome.reply()).toException());

@@ -224,7 +224,7 @@ public final class WriteTokens {
           cluster,
           collection,
           write,
-          "the node that issued the write token is unknown, has restarted, runs release 0.6.0, does"
+          "the node that issued the write token is unknown, has restarted, does"
               + " not answer or did not know the collection");
     }
     String name = cluster.getBinding().name();

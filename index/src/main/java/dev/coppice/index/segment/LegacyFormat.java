@@ -23,8 +23,7 @@ import java.util.Map;
  * </ul>
  */
 final class LegacyFormat {
-  /** The version that release 0.6.0 reads and writes. */
-  static final int MAX_VERSION = 4;
+  private static final int MAX_VERSION = 4;
 
   private static final int MIN_VERSION = 2;
 

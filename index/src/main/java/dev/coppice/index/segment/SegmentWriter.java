@@ -56,15 +56,11 @@ public final class SegmentWriter {
   /**
    * Returns the contents of the file, in memory from {@code allocateZeros}.
    *
-   * @param hasSectionTable whether to write the current format version, instead of the version that
-   *     release 0.6.0 reads; rows with payloads need the current one
    * @param columnFields those that get a column, if any row has a payload
    */
   public MemorySegment buildFile(
-      boolean hasCodes,
-      boolean hasSectionTable,
-      List<Field> columnFields,
-      LongFunction<MemorySegment> allocateZeros) {
+      boolean hasCodes, List<Field> columnFields, LongFunction<MemorySegment> allocateZeros) {
+
     List<EncodedPart> parts = hasCodes ? encodeParts() : List.of();
     Map<SectionType, Long> sizes = new EnumMap<>(getRowSectionSizes(dimension, order.length));
     sizes.putAll(PartSections.getSizes(parts));
@@ -80,26 +76,20 @@ public final class SegmentWriter {
     if (!columns.isEmpty()) {
       sizes.put(SectionType.COLUMNS, SegmentColumns.getByteCount(columns));
     }
-    int supportCount = hasSectionTable ? SupportTable.getWordCount(parts) : 0;
+    int supportCount = SupportTable.getWordCount(parts);
     if (supportCount > 0) {
       sizes.put(SectionType.SUPPORTS, (long) supportCount * Integer.BYTES);
     }
     long lookupBytes = LookupSection.getByteCount(parts.stream().map(EncodedPart::model).toList());
-    if (hasSectionTable && lookupBytes > 0) {
+    if (lookupBytes > 0) {
       sizes.put(SectionType.LOOKUP_CODES, lookupBytes);
     }
     checkCancellation();
-    long fileBytes =
-        hasSectionTable ? SectionTable.getFileBytes(sizes) : SectionTable.getEndOffset(sizes);
-    MemorySegment file = allocateZeros.apply(fileBytes);
-    int version = hasSectionTable ? SegmentHeader.CURRENT_VERSION : LegacyFormat.MAX_VERSION;
-    SectionTable table =
-        hasSectionTable
-            ? SectionTable.divideFile(file, sizes)
-            : LegacyFormat.divideFile(file, version, dimension, order.length);
+    MemorySegment file = allocateZeros.apply(SectionTable.getFileBytes(sizes));
+    SectionTable table = SectionTable.divideFile(file, sizes);
     var vectors = new VectorSection(table, dimension, order.length);
     IdIndex.Parameters ids = IdIndex.write(table, writeRows(table, vectors));
-    (hasSectionTable ? PartSections.open(table) : LegacyFormat.openParts(table)).writeParts(parts);
+    PartSections.open(table).writeParts(parts);
     if (supportCount > 0) {
       // The file has the rows of a part in sequence, and the inputs at random positions.
       int[] supports = SupportTable.computeWords(vectors::copyVector, parts);
@@ -110,8 +100,9 @@ public final class SegmentWriter {
       LookupSection.writeCodes(table.getSection(SectionType.LOOKUP_CODES), parts);
     }
     SegmentColumns.write(table, columns);
-    int sectionCount = hasSectionTable ? table.write() : 0;
-    new SegmentHeader(version, dimension, order.length, parts.size(), ids, sectionCount)
+    int sectionCount = table.write();
+    new SegmentHeader(
+            SegmentHeader.CURRENT_VERSION, dimension, order.length, parts.size(), ids, sectionCount)
         .write(file);
     return file;
   }

@@ -182,7 +182,7 @@ final class FilterLimitsTest {
     columnAccount = HeapAccount.createLimited(columnBytes);
     var catalog =
         new SegmentCatalog(
-            new InMemorySegmentStorage(), () -> true, HeapAccount.createLimited(0), columnAccount);
+            new InMemorySegmentStorage(), HeapAccount.createLimited(0), columnAccount);
     store = new PointStore(1, true, catalog, new StoreOptions(500, 1000));
   }
 

@@ -74,8 +74,7 @@ public record ReplicaReport(
    * @param emptyScanRatio 0; only release 0.6.0 measures it
    * @param unsplittablePointCount the point count at which a size split last found no predicate, or
    *     0
-   * @param maxMemberCount how many members the leader expects to keep current, or 0 if it has no
-   *     estimate
+   * @param maxMemberCount unused
    * @param hasAssignments whether the cell has new leaves of a rebuild that are meant for others
    */
   public record LeaderReport(

@@ -22,9 +22,6 @@ public interface ClusterView {
 
   Collection<CacheSet> getCacheSets();
 
-  /** Returns false while a node of an earlier release, which has no caches, may remain. */
-  boolean areCachesEnabled();
-
   RoutingTree getTree(int collectionId);
 
   /** Returns whether an import by files is running, which leaves the cells empty until its end. */

@@ -11,16 +11,13 @@ import java.util.Collection;
  */
 public final class FeatureLevel {
   /**
-   * The level of 0.6.0, the oldest release whose nodes and Java clients can work with this one.
-   * Stored maps also have the levels 0 (up to 0.3.0), 1 (0.4.0) and 2 (0.5.0).
+   * The level of 0.7.0, the oldest release whose nodes and Java clients can work with this one.
+   * Stored maps also have the levels 0 (up to 0.3.0), 1 (0.4.0), 2 (0.5.0) and 3 (0.6.0).
    */
-  public static final int MIN_SUPPORTED = 3;
+  public static final int MIN_SUPPORTED = 4;
 
-  /**
-   * The level of 0.7.0: reads, departures and write tokens need no clock, histories have ids, and
-   * segments have a section table.
-   */
-  public static final int CLOCK_FREE = 4;
+  /** The lowest level that a directory has ever committed. */
+  public static final int FIRST_COMMITTED = 3;
 
   /** The level of 0.8.0. docs/formats.md lists what it enables. */
   public static final int VERSIONED_CATALOG = 5;
@@ -29,7 +26,7 @@ public final class FeatureLevel {
 
   /** Tells an operator how a cluster below {@link #MIN_SUPPORTED} reaches this release. */
   public static final String UPGRADE_ADVICE =
-      "finish a rolling upgrade to 0.6.0 first, or stop all nodes and start them with this release";
+      "finish a rolling upgrade to 0.7.0 first, or stop all nodes and start them with this release";
 
   private FeatureLevel() {}
 

@@ -5,7 +5,7 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.schema.Added;
 import java.util.List;
 
-/** The messages that address or change collections. They need {@code FeatureLevel.CLOCK_FREE}. */
+/** The messages that address or change collections. */
 public sealed interface CollectionMessage extends ClientMessage {
   /** A read of a collection. A write has its route in its precondition instead. */
   @Added

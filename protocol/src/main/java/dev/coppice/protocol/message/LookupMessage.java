@@ -138,7 +138,7 @@ public sealed interface LookupMessage extends ClientMessage {
    * Reads the next page of an ID shard. {@code cursorId} 0 opens a snapshot of the shard.
    *
    * @param action if not null, it replaces the read, and the reply is an {@link OkReply}
-   * @param acceptsPayloads false from a client of 0.6.0, which gets no page that has a payload
+   * @param acceptsPayloads always true; release 0.7.0 sends no payload otherwise
    */
   record ExportRequest(
       int shardIndex,
@@ -158,7 +158,7 @@ public sealed interface LookupMessage extends ClientMessage {
   /**
    * One page. {@code cursorId} is valid on the same node, and is 0 after the last page.
    *
-   * @param acceptsAction whether there is a cursor; read only by clients of 0.6.0
+   * @param acceptsAction unused
    * @param payloads one per id, or none
    */
   record ExportReply(

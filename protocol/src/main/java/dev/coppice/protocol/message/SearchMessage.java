@@ -15,7 +15,7 @@ public sealed interface SearchMessage extends ClientMessage {
    * @param isLastCredit the client has no other credit at this node
    * @param maxDistance the greatest distance of a neighbor, or infinity
    * @param costClass the class that the client expects, whose credit the request spends
-   * @param isLeaseForbidden read only by release 0.6.0; true keeps it from using read leases
+   * @param isLeaseForbidden unused
    * @param cellTimeoutMillis how long to wait for an unavailable cell; 0 for the longest wait
    * @param willRetry the client asks another node if this one finds a cell unavailable
    * @param options null for {@link SearchOptions#NONE}

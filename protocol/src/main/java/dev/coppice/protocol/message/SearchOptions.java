@@ -6,7 +6,7 @@ import dev.coppice.payload.PayloadSelection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of a search that need {@code FeatureLevel.CLOCK_FREE}. Its scans have them too.
+ * The optional parts of a search. Its scans have them too.
  *
  * @param after only the neighbors that follow this position qualify
  * @param payloadSelection null for a reply without payloads

@@ -185,7 +185,7 @@ public sealed interface WriteMessage extends ClientMessage {
     }
   }
 
-  /** Asks for a {@link ClockReply}. Only a gateway of release 0.6.0 sends it. */
+  /** Asks for a {@link ClockReply}. No supported release sends it. */
   record ClockRequest() implements WriteMessage {}
 
   /**

@@ -6,22 +6,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions under which an ID shard accepts the rows of a write. Above all, every accepted
- * write of a row's id must have started before {@code token} was issued. The layout is that of
- * release 0.6.0, whose clients and leaders also read and write it; {@link #create} hides that.
+ * write of a row's id must have started before {@code token} was issued. Some components remain
+ * only for the layout; {@link #create} hides that.
  *
  * @param token was issued while the caller still waited
- * @param latestToken if {@code isRenewed}, it has the request's start. A 0.6.0 sender may have
- *     received it after the caller's wait.
- * @param lateNanos positive if the caller is no longer known to wait. From a 0.6.0 sender it is the
- *     time from then until {@code latestToken} arrived, which only feature level 3 uses.
+ * @param latestToken if {@code isRenewed}, it has the request's start
+ * @param lateNanos positive if the caller is no longer known to wait
  * @param hasCallerIdentity the caller chose the client id and sequence, and may repeat the request
- * @param isSequenceWithoutToken a 0.6.0 gateway got a client id, but no token
+ * @param isSequenceWithoutToken unused
  * @param forbidsOverwrite a row is refused if its id has another vector
  * @param skippedIds the ids whose rows must be refused, in increasing order
- * @param httpConnection set by a 0.6.0 gateway that got no token
+ * @param httpConnection unused
  * @param turnKey if not 0, it identifies the attempts of a caller that has no identity
  * @param routeVersion see {@link RoutedMessage#routeVersion}
- * @param firstAttempt null from a sender of release 0.6.0
+ * @param firstAttempt null if the request is undated
  * @param checkedRecordVersion if not 0, the sender has checked the payloads of all shards' rows
  *     against that version of the collection's record, and must do so again after a declaration
  * @param followsOwnWrites the client's sequences are in the order of its calls, so its write with a
@@ -42,7 +40,7 @@ public record WritePrecondition(
     @Added @Nullable FirstAttempt firstAttempt,
     @Added long checkedRecordVersion,
     @Added boolean followsOwnWrites) {
-  /** The connection and the request of a write to a 0.6.0 gateway; otherwise zeros. */
+  /** Unused; both components are 0. */
   public record HttpConnection(long connectionId, long requestIndex) {}
 
   /** Precedes every fence, so the write only continues where an earlier attempt was accepted. */
@@ -165,10 +163,5 @@ public record WritePrecondition(
   /** Returns whether a retry with a later token may follow if the shard finds a row stale. */
   public boolean mayBeRepeated() {
     return !isFinal() || hasCallerIdentity || turnKey != 0;
-  }
-
-  /** Returns whether a 0.6.0 gateway has only guessed that its HTTP caller still waited. */
-  public boolean isGuessed() {
-    return isSequenceWithoutToken || httpConnection.connectionId() != 0;
   }
 }

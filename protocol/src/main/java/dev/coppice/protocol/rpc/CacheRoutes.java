@@ -2,7 +2,6 @@ package dev.coppice.protocol.rpc;
 
 import dev.coppice.protocol.cluster.Fact.CacheSet;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -60,15 +59,9 @@ final class CacheRoutes {
     return placement == null ? Route.EMPTY : getRoute(placement);
   }
 
-  /** During an upgrade from 0.6.0, the learners of a hot cell stand in for caches. */
   Route getRoute(Placement placement) {
     CacheSet cacheSet = map.getCacheSet(placement.groupId());
-    long[] allNodeIds =
-        cacheSet != null
-            ? cacheSet.nodeIds()
-            : map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
-                ? placement.learnerNodeIds()
-                : Route.EMPTY.readyNodeIds();
+    long[] allNodeIds = cacheSet != null ? cacheSet.nodeIds() : Route.EMPTY.readyNodeIds();
     if (allNodeIds.length == 0) {
       return Route.EMPTY;
     }

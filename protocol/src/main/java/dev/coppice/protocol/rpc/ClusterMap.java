@@ -372,7 +372,7 @@ public final class ClusterMap {
   public void commitFeatureLevel() {
     int level = FeatureLevel.getClusterLevel(nodes.values());
     // The replay of an older directory's log commits no level, as its release did not.
-    if (level >= FeatureLevel.MIN_SUPPORTED) {
+    if (level >= FeatureLevel.FIRST_COMMITTED) {
       committedFeatureLevel = Math.max(committedFeatureLevel, level);
     }
   }

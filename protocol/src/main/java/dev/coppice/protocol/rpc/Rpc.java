@@ -4,9 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
@@ -400,7 +398,9 @@ public final class Rpc implements Transport.Listener {
       completeCall(
           peer,
           envelope.requestId(),
-          historyListener.isFenced(peer.address, reply) ? new NoReply() : reply);
+          historyListener.isFenced(peer.address, reply) || ReleaseFilter.isRefusedReply(envelope)
+              ? new NoReply()
+              : reply);
     }
   }
 
@@ -409,8 +409,8 @@ public final class Rpc implements Transport.Listener {
   }
 
   /**
-   * Two kinds of request pass in any history. A request for the map changes nothing, and is how its
-   * sender learns the ancestors. A client of 0.6.0 has no history, and so sends id 0.
+   * A request for the map passes in any history. It changes nothing, and is how its sender learns
+   * the ancestors.
    */
   private boolean isOfOtherHistory(Connection connection, Envelope envelope) {
     long historyId = envelope.getHistoryId();
@@ -426,9 +426,7 @@ public final class Rpc implements Transport.Listener {
     if (connection.getRole() == Role.NODE) {
       historyListener.onOtherHistory(historyId, message, null);
     }
-    return historyId != getHistoryId()
-        && !(message instanceof MapMessage)
-        && !(historyId == 0 && message instanceof ClientMessage);
+    return historyId != getHistoryId() && !(message instanceof MapMessage);
   }
 
   private long getHistoryId() {
@@ -449,16 +447,6 @@ public final class Rpc implements Transport.Listener {
       peer.lastReceiveNanos = peer.lastTransferNanos;
       peer.unansweredSinceNanos = PeerState.NOT_WAITING;
     }
-  }
-
-  /**
-   * A node of 0.6.0 detects its own hidden pauses from the time in replies. Requests have no time,
-   * which keeps such a node from answering them under a read lease.
-   */
-  private long getReplyMillis() {
-    return map != null && map.getEnabledFeatureLevel() < FeatureLevel.CLOCK_FREE
-        ? scheduler.currentTimeMillis()
-        : 0;
   }
 
   private void handleRequest(Request request) {
@@ -631,12 +619,7 @@ public final class Rpc implements Transport.Listener {
       if (envelope.requestId() != 0) {
         connection.send(
             new Envelope(
-                envelope.requestId(),
-                true,
-                clusterId,
-                getLocalLoad(),
-                getHistoryId() == 0 ? getReplyMillis() : getHistoryId(),
-                reply));
+                envelope.requestId(), true, clusterId, getLocalLoad(), getHistoryId(), reply));
       }
     }
   }

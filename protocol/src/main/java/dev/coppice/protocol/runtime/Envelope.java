@@ -10,8 +10,7 @@ import dev.coppice.protocol.message.Message;
  * @param load in a reply the sender's load, as defined by {@code PeerState}; in a request {@link
  *     #REQUEST_LOAD}
  * @param historyIdOrMillis the id of the sender's {@code ClusterHistory}, which is 0 or negative.
- *     In history 0, a positive value is a wall-clock time, which only release 0.6.0 reads. It sends
- *     one in every envelope, and gets one in replies below feature level 4.
+ *     See {@link #hasWallClockTime} for positive values.
  */
 public record Envelope(
     long requestId,
@@ -20,7 +19,7 @@ public record Envelope(
     int load,
     long historyIdOrMillis,
     Message message) {
-  /** Not 0, which identifies the releases before 0.6.0. That release reads 3 as a correct clock. */
+  /** Not 0, which identifies the releases before 0.6.0. */
   public static final int REQUEST_LOAD = 3;
 
   public Envelope(long requestId, boolean isReply, long clusterId, int load, Message message) {
@@ -29,5 +28,10 @@ public record Envelope(
 
   public long getHistoryId() {
     return Math.min(historyIdOrMillis, 0);
+  }
+
+  /** Release 0.6.0 sends one in every envelope, and 0.7.0 in its replies below feature level 4. */
+  public boolean hasWallClockTime() {
+    return historyIdOrMillis > 0;
   }
 }

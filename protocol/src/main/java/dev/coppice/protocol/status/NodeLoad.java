@@ -10,7 +10,7 @@ import dev.coppice.protocol.schema.Added;
  * @param shedRate the queries and scans that the node refused as overloaded
  * @param capacityCores the cores that the planner may count on; less than {@code coreCount} if the
  *     node shares them
- * @param maxCacheBytes the memory that caches of hot cells may take; 0 from release 0.6.0
+ * @param maxCacheBytes the memory that caches of hot cells may take
  * @param cacheCount the cells of which the node has a cache
  */
 public record NodeLoad(

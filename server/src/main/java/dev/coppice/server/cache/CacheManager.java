@@ -91,7 +91,7 @@ public final class CacheManager {
     this.reportChange = reportChange;
     context =
         replicas.context.withCatalog(
-            SegmentAccounts.createCatalog(storage, () -> true, replicas.context.getMemory()));
+            SegmentAccounts.createCatalog(storage, replicas.context.getMemory()));
     map = context.map();
     registry = replicas.getCacheRegistry();
     pullServer = new PullServer(replicas, confirmer);

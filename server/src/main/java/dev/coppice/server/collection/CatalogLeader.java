@@ -112,13 +112,6 @@ public final class CatalogLeader {
       request.reply(new RedirectReply(0, null));
       return;
     }
-    if (lacksFeatureLevel(message) && !map.findUpgradeBlockers().isEmpty()) {
-      request.replyError(
-          ErrorCode.INVALID_ARGUMENT,
-          "collections, aliases and fields need release 0.7.0 on every node; the upgrade waits for %s"
-              .formatted(map.findUpgradeBlockers()));
-      return;
-    }
     var held = new HeldRequest(message, request, context.nanoTime() + MAX_HOLD_NANOS);
     if (!advanceRequest(held)) {
       heldRequests.add(held);
@@ -197,10 +190,6 @@ public final class CatalogLeader {
     return !isChanging && !isClosed && !context.map().getRecovery().isRunning();
   }
 
-  private boolean lacksFeatureLevel(CatalogRequest message) {
-    return message.operation().isChange() && map.getFeatureLevel() < FeatureLevel.CLOCK_FREE;
-  }
-
   private long getNextVersion() {
     return Math.max(map.getVersion(), CollectionRecord.IMPLICIT_VERSION) + 1;
   }
@@ -235,10 +224,6 @@ public final class CatalogLeader {
   }
 
   private CatalogRules.Step chooseStep(CatalogRequest message) {
-    // A new cluster serves a moment before it has enabled its level.
-    if (lacksFeatureLevel(message)) {
-      return new CatalogRules.Wait();
-    }
     CatalogRules.Step step = CatalogRules.chooseStep(collections, message, getNextVersion());
     String excess = canChange() ? findExcess(message.operation(), step) : null;
     if (excess != null) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.cluster.BulkImport;
 import dev.coppice.protocol.cluster.CollectionRecord;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.ImportMessage.ImportAction;
@@ -126,8 +125,7 @@ final class ImportCoordinator {
   }
 
   private boolean canBegin(CollectionRecord record, ImportControl control) {
-    return map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
-        && !record.getImport().isRunning()
+    return !record.getImport().isRunning()
         && record.getImport().id() == control.importId()
         && record.fields().pending() == null;
   }

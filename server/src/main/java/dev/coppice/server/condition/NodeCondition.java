@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.rpc.Rpc;
@@ -146,10 +145,7 @@ public final class NodeCondition implements Rpc.Condition {
     long lagNanos = Math.max(nowNanos - dueNanos, context.rpc().getInputDelayNanos());
     boolean wasSlow = isSlow();
     Usage usage = readUsage();
-    // A node of 0.6.0 could not decode the problem that names a slow node.
-    if (context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
-      detector.runRound(dueNanos, lagNanos, wasBusy(usage));
-    }
+    detector.runRound(dueNanos, lagNanos, wasBusy(usage));
     if (isSlow() || hasJustResumed()) {
       ramp.restart(nowNanos);
     } else {

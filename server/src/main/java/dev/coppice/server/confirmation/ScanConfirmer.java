@@ -3,7 +3,6 @@ package dev.coppice.server.confirmation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.rpc.HedgePolicy;
@@ -234,11 +233,9 @@ public final class ScanConfirmer {
   private void startRounds() {
     isTickDeferred = false;
     long nowNanos = context.nanoTime();
-    boolean mayProbe = context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
 
     for (Round round : dueRounds) {
-      ProbeState state = mayProbe ? states.findState(refreshSlot(round.cell)) : null;
-      round.start(state, nowNanos);
+      round.start(states.findState(refreshSlot(round.cell)), nowNanos);
     }
     dueRounds.clear();
     tick.recordTick(prober.sendProbes(nowNanos), nowNanos);

@@ -17,20 +17,12 @@ public final class QueryWindow {
   private final long startReceivedCount;
   private final DepartureCursor localCursor;
   private final @Nullable DepartureCursor directoryCursor;
-  private final long startNanos;
-  private final int restartCount;
+
   private boolean hasGap;
 
-  public QueryWindow(NodeContext context, PeerCursors peerCursors, long nowNanos) {
-    this(context, peerCursors, nowNanos, 0);
-  }
-
-  private QueryWindow(
-      NodeContext context, PeerCursors peerCursors, long nowNanos, int restartCount) {
+  public QueryWindow(NodeContext context, PeerCursors peerCursors) {
     this.context = context;
     this.peerCursors = peerCursors;
-    this.restartCount = restartCount;
-    startNanos = nowNanos;
     startReceivedCount = peerCursors.getReceivedCount();
     DepartureCounter counter = context.caches().departureCounter();
     localCursor = counter.getCursor();
@@ -40,8 +32,8 @@ public final class QueryWindow {
   /**
    * Returns the window of the query's next attempt, which has the cursors of this one's replies.
    */
-  public QueryWindow createNextWindow(long nowNanos) {
-    return new QueryWindow(context, peerCursors, nowNanos, restartCount + 1);
+  public QueryWindow createNextWindow() {
+    return new QueryWindow(context, peerCursors);
   }
 
   /** Returns the cursors for a scan on the node at {@code address}. */
@@ -53,11 +45,6 @@ public final class QueryWindow {
         directoryCursor);
   }
 
-  /** Returns what a node of release 0.6.0 reads instead of the cursors. */
-  public long computeLookbackNanos(boolean isWide, long nowNanos) {
-    return TimedDepartureWindow.computeLookbackNanos(nowNanos - startNanos, restartCount, isWide);
-  }
-
   /** Keeps the cursor of a remote node's {@code reply} for later queries and attempts. */
   public void recordCursor(String address, ScanReply reply) {
     DepartureCursor cursor = reply.cursor();
@@ -67,11 +54,8 @@ public final class QueryWindow {
   }
 
   /** Checks the departures of a reply whose leaves the query counts as read. */
-  public void checkReply(ScanReply reply, long nowNanos) {
-    hasGap |=
-        reply.cursor() == null
-            ? !TimedDepartureWindow.coversQuery(context.map(), reply, nowNanos - startNanos)
-            : !reply.hasAllDepartures();
+  public void checkReply(ScanReply reply) {
+    hasGap |= !reply.hasAllDepartures();
   }
 
   /** Returns whether a checked reply may lack a departure since the attempt's start. */

@@ -1,5 +1,7 @@
 package dev.coppice.server.departure;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.server.departure.DepartureLog.NumberedDeparture;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.DepartureCursor;
@@ -39,15 +41,11 @@ public final class ReplyDepartures {
     horizon = this.startValue;
   }
 
-  /** Starts the reply to {@code request}, which has arrived at {@code arrivalNanos}. */
-  public static ReplyDepartures create(
-      NodeContext context, ScanRequest request, long arrivalNanos) {
-    DepartureWindow window = request.window();
-    return window == null
-        ? new ReplyDepartures(
-            TimedDepartureWindow.findStartValue(context.map(), request, arrivalNanos), null)
-        : new ReplyDepartures(
-            context.caches().departureCounter().findValueBefore(window), window.directoryCursor());
+  /** Starts the reply to {@code request}. */
+  public static ReplyDepartures create(NodeContext context, ScanRequest request) {
+    DepartureWindow window = requireNonNull(request.window());
+    return new ReplyDepartures(
+        context.caches().departureCounter().findValueBefore(window), window.directoryCursor());
   }
 
   /**
@@ -82,10 +80,5 @@ public final class ReplyDepartures {
   /** Returns whether the reply has every departure in the ball since the query's start. */
   public boolean isComplete() {
     return startValue != UNKNOWN_VALUE && horizon == startValue;
-  }
-
-  /** Returns {@code ScanReply.coveredNanos}. */
-  public long computeCoveredNanos(long nowNanos) {
-    return TimedDepartureWindow.computeCoveredNanos(horizon, nowNanos);
   }
 }

@@ -458,9 +458,8 @@ public final class DirectoryLeader implements LeaderRole {
             .filter(Objects::nonNull)
             .max(Comparator.comparingLong(CacheSet::version))
             .orElse(new CacheSet(label, 0, new long[0]));
-    if (directory.map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE
-        && !(Arrays.equals(previous.nodeIds(), order.nodeIds())
-            && Arrays.equals(previous.readyNodeIds(), order.readyNodeIds()))) {
+    if (!(Arrays.equals(previous.nodeIds(), order.nodeIds())
+        && Arrays.equals(previous.readyNodeIds(), order.readyNodeIds()))) {
       var cacheSet =
           new CacheSet(label, previous.version() + 1, order.nodeIds(), order.readyNodeIds());
       proposedCacheSets.put(label, cacheSet);

@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.Cell;
@@ -315,9 +314,7 @@ final class DonorDriver {
   }
 
   private DepartureHistory createDepartureHistory() {
-    return context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE
-        ? cell.getDepartures().createHistory(stageDepartureValue)
-        : DepartureHistory.createEmpty();
+    return cell.getDepartures().createHistory(stageDepartureValue);
   }
 
   private void proposeFreeze() {

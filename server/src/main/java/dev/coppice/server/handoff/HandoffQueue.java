@@ -48,7 +48,7 @@ final class HandoffQueue {
     return plans.isEmpty();
   }
 
-  /** Queues handoffs that are tried once each, as a recipient of release 0.6.0 requires. */
+  /** Queues handoffs that are tried once each. */
   void addPlans(List<HandoffPlan> newPlans) {
     plans.addAll(newPlans);
     usesOffers = false;

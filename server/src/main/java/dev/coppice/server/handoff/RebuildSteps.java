@@ -11,7 +11,6 @@ import dev.coppice.geometry.partition.RebuildPlan;
 import dev.coppice.geometry.partition.SplitPlan;
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
 import dev.coppice.server.cell.CellCommand.AssignLeaves;
@@ -52,8 +51,7 @@ final class RebuildSteps {
   @Nullable CellCommand createStart(RebuildPlan plan, long lastImportId) {
     CellRegions regions = cell.getRegions();
     LeafPaths paths = regions.getPaths();
-    if (context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
-        || !paths.hasLastLeaf(TreeNode.ROOT_ID)
+    if (!paths.hasLastLeaf(TreeNode.ROOT_ID)
         || paths.getSuccessorId() != 0
         || paths.nodes().getFirst().isLeaf()) {
       return null;

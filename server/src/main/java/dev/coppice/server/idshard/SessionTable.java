@@ -39,7 +39,7 @@ public final class SessionTable {
   /**
    * The stored form of the table.
    *
-   * @param expiredSessions see {@link ExpiredSessions}; release 0.6.0 can read only none
+   * @param expiredSessions see {@link ExpiredSessions}
    * @param expiredRequests null below feature level 5
    */
   record Image(
@@ -52,7 +52,7 @@ public final class SessionTable {
       return new Image(
           clockMillis,
           sessions,
-          featureLevel < FeatureLevel.CLOCK_FREE ? new long[0] : expiredSessions,
+          expiredSessions,
           featureLevel < FeatureLevel.VERSIONED_CATALOG ? null : expiredRequests);
     }
   }

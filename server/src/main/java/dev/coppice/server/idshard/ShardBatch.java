@@ -49,8 +49,8 @@ public record ShardBatch(
    * @param isSequenceWithoutToken ignored; only a log of release 0.6.0 sets it
    * @param payloads one per id, or none
    * @param absentRows a bitmap of the rows whose ids the leader has found absent, which saves each
-   *     replica the lookup; empty below feature level 4
-   * @param startMillis that of the request's first attempt; 0 below feature level 4
+   *     replica the lookup; empty in a log of release 0.6.0
+   * @param startMillis that of the request's first attempt; 0 in a log of release 0.6.0
    */
   public record AcceptedWrite(
       String clientId,

@@ -133,13 +133,6 @@ final class ShardExporter {
   }
 
   private void sendPage(ExportReply page, Snapshot snapshot, RowCursor cursor, Request request) {
-    if (!page.payloads().isEmpty() && !((ExportRequest) request.getMessage()).acceptsPayloads()) {
-      snapshot.release();
-      request.replyError(
-          ErrorCode.INVALID_ARGUMENT,
-          "points have payloads, which this client would drop; export with release 0.7.0 or later");
-      return;
-    }
     if (page.cursorId() == 0) {
       snapshot.release();
     } else {

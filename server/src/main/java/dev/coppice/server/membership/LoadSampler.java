@@ -75,9 +75,6 @@ final class LoadSampler {
   /** What sending it to one more member costs the leader. */
   private static final double REPLICATION_NANOS = 2_000;
 
-  /** Bounds the learners that a planner of 0.6.0 adds to a hot cell. */
-  private static final int MAX_MEMBER_COUNT = 16;
-
   /**
    * The rates of one replica in the last interval.
    *
@@ -433,7 +430,7 @@ final class LoadSampler {
           Math.max(1, cell.getRegions().plannedGroups().size()),
           /* emptyScanRatio= */ 0,
           role.getOperations().getUnsplittablePointCount(),
-          MAX_MEMBER_COUNT,
+          /* maxMemberCount= */ 0,
           !cell.getRegions().assignments().isEmpty());
     }
     return replica.getLeaderRole() == null

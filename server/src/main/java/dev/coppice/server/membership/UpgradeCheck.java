@@ -69,19 +69,19 @@ public final class UpgradeCheck {
     }
   }
 
-  /** A node of 0.6.0 behaves as one of 0.5.0 until the upgrade to 0.6.0 has taken effect. */
+  /** A node of 0.7.0 works with those of 0.6.0 until the upgrade to 0.7.0 has taken effect. */
   private static void checkMember(JoinReply member) {
     int level = member.node().featureLevel();
     if (level < FeatureLevel.MIN_SUPPORTED) {
       throw new NodeConflictException(
-          "%s runs a release before 0.6.0; %s"
+          "%s runs a release before 0.7.0; %s"
               .formatted(member.node().address(), FeatureLevel.UPGRADE_ADVICE));
     }
     if (level == FeatureLevel.MIN_SUPPORTED
         && member.map() != null
         && member.map().enabledFeatureLevel() < FeatureLevel.MIN_SUPPORTED) {
       throw new NodeConflictException(
-          "%s runs 0.6.0, but the upgrade to that release still waits for a node; %s"
+          "%s runs 0.7.0, but the upgrade to that release still waits for a node; %s"
               .formatted(member.node().address(), FeatureLevel.UPGRADE_ADVICE));
     }
   }

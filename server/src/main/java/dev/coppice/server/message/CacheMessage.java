@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The copies and pulls of caches. They need {@code FeatureLevel.CLOCK_FREE}. */
+/** The copies and pulls of caches. */
 public sealed interface CacheMessage extends NodeMessage {
   /**
    * Tells the voters and caches of a cell its new cache set, before their next reports would. The

@@ -28,7 +28,7 @@ public sealed interface CellWriteMessage extends NodeMessage {
    *
    * @param recoveryVersion that of the sender's {@link Fact.Recovery}
    * @param removalIntentVersions for each removal the version of its intent, by which a watermark
-   *     fences it; empty from 0.6.0, and for the removals by which a repair resolves a conflict
+   *     fences it; empty for the removals by which a repair resolves a conflict
    */
   record CellWrite(
       long groupId,
@@ -51,7 +51,7 @@ public sealed interface CellWriteMessage extends NodeMessage {
    * @param readOnlyLeafIds all leaves to which a handoff of the cell forbids writes, sorted
    * @param refusesUpserts no majority of the cell has the disk space for new upserts
    * @param relayNodeIds the nodes through which a hot cell wants small calls, as {@link
-   *     MergeableCall}s; empty below feature level 4
+   *     MergeableCall}s
    */
   record CellWriteReply(
       long[] unownedLeafIds,

@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A donor's recent departures, which move with its leaves.
  *
- * @param ageNanos read only by release 0.6.0, which requires an age for each of {@code departures}
- * @param coveredNanos read only by release 0.6.0; 0 starts its horizon at the activation
+ * @param ageNanos unused
+ * @param coveredNanos unused
  * @param isCompleteSinceStage {@code departures} has all that the donor applied after it sent
- *     {@code Stage}; false below feature level 4
+ *     {@code Stage}
  * @param directoryCursor if not null, {@code departures} also has all that were committed after the
  *     directory's leader issued this cursor
  */
@@ -20,14 +20,12 @@ public record DepartureHistory(
     long coveredNanos,
     @Added boolean isCompleteSinceStage,
     @Added @Nullable DepartureCursor directoryCursor) {
-  /** Returns a history that covers nothing before the activation. Every release can read it. */
+  /** Returns a history that covers nothing before the activation. */
   public static DepartureHistory createEmpty() {
     return new DepartureHistory(List.of(), new long[0], 0, false, null);
   }
 
-  /**
-   * Returns the history of all {@code departures} since {@code Stage}. It needs feature level 4.
-   */
+  /** Returns the history of all {@code departures} since {@code Stage}. */
   public static DepartureHistory createComplete(
       List<Departure> departures, @Nullable DepartureCursor directoryCursor) {
     return new DepartureHistory(departures, new long[0], 0, true, directoryCursor);

@@ -21,7 +21,7 @@ public sealed interface MembershipMessage extends NodeMessage {
    *
    * @param isProbe the sender needs only the identity, so the reply does not wait for the seed's
    *     eviction check
-   * @param acceptsSummary always true, and read only by 0.6.0
+   * @param acceptsSummary unused
    */
   record JoinRequest(@Added boolean isProbe, @Added boolean acceptsSummary)
       implements MembershipMessage {
@@ -37,7 +37,7 @@ public sealed interface MembershipMessage extends NodeMessage {
    * The evicted nodes and the other nodes of the sender's map. It has no reply.
    *
    * @param recovery evicts the nodes that the sender has never known
-   * @param senderAddress where a node of another history asks for the map; empty from 0.6.0
+   * @param senderAddress where a node of another history asks for the map
    */
   record EvictionNotice(
       long senderNodeId,
@@ -64,8 +64,7 @@ public sealed interface MembershipMessage extends NodeMessage {
    * @param isComplete whether {@code replicas} lists every replica, or only those that changed
    * @param facts what the node knows and the directory has not published
    * @param recoveryVersion that of the node's map
-   * @param legacyFeatureLevel 0, and read only by a directory leader of 0.6.0. That release would
-   *     report and enable a level that it does not support itself.
+   * @param legacyFeatureLevel unused
    * @param enforcedFeatureLevel the committed level below which no release starts on the node's
    *     disk, or 0
    * @param heapBytes the node's maximum heap; 0 from release 0.7.0
@@ -93,8 +92,8 @@ public sealed interface MembershipMessage extends NodeMessage {
    * The map delta that the reporting node lacks.
    *
    * @param delta null if it is large. The node then fetches it from any node that has it.
-   * @param orders empty; only release 0.6.0 repeated its orders of learners here
-   * @param departureCursor issued after the report arrived; null from release 0.6.0
+   * @param orders unused
+   * @param departureCursor issued after the report arrived
    */
   record ReportReply(
       @Nullable MapDelta delta,

@@ -17,16 +17,16 @@ public sealed interface ScanMessage extends NodeMessage {
    * Asks a node for the nearest points of some of its cells within a closed ball.
    *
    * @param lowerBounds for each cell, the radius below which the sender does not need it
-   * @param lookbackNanos stands in for {@code window} between this release and 0.6.0
+   * @param lookbackNanos unused
    * @param timeoutNanos how long after its arrival a scan is still worth starting
    * @param costClass selects the queue; 0 is that of the cheapest queries
    * @param demandCount the queries that this one represents, including those waiting at its client
    * @param isRetry the sender has no better replica, so a scan waits for one that lags
-   * @param isLeaseForbidden read only by release 0.6.0; true keeps it from using read leases
-   * @param window precedes the departures that the query needs; null from release 0.6.0
+   * @param isLeaseForbidden unused
+   * @param window precedes the departures that the query needs
    * @param options null for {@link SearchOptions#NONE}
    * @param leafDigests for each cell, {@code LeafSet.getDigest} of the leaves that the sender
-   *     expects it to own; empty from release 0.6.0
+   *     expects it to own
    */
   record ScanRequest(
       long[] labels,
@@ -66,10 +66,10 @@ public sealed interface ScanMessage extends NodeMessage {
    *
    * @param cells omits the matching cells, and those that the other cells' neighbors have excluded
    * @param departures the recent departures whose two vectors both lie in the ball
-   * @param coveredNanos stands in for {@code hasAllDepartures} between this release and 0.6.0
+   * @param coveredNanos unused
    * @param scanNanos the request's share of the time of its passes
    * @param delayNanos the node's queueing delay for the request's cost class
-   * @param cursor for the windows of later queries; null from release 0.6.0
+   * @param cursor for the windows of later queries
    * @param hasAllDepartures {@code departures} reaches back to a cursor of the request's window
    * @param payloads one for each neighbor, or none if they are not selected or too large
    * @param matchingCellIndexes the request's cells that were read and owned the expected leaves
@@ -96,10 +96,7 @@ public sealed interface ScanMessage extends NodeMessage {
     }
   }
 
-  /**
-   * Asks a node for the state of its voters of some cells. It needs {@code
-   * FeatureLevel.CLOCK_FREE}.
-   */
+  /** Asks a node for the state of its voters of some cells. */
   @Added
   record ReadProbe(long[] labels, BatchStamp stamp) implements ScanMessage {}
 

@@ -60,13 +60,13 @@ record QueryAttempt(
         QueryRegion.create(collection, message.vector(), message.getOptions().filter()),
         deadlineNanos,
         new CellTimeouts(context, message, deadlineNanos),
-        new QueryWindow(context, shared.peerCursors(), nowNanos),
+        new QueryWindow(context, shared.peerCursors()),
         map.getTree(collectionId).getBallChangeCount(),
         shared.localScanner().getRoundCount());
   }
 
   /** Returns an attempt that needs only the departures and dropped balls from now on. */
-  QueryAttempt createSuccessor(long nowNanos) {
+  QueryAttempt createSuccessor() {
     return new QueryAttempt(
         shared,
         collectionId,
@@ -76,7 +76,7 @@ record QueryAttempt(
         region,
         deadlineNanos,
         timeouts,
-        window.createNextWindow(nowNanos),
+        window.createNextWindow(),
         getTree().getBallChangeCount(),
         shared.localScanner().getRoundCount());
   }
@@ -121,7 +121,7 @@ record QueryAttempt(
         message.vector(),
         message.k(),
         squaredRadius,
-        window.computeLookbackNanos(CostClass.isMostExpensive(costClass), nowNanos),
+        /* lookbackNanos= */ 0,
         deadlineNanos - nowNanos,
         costClass,
         isRetry ? 0 : demandCount,

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.coppice.payload.Condition;
 import dev.coppice.payload.Payloads;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.QueryRegion;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -59,14 +58,6 @@ public final class QueryCoordinator {
 
   /** Runs a query that has been validated. */
   public void search(SearchRequest message, Request request) {
-    if (message.isExtended() && hasOlderNode()) {
-      request.reply(
-          new ErrorReply(
-              ErrorCode.INVALID_ARGUMENT,
-              "filter, with_payload, cursor, profile and max_cells need release 0.7.0 on every"
-                  + " node; finish the upgrade"));
-      return;
-    }
     context.counters().increment(Counter.QUERIES);
     context.counters().add(Counter.QUERIES_OFFERED, message.demandCount());
     long nowNanos = context.nanoTime();
@@ -98,12 +89,6 @@ public final class QueryCoordinator {
         .getTree(request.getCollectionId())
         .resolveLikelyLeaf(region.getHomeVector(), message.likelyLeafId())
         .owner();
-  }
-
-  /** Such a node would refuse the scans, so that only some searches would work. */
-  private boolean hasOlderNode() {
-    return context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
-        && FeatureLevel.getClusterLevel(context.map().getNodes()) < FeatureLevel.CLOCK_FREE;
   }
 
   private final class ActiveQuery implements QueryListener {

@@ -546,7 +546,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
           long nowNanos = context.nanoTime();
           var next =
               new QueryExecution(
-                  attempt.createSuccessor(nowNanos), attempt.findHomeLeaf(), /* demandCount= */ 0);
+                  attempt.createSuccessor(), attempt.findHomeLeaf(), /* demandCount= */ 0);
           for (long label : missingCells.keySet()) {
             CellRead read = coverage.getRead(label);
             if (read != null && read.failure != null) {

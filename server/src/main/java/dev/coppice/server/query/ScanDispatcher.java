@@ -403,7 +403,7 @@ final class ScanDispatcher {
       }
       owner.mergeReply(scanReply, nowNanos);
       outcomes = scanReply.cells();
-      if (endMatchingReads(attempt, scanReply, nowNanos)) {
+      if (endMatchingReads(attempt, scanReply)) {
         owner.advanceQuery();
         return;
       }
@@ -419,7 +419,7 @@ final class ScanDispatcher {
       if (failure == null) {
         // Without an outcome, the reply's neighbors have excluded the cell.
         if (outcome != null) {
-          window.checkReply((ScanReply) reply, nowNanos);
+          window.checkReply((ScanReply) reply);
           coverage.recordLeaves(read, new LeafSet(outcome.leafIds()));
         }
         endRead(read, address, null);
@@ -435,11 +435,11 @@ final class ScanDispatcher {
   }
 
   /** Ends the reads whose cells own the expected leaves, and returns whether those were all. */
-  private boolean endMatchingReads(Attempt attempt, ScanReply reply, long nowNanos) {
+  private boolean endMatchingReads(Attempt attempt, ScanReply reply) {
     for (int index : reply.matchingCellIndexes()) {
       CellRead read = attempt.assignment.reads.get(index);
       if (read.inFlightScanNumber == attempt.scanNumbers[index]) {
-        window.checkReply(reply, nowNanos);
+        window.checkReply(reply);
         read.openAttemptCount--;
         coverage.recordLeaves(read, attempt.expectedLeaves[index]);
         endRead(read, attempt.assignment.peer.getAddress(), null);

@@ -682,11 +682,6 @@ public final class Replica implements GroupCopy {
     }
 
     @Override
-    public long getLeaseHorizonNanos() {
-      return Ids.isCell(groupId) ? owner.leaseHorizon.getRemainingNanos() : 0;
-    }
-
-    @Override
     public void onRemoved() {
       owner.removeLater(Replica.this);
     }

@@ -7,7 +7,6 @@ import dev.coppice.index.StoreManifest;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -83,7 +82,7 @@ public final class ReplicaSet {
   final RaftOutbox outbox;
   public final SnapshotBudget snapshotBudget;
   final LeaderMonitor leaderMonitor;
-  final LegacyLeaseHorizon leaseHorizon;
+
   final DemotedVoterCheck demotedVoterCheck;
   private final StoreMaintainer maintainer;
   private final Scrubber scrubber;
@@ -161,7 +160,7 @@ public final class ReplicaSet {
     demotedVoterCheck = new DemotedVoterCheck(context, membershipLease);
     erasureRule = new ErasureRule(this);
     leaderMonitor = new LeaderMonitor(this);
-    leaseHorizon = new LegacyLeaseHorizon(context.scheduler(), context.map()::getFeatureLevel);
+
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes(), context.getMemory());
     context.getMemory().addGauge(store.getWal()::getPendingBytes);
@@ -521,7 +520,7 @@ public final class ReplicaSet {
 
   /** Runs the periodic work of all replicas, and keeps the WAL short. */
   public void tick() {
-    leaseHorizon.tick();
+
     long[] groupIds = uncreatedGroupIds.toLongArray();
     uncreatedGroupIds.clear();
     Arrays.stream(groupIds)
@@ -633,7 +632,7 @@ public final class ReplicaSet {
    * more, and the request for a {@link StopTicket} has ended.
    */
   public boolean handOverLeadership() {
-    if (!isStopping && context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
+    if (!isStopping) {
       sendToOtherVoters(new StopNotice(context.nodeId()));
     }
     isStopping = true;

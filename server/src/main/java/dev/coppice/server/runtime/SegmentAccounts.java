@@ -6,7 +6,6 @@ import dev.coppice.index.segment.HeapAccount;
 import dev.coppice.protocol.net.MemoryBudget;
 import dev.coppice.protocol.net.NodeMemory;
 import dev.coppice.protocol.net.NodeMemory.Priority;
-import java.util.function.BooleanSupplier;
 
 /** Charges the heap of segments to the node's budget. */
 public final class SegmentAccounts {
@@ -33,12 +32,10 @@ public final class SegmentAccounts {
    * Codes count as state, because a segment that opens without them stays slower long after a peak
    * of requests has ended.
    */
-  public static SegmentCatalog createCatalog(
-      SegmentStorage storage, BooleanSupplier allowsSectionTable, NodeMemory memory) {
+  public static SegmentCatalog createCatalog(SegmentStorage storage, NodeMemory memory) {
     long shareBytes = memory.getHeapBytes() / SegmentCatalog.HEAP_SHARE_DIVISOR;
     return new SegmentCatalog(
         storage,
-        allowsSectionTable,
         new Account(memory.openAccount(Priority.STATE, shareBytes)),
         new Account(memory.openAccount(Priority.CACHE, shareBytes)));
   }

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.server.idshard.Intent;
 import dev.coppice.server.idshard.ShardBatch;
@@ -117,7 +116,6 @@ final class BatchBuilder {
     boolean isPartialAcceptanceDue = write.pollPartialAcceptance();
     WriteRequest message = write.message;
     if ((isWaiting && !isPartialAcceptanceDue)
-        || write.awaitsFeatureLevel()
         || !requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
     }
@@ -207,7 +205,7 @@ final class BatchBuilder {
               remainingRows,
               view.getShard().getCollection().dimension(),
               write.contentHash,
-              write.getLoggedStartMillis()));
+              write.message.requirePrecondition().getFirstAttempt().startMillis()));
       acceptedRows.add(
           new AcceptedRows(write, rows, !mustWait, findLatestStartCounter(write, rows)));
       rowCount += rows.size();
@@ -236,7 +234,7 @@ final class BatchBuilder {
       return checkOpenTask(write, openTask);
     }
     Row old = findRow(id);
-    if (old == null && context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
+    if (old == null) {
       write.resolver.markAbsent(row);
     }
     if (!message.isDelete()) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionRecord;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
@@ -15,7 +14,6 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
-import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.IdShard;
@@ -337,25 +335,14 @@ public final class PendingWrite implements IdReservations.Attempt {
     }
   }
 
-  /** Returns whether the write needs a feature level that the directory is about to enable. */
-  boolean awaitsFeatureLevel() {
-    ClusterMap map = context.map();
-    return message.isExtended()
-        && map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
-        && map.findUpgradeBlockers().isEmpty();
-  }
-
   /** Refuses the remaining rows, and returns true, if the shard cannot store their payloads. */
   boolean refuseIfInvalid() {
     if (!message.isExtended()) {
       return false;
     }
     String reason =
-        context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
-            ? "payloads and filters need release 0.7.0 on every node; finish the upgrade"
-            : resolver.findTypeError(
-                view.getShard().getEnforcedFields(),
-                view.getShard().getCollection().partitionKey());
+        resolver.findTypeError(
+            view.getShard().getEnforcedFields(), view.getShard().getCollection().partitionKey());
     if (reason != null) {
       recordConflict(reason);
       releaseReservations();
@@ -462,13 +449,6 @@ public final class PendingWrite implements IdReservations.Attempt {
         && ((view.getShard().wasRebuilt()
                 && first.recoveryVersion() < context.map().getRecovery().version())
             || view.getShard().getSessions().mayHaveForgotten(first.startMillis()));
-  }
-
-  /** Release 0.6.0 could not read a log entry with a start time. */
-  long getLoggedStartMillis() {
-    return context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE
-        ? 0
-        : precondition.getFirstAttempt().startMillis();
   }
 
   /**

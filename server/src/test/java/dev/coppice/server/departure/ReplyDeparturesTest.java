@@ -41,11 +41,10 @@ final class ReplyDeparturesTest {
 
     assertThat(reply.toList()).isEmpty();
     assertThat(reply.isComplete()).isFalse();
-    assertThat(reply.computeCoveredNanos(1)).isNegative();
   }
 
   @Test
-  void oversizedReplyKeepsTheNewestRecordsOfAllCellsAndSaysSinceWhen() {
+  void oversizedReplyKeepsTheNewestRecordsOfAllCells() {
     addDepartures(3000);
 
     ReplyDepartures reply = createReply(startValue);
@@ -53,10 +52,8 @@ final class ReplyDeparturesTest {
     assertThat(reply.isComplete()).isFalse();
     assertThat(reply.toList().stream().mapToInt(Departure::getBytes).sum())
         .isBetween(ReplyDepartures.MAX_BYTES / 2, ReplyDepartures.MAX_BYTES);
-    // The clock is stopped, so each departure has advanced the counter by 1.
-    long coveredCount = reply.computeCoveredNanos(counter.getCursor().value()) + 1;
     assertThat(reply.toList().stream().mapToLong(Departure::id).sorted().toArray())
-        .isEqualTo(LongStream.range(3000 - coveredCount, 3000).toArray());
+        .isEqualTo(LongStream.range(3000 - reply.toList().size(), 3000).toArray());
   }
 
   private void addDepartures(int count) {

@@ -7,7 +7,6 @@ import dev.coppice.index.InMemorySegmentStorage;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -382,17 +381,13 @@ class QueryExecutionTest {
         .isEqualTo(new DepartureWindow(new DepartureCursor(1, 1), null));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.CLOCK_FREE - 1, FeatureLevel.CLOCK_FREE})
-  void acceptsATimedWindowOnlyBelowFeatureLevel4(int featureLevel) {
-    cluster.map.enableFeatureLevel(featureLevel);
+  @Test
+  void refusesAScanReplyWithoutACursor() {
     keepOneReplicaOfTwoCells();
     cluster.nodes.get(3).hasTimedDepartures = true;
     timeoutMillis = 500;
 
-    assertThat(runQuery(false, false))
-        .isInstanceOf(
-            featureLevel < FeatureLevel.CLOCK_FREE ? SearchReply.class : ErrorReply.class);
+    assertThat(runQuery(false, false)).isInstanceOf(ErrorReply.class);
   }
 
   /** Makes each query scan cell 0 on node 0, and then cell 1 on node 3. */

@@ -242,13 +242,13 @@ class QueryRoutingTest {
   @Test
   void sendsNoWaitingQueryToAFormerReplica() {
     var cluster = new ScriptedCluster(2);
-    cluster.map.publishFacts(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
+    cluster.map.publishFacts(List.of(new CacheSet(1, 1, new long[] {4}, new long[] {4})));
     cluster.nodes.forEach(node -> node.pauseMicros = 30_000);
     cluster.searchRepeatedly(0, 1000);
     ScriptedNode readReplica = cluster.nodes.get(3);
     assertThat(readReplica.searchCount).isPositive();
 
-    cluster.map.publishFacts(List.of(new Placement(1, 3, new long[] {1, 2, 3}, new long[0])));
+    cluster.map.publishFacts(List.of(new CacheSet(1, 2, new long[0])));
     cluster.searchRepeatedly(0, 500);
     readReplica.searchCount = 0;
     cluster.searchRepeatedly(0, 1000);
@@ -352,7 +352,7 @@ class QueryRoutingTest {
     }
     assertThat(cluster.nodes.stream().mapToInt(node -> node.syncCount).sum()).isEqualTo(1);
 
-    cluster.map.publishFacts(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
+    cluster.map.publishFacts(List.of(new CacheSet(1, 1, new long[] {4}, new long[] {4})));
     cluster.searchRepeatedly(0, 200);
     assertThat(cluster.nodes.get(3).searchCount).isPositive();
   }

@@ -257,7 +257,7 @@ final class ScriptedCluster implements Transport {
               ids,
               LongStream.of(ids).mapToDouble(_ -> scanSquaredDistance).toArray(),
               departures,
-              scan.lookbackNanos(),
+              /* coveredNanos= */ 0,
               1,
               scanNanos + workNanos,
               0,

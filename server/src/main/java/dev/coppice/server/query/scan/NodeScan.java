@@ -212,7 +212,7 @@ final class NodeScan {
             : new NeighborPayloads(
                 context.caches().scanPayloads(), request.getOptions().maxPayloadBytes());
     neighbors = new NeighborMerger(request.k(), request.squaredRadius(), payloads);
-    departures = ReplyDepartures.create(context, request, arrivalNanos);
+    departures = ReplyDepartures.create(context, request);
   }
 
   /** Starts the scan of a cell and its confirmation. The reply never comes within this method. */
@@ -509,7 +509,7 @@ final class NodeScan {
     endedPrunedCount = 0;
     hasNeighborsOfFailedCell = false;
     neighbors = new NeighborMerger(request.k(), request.squaredRadius(), payloads);
-    departures = ReplyDepartures.create(context, request, arrivalNanos);
+    departures = ReplyDepartures.create(context, request);
     long nowNanos = context.nanoTime();
     for (CellScan cell : cells) {
       if (cell != null) {
@@ -532,7 +532,7 @@ final class NodeScan {
             neighbors.getIds(),
             neighbors.getSquaredDistances(),
             departures.toList(),
-            departures.computeCoveredNanos(nowNanos),
+            /* coveredNanos= */ 0,
             vectorsScanned,
             scanNanos,
             scheduler.getDelayNanos(request.costClass(), nowNanos),

@@ -2,7 +2,6 @@ package dev.coppice.server.replica.restart;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.message.ReplicationMessage.LinkInquiry;
 import dev.coppice.server.message.ReplicationMessage.LinkReply;
@@ -49,9 +48,8 @@ public final class PeerLinks {
     var link = new Link(fromNodeId, toNodeId);
     Result result = resultsByLink.get(link);
     long ageNanos = result == null ? Long.MAX_VALUE : context.nanoTime() - result.timeNanos();
-    if (ageNanos >= REFRESH_NANOS
-        && context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE
-        && pendingLinks.add(link)) {
+    if (ageNanos >= REFRESH_NANOS && pendingLinks.add(link)) {
+
       testLink(link, isUp -> recordResult(link, isUp));
     }
     return result == null || ageNanos > LIFETIME_NANOS ? State.UNKNOWN : result.state();

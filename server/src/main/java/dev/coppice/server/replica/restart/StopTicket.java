@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Workers;
@@ -106,7 +105,7 @@ public final class StopTicket {
    */
   private boolean isDirectoryRedundant() {
     Placement directory = context.map().getPlacement(Ids.DIRECTORY);
-    if (directory == null || context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE) {
+    if (directory == null) {
       return false;
     }
     long[] voterNodeIds = directory.getActiveVoterNodeIds();

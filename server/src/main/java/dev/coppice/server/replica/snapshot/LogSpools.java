@@ -1,6 +1,5 @@
 package dev.coppice.server.replica.snapshot;
 
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.state.Entry;
 import dev.coppice.raft.state.LogPosition;
@@ -64,9 +63,6 @@ public final class LogSpools {
 
   /** Call it in the turn that offers the present state of {@code replica} to a node. */
   void startSpool(Replica replica, long receiverNodeId) {
-    if (replicas.context.map().getFeatureLevel() < FeatureLevel.CLOCK_FREE) {
-      return;
-    }
     SnapshotMetadata snapshot = replica.getSnapshotMetadata();
     LogSpool spool = findSpool(replica);
     if (spool == null || spool.getLastIndex() != snapshot.index()) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.runtime.InputPacer.Source;
 import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
@@ -119,10 +118,8 @@ public final class ReplicaFetch extends DiskFetch {
 
   @Override
   protected void onDownloadStart(String address) {
-    if (context.map().getFeatureLevel() >= FeatureLevel.CLOCK_FREE) {
-      spoolAddress = address;
-      replica.getSpoolReader().keepSpool(address, () -> spoolAddress != null);
-    }
+    spoolAddress = address;
+    replica.getSpoolReader().keepSpool(address, () -> spoolAddress != null);
   }
 
   @Override

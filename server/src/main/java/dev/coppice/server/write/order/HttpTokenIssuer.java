@@ -16,9 +16,6 @@ import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
 import dev.coppice.protocol.message.HttpToken.Resolution;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
-import dev.coppice.protocol.message.WriteMessage.WriteReply;
-import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -104,17 +101,12 @@ public final class HttpTokenIssuer {
     return new HttpToken(nodeId, counter.getRunId(), history.issueCounter());
   }
 
-  /**
-   * Returns the date of a write that starts now. Release 0.6.0 refuses tokens with one.
-   * Thread-safe.
-   */
+  /** Returns the date of a write that starts now. Thread-safe. */
   public FirstAttempt issueDate() {
-    return map.getFeatureLevel() < FeatureLevel.CLOCK_FREE
-        ? FirstAttempt.UNDATED
-        : new FirstAttempt(
-            Math.max(1, rpc.getScheduler().currentTimeMillis()),
-            map.getRecovery().version(),
-            /* mayHaveEffect= */ false);
+    return new FirstAttempt(
+        Math.max(1, rpc.getScheduler().currentTimeMillis()),
+        map.getRecovery().version(),
+        /* mayHaveEffect= */ false);
   }
 
   /**
@@ -153,7 +145,7 @@ public final class HttpTokenIssuer {
 
   /**
    * Returns the tokens of at least {@code shardIndexes}, by shard. There are none if the issuer has
-   * restarted, runs release 0.6.0 or does not answer, or if the token is stale for {@code name}.
+   * restarted or does not answer, or if the token is stale for {@code name}.
    *
    * @param name by which the caller addresses {@code collection}, or empty if that does not matter
    */
@@ -169,7 +161,7 @@ public final class HttpTokenIssuer {
               : new Resolution(null, findRecords(name, collection.id())));
     }
     NodeRecord issuer = map.getNode(token.nodeId());
-    if (issuer == null || issuer.featureLevel() < FeatureLevel.CLOCK_FREE) {
+    if (issuer == null) {
       return completedFuture(Resolution.UNKNOWN);
     }
     var result = new CompletableFuture<Resolution>();
@@ -223,24 +215,10 @@ public final class HttpTokenIssuer {
     return new TokenReply(tokens);
   }
 
-  /** Answers a gateway of release 0.6.0, which computes the age of a token of this node. */
-  public Message answerClockRequest() {
-    return isClockFree()
-        ? new ErrorReply(ErrorCode.NOT_FOUND, "the write tokens of this cluster have no age")
-        : new ClockReply(nodeId, counter.getRunId(), counter.nextValue());
-  }
-
   /** Frees the tokens of a deleted collection. */
   public void removeCollection(CollectionSpec collection) {
     collection.streamShardIndexes().forEach(history::removeShard);
     refreshedCollectionIds.remove(collection.id());
-  }
-
-  /** Call it periodically. */
-  public void checkFeatureLevel() {
-    if (isClockFree()) {
-      counter.stopFollowingClock();
-    }
   }
 
   private Optional<Map<Integer, WriteToken>> resolveOwnToken(HttpToken token, int[] shardIndexes) {
@@ -309,8 +287,7 @@ public final class HttpTokenIssuer {
 
   /** Otherwise a caller with a token in the header could get one 409 per shard. */
   private void refreshUnknownShardsOnce(CollectionSpec collection, int[] exceptShardIndexes) {
-    if (!refreshedCollectionIds.contains(collection.id()) && isClockFree()) {
-      refreshedCollectionIds.add(collection.id());
+    if (refreshedCollectionIds.add(collection.id())) {
       var exceptions = new IntOpenHashSet(exceptShardIndexes);
       collection
           .streamShardIndexes()
@@ -325,42 +302,17 @@ public final class HttpTokenIssuer {
 
   private CompletableFuture<@Nullable Void> refreshShardToken(int shardIndex) {
     long groupId = Ids.getShardGroupId(shardIndex);
-    // Another collection proves the level, which this node may not have heard of yet.
-    Message request =
-        isClockFree() || Ids.getCollectionId(groupId) != CollectionSpec.DEFAULT_ID
-            ? new TokenRefresh(groupId)
-            : createSkippedWrite(shardIndex);
     var result = new CompletableFuture<@Nullable Void>();
     caller.callLeader(
         groupId,
-        () -> request,
+        () -> new TokenRefresh(groupId),
         rpc.getScheduler().nanoTime() + MILLISECONDS.toNanos(REFRESH_TIMEOUT_MILLIS),
         outcome -> {
-          WriteToken token =
-              switch (outcome.reply()) {
-                case TokenReply reply -> reply.tokens().getFirst().token();
-                case WriteReply reply -> reply.token();
-                default -> null;
-              };
-          if (token != null && !isDeletedShard(shardIndex)) {
-            history.recordReply(shardIndex, token);
+          if (outcome.reply() instanceof TokenReply reply && !isDeletedShard(shardIndex)) {
+            history.recordReply(shardIndex, reply.tokens().getFirst().token());
           }
           result.complete(null);
         });
     return result;
-  }
-
-  /** A leader of release 0.6.0 sends tokens only in replies to writes. This one has no effect. */
-  private WriteRequest createSkippedWrite(int shardIndex) {
-    return WriteRequest.createTokenRequest(
-        map.getSettings().getDefaultCollection(),
-        shardIndex,
-        "token-refresh-" + counter.getRunId(),
-        counter.nextValue(),
-        REFRESH_TIMEOUT_MILLIS);
-  }
-
-  private boolean isClockFree() {
-    return map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
   }
 }

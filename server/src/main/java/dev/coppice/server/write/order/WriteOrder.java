@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
@@ -37,12 +36,9 @@ public final class WriteOrder {
   static final long NO_LOG_INDEX = -1;
 
   private static final long FIRST_LOG_INDEX = 1;
-  private static final long UNKNOWN_END_INDEX = 0;
+
   private static final long NO_COUNTER = Long.MIN_VALUE;
   private static final int VERSION_SAMPLE_BYTES = 64;
-
-  /** Release 0.6.0 allows clock rates to differ by this fraction. */
-  private static final int CLOCK_DRIFT_DIVISOR = 16;
 
   private final int shardIndex;
   private final int collectionId;
@@ -92,10 +88,10 @@ public final class WriteOrder {
   /**
    * Returns an index from which on the applied entries have no write, or 0 if none is known. A
    * snapshot stores it, so that a token from after the last write stays valid on a restored
-   * replica. Release 0.6.0 can read only 0.
+   * replica.
    */
   public long getWriteEndIndex() {
-    return isClockFree() ? writeEndIndex : UNKNOWN_END_INDEX;
+    return writeEndIndex;
   }
 
   /** Records that the replica starts from a snapshot, whose writes it has not seen. */
@@ -301,28 +297,10 @@ public final class WriteOrder {
   /** Returns a position at which the caller had not stopped waiting. */
   private Position findPosition(WritePrecondition precondition) {
 
-    WriteToken token =
-        isClockFree() && precondition.isGuessed() ? WriteToken.NONE : precondition.token();
+    WriteToken token = precondition.token();
     long tokenCounter = isOwnToken(token) ? token.counter() : NO_COUNTER;
     boolean isOfThisLog = token.runId() != 0 && token.recoveryVersion() == getRecoveryVersion();
-    return new Position(
-        isClockFree() ? tokenCounter : Math.max(tokenCounter, estimateCounter(precondition)),
-        isOfThisLog ? token.logIndex() : NO_LOG_INDEX);
-  }
-
-  /**
-   * A busy gateway of release 0.6.0 has no token from its caller's wait, only a later one and the
-   * delay on its clock. It could write nothing without this estimate, which ends with its upgrade.
-   */
-  private long estimateCounter(WritePrecondition precondition) {
-    long lateNanos = precondition.lateNanos();
-    return isOwnToken(precondition.latestToken())
-        ? precondition.latestToken().counter() - lateNanos - lateNanos / CLOCK_DRIFT_DIVISOR
-        : NO_COUNTER;
-  }
-
-  private boolean isClockFree() {
-    return map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
+    return new Position(tokenCounter, isOfThisLog ? token.logIndex() : NO_LOG_INDEX);
   }
 
   private boolean isOwnToken(WriteToken token) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.runtime.NodeContext;
@@ -73,8 +72,7 @@ public final class RelayChooser {
   }
 
   static boolean hasManySenders(ClusterMap map, int shardCount) {
-    return Math.min(shardCount, map.getNodes().size()) > MIN_SENDER_COUNT
-        && map.getFeatureLevel() >= FeatureLevel.CLOCK_FREE;
+    return Math.min(shardCount, map.getNodes().size()) > MIN_SENDER_COUNT;
   }
 
   /**

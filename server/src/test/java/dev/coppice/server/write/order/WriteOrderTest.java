@@ -1,11 +1,9 @@
 package dev.coppice.server.write.order;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.Recovery;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.server.cell.CellFixture;
@@ -74,46 +72,6 @@ final class WriteOrderTest {
   }
 
   @Test
-  void lateTokenOfRelease060IsDatedUntilTheUpgradeEnds() {
-    accept(ID);
-    fixture.scheduler.advanceMillis(999);
-    WriteToken token = leader.createToken(0);
-
-    assertThat(leader.isStale(createLatePrecondition(token, 940), ID)).isFalse();
-    assertThat(leader.isStale(createLatePrecondition(token, 950), ID)).isTrue();
-
-    fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
-    assertThat(leader.isStale(createLatePrecondition(token, 1), ID)).isTrue();
-  }
-
-  @Test
-  void gatewayOfRelease060CannotWriteWithoutATokenAfterTheUpgrade() {
-    accept(ID);
-    WriteToken token = leader.createToken(0);
-    var guessed =
-        new WritePrecondition(
-            token,
-            token,
-            0,
-            true,
-            false,
-            false,
-            false,
-            new long[0],
-            new WritePrecondition.HttpConnection(5, 0),
-            0,
-            0,
-            null,
-            /* checkedRecordVersion= */ 0,
-            /* followsOwnWrites= */ false);
-    assertThat(leader.isStale(guessed, ID)).isFalse();
-
-    fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
-
-    assertThat(leader.isStale(guessed, ID)).isTrue();
-  }
-
-  @Test
   void followerDatesAWriteByTheLastAppendOfItsEntry() {
     follower.recordAppend(1);
     follower.recordAppend(3);
@@ -143,7 +101,7 @@ final class WriteOrderTest {
 
   @Test
   void restoredReplicaAcceptsATokenFromAfterTheLastWrite() {
-    fixture.context.map().enableFeatureLevel(FeatureLevel.CLOCK_FREE);
+
     accept(ID);
     WritePrecondition earlier = createPrecondition(leader);
     accept(ID);
@@ -201,23 +159,5 @@ final class WriteOrderTest {
 
   private static WritePrecondition createPrecondition(WriteOrder issuer) {
     return WritePrecondition.create(issuer.createToken(0));
-  }
-
-  private static WritePrecondition createLatePrecondition(WriteToken token, long lateMillis) {
-    return new WritePrecondition(
-        WriteToken.NONE,
-        token,
-        MILLISECONDS.toNanos(lateMillis),
-        true,
-        false,
-        false,
-        false,
-        new long[0],
-        new WritePrecondition.HttpConnection(0, 0),
-        0,
-        0,
-        null,
-        /* checkedRecordVersion= */ 0,
-        /* followsOwnWrites= */ false);
   }
 }

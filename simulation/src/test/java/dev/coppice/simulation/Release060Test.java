@@ -1,15 +1,15 @@
 package dev.coppice.simulation;
 
-import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.LookupMessage.GetReply;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
@@ -17,8 +17,10 @@ import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WritePrecondition.HttpConnection;
 import dev.coppice.protocol.message.WriteToken;
+import dev.coppice.protocol.rpc.NoReply;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -29,23 +31,54 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Sends the requests of a gateway and of a Java client of release 0.6.0. */
-final class OldReleaseKnownIssuesTest {
+final class Release060Test {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
   private static final long SHARD_ID = Ids.getShardGroupId(0);
   private static final long[] IDS = {7};
 
   private final ManualCluster cluster = new ManualCluster(1);
 
+  /** The gateway's caller gives up before the delete, and the gateway's clock hides that. */
   @Test
-  void hiddenPauseOfAnOldGatewayDoesNotUndoALaterDeleteDuringTheUpgrade() {
-    boolean isStored = sendLateWrite(new OldNodeStub(cluster).foundCluster(ADDRESSES));
+  void hiddenPauseOfAnOldGatewayDoesNotUndoALaterDelete() {
+    List<Server> servers = new OldNodeStub(cluster).foundCluster(ADDRESSES);
+    ClientCore client = cluster.connect(ADDRESSES);
+    cluster.await(() -> client.upsert(IDS, new float[] {0}, null));
+    cluster.await(() -> client.delete(IDS, null));
+    cluster.runSeconds(5);
+    Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
 
-    expectFailure(() -> assertThat(isStored).isFalse());
+    Message first = sendWrite(leader, 1, WriteToken.NONE);
+    Message second =
+        sendWrite(
+            leader,
+            2,
+            first instanceof WriteReply reply ? requireNonNull(reply.token()) : WriteToken.NONE);
+
+    assertThat(cluster.await(() -> client.get(IDS[0]))).isEmpty();
+    assertRefused(first);
+    assertRefused(second);
   }
 
   @Test
-  void hiddenPauseOfAnOldGatewayDoesNotUndoALaterDeleteAfterTheUpgrade() {
-    assertThat(sendLateWrite(cluster.foundCluster(ADDRESSES, 3))).isFalse();
+  void answerOfAnOldNodeCountsAsLost() {
+    Transport transport =
+        cluster.network.createTransport(OldNodeStub.ADDRESS, cluster.clientProcess, Role.NODE);
+    transport.setListener(
+        new Transport.Listener() {
+          @Override
+          public void onEnvelope(Connection connection, Envelope request) {
+            long nowMillis = cluster.clientProcess.currentTimeMillis();
+            connection.send(
+                new Envelope(request.requestId(), true, 0, 0, nowMillis, new OkReply()));
+          }
+
+          @Override
+          public void onDisconnect(Connection connection, @Nullable ErrorReply rejection) {}
+        });
+
+    assertThat(cluster.await(() -> cluster.call(OldNodeStub.ADDRESS, new GetRequest(IDS[0]))))
+        .isInstanceOf(NoReply.class);
   }
 
   @Test
@@ -69,35 +102,20 @@ final class OldReleaseKnownIssuesTest {
     Message current = sendAsOldRelease(servers.getLast(), new GetRequest(IDS[0]));
     Message stale = sendAsOldRelease(evicted, new GetRequest(IDS[0]));
 
-    boolean hasPointVanished =
-        current instanceof GetReply first
-            && first.vector() != null
-            && stale instanceof GetReply second
-            && second.vector() == null;
-    expectFailure(() -> assertThat(hasPointVanished).isFalse());
+    assertRefused(current);
+    assertRefused(stale);
   }
 
-  /**
-   * The gateway's caller gives up before the delete, and the gateway's clock measures only 1 ms
-   * from then until its next token. Returns whether the write is stored.
-   */
-  private boolean sendLateWrite(List<Server> servers) {
-    ClientCore client = cluster.connect(ADDRESSES);
-    cluster.await(() -> client.upsert(IDS, new float[] {0}, null));
-    cluster.await(() -> client.delete(IDS, null));
-    cluster.runSeconds(5);
-    Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
-    WriteReply refusal = sendWrite(leader, 1, WriteToken.NONE);
-    assertThat(refusal.isStale()).isTrue();
-
-    WriteReply reply = sendWrite(leader, 2, requireNonNull(refusal.token()));
-
-    boolean isStored = cluster.await(() -> client.get(IDS[0])).isPresent();
-    assertThat(reply.isStale()).isEqualTo(!isStored);
-    return isStored;
+  private static void assertRefused(Message reply) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            ErrorReply.class,
+            error ->
+                assertThat(error.message())
+                    .contains("before release 0.7.0", FeatureLevel.UPGRADE_ADVICE));
   }
 
-  private WriteReply sendWrite(Server leader, long sequence, WriteToken latestToken) {
+  private Message sendWrite(Server leader, long sequence, WriteToken latestToken) {
     var precondition =
         new WritePrecondition(
             WriteToken.NONE,
@@ -117,7 +135,7 @@ final class OldReleaseKnownIssuesTest {
     var request =
         new WriteRequest(
             0, "gateway", sequence, sequence, IDS, new float[] {1}, 5000, precondition);
-    return (WriteReply) sendAsOldRelease(leader, request);
+    return sendAsOldRelease(leader, request);
   }
 
   /** That release sends its wall-clock time instead of a history id. */
