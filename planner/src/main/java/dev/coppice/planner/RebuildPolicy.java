@@ -207,9 +207,11 @@ final class RebuildPolicy {
     List<GroupModel> avoidedCells = listAvoidedCells(state);
     List<GroupModel> dueCells = new ArrayList<>();
     boolean isAssigned = !state.cells.getFirst().hasRunningImport;
+    boolean areCellsAvailable = true;
     for (GroupModel cell : state.cells) {
       // Only a leader passes new leaves on, and promotes the new tree.
       boolean hasLeader = cell.members.hasLiveMajority() && tracker.ensureLeader(cell);
+      areCellsAvailable &= hasLeader || cell.lastPlacedRound < model.round;
       isAssigned &= !hasLeader || !hasLeavesOfOthers(cell);
       cell.treeHistory.isAwaitingDrain =
           state.drainingLabels.contains(cell.id) && !avoidedCells.contains(cell);
@@ -224,6 +226,10 @@ final class RebuildPolicy {
     // Points that moved before the new leaves have reached their cells would move twice.
     if (!state.assignedTimer.update(
         isAssigned, model.nowNanos, 2 * model.options.retryIntervalNanos())) {
+      return;
+    }
+    // A drain gives empty space to the owners of the new leaves, without asking them.
+    if (!areCellsAvailable) {
       return;
     }
     dueCells.sort(

@@ -141,6 +141,20 @@ final class RebuildPolicyTest {
     assertThat(drains).map(DrainLeaves::groupId).contains(hotCell.id);
   }
 
+  @Test
+  void noCellIsDrainedWhileAnotherLacksItsMajority() {
+    List<SimulatedNode> lostNodes = cluster.getCells().getFirst().getNodes(true).subList(0, 2);
+    lostNodes.forEach(node -> node.isRunning = false);
+    cluster.runFor(10);
+    cluster.tree.merge(List.of(cluster.tree.getNode(TreeNode.ROOT_ID).withSuccessor(1 << 20)));
+    cluster.runFor(120);
+    assertThat(drains).isEmpty();
+
+    lostNodes.forEach(node -> node.isRunning = true);
+    cluster.runFor(120);
+    assertThat(drains.stream().map(DrainLeaves::groupId).distinct()).hasSize(CELL_COUNT);
+  }
+
   private SimulatedGroup startHotspot() {
     SimulatedGroup hotCell = cluster.getCells().getFirst();
     hotCell.hotspotPopularity = 1;
