@@ -167,14 +167,18 @@ final class MembershipPolicy {
    * Returns whether a voter is removed even if no node can take over. One that is down or stalled
    * stays, since it may return. So does one that exists but is not serving: a slow or cut link may
    * be the cause. One that its node lacks goes if the others serve, so that the node can rejoin.
-   * One that is draining goes if three that are not draining serve.
+   * One that is draining goes if three that are not draining or stopping serve.
    */
   private boolean canLeaveUnreplaced(Defect defect, ReplicaModel member, Membership members) {
     return switch (defect) {
       case DOWN, STALLED -> false;
       case DRAINING ->
           members.voters().stream()
-                  .filter(voter -> voter.node.state == NodeState.UP && voter.isHealthy())
+                  .filter(
+                      voter ->
+                          voter.node.state == NodeState.UP
+                              && !voter.node.isStopping
+                              && voter.isHealthy())
                   .count()
               >= CELL_VOTER_COUNT;
       case BROKEN ->

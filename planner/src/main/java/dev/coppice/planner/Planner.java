@@ -92,6 +92,11 @@ public final class Planner {
     model.getOrCreateNode(nodeId).isAvoided = isAvoided;
   }
 
+  /** Records whether a node that has reported holds a stop permit, and so joins no group. */
+  public void recordStopping(long nodeId, boolean isStopping) {
+    model.getOrCreateNode(nodeId).isStopping = isStopping;
+  }
+
   /** Records the result of an {@code EstimateTree}. Each one must have a result. */
   public void recordEstimate(TreeEstimate estimate) {
     rebuildPolicy.recordEstimate(estimate);

@@ -129,7 +129,8 @@ final class LateDowngradeTest {
             map.getRecovery().version(),
             /* legacyFeatureLevel= */ NEW_LEVEL,
             /* enforcedFeatureLevel= */ 0,
-            /* heapBytes= */ 0);
+            /* heapBytes= */ 0,
+            /* isStopping= */ false);
     assertThat(cluster.await(() -> cluster.call(oldNode.rpc, leader.address, report)))
         .isInstanceOf(ReportReply.class);
     cluster.runSeconds(10);

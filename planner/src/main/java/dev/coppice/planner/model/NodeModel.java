@@ -39,6 +39,9 @@ public final class NodeModel {
   /** Whether the node's last report says that it is slow or cold. */
   public boolean isAvoided;
 
+  /** Whether the node's last report says that it holds a stop permit. */
+  public boolean isStopping;
+
   /** The last round in which the node was {@linkplain #isWritable writable}. */
   public long lastLiveNanos;
 
@@ -99,7 +102,7 @@ public final class NodeModel {
 
   /** Returns whether the node may receive new replicas. */
   public boolean isEligible() {
-    return isWritable() && state == NodeState.UP && !isDedicatedToDirectory;
+    return isWritable() && state == NodeState.UP && !isDedicatedToDirectory && !isStopping;
   }
 
   public int getLeaderCount(GroupModel groupOfKind) {

@@ -132,6 +132,10 @@ public final class CatalogLeader {
     capacity.recordSize(nodeId, size);
   }
 
+  public void recordStopping(long nodeId, boolean isStopping) {
+    founder.recordStopping(nodeId, isStopping);
+  }
+
   public void close() {
     isClosed = true;
     imports.close();

@@ -18,6 +18,8 @@ import dev.coppice.server.membership.Genesis;
 import dev.coppice.server.message.CatalogMessage.CollectionAnnouncement;
 import dev.coppice.server.replica.restart.GroupFounder;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,11 +34,21 @@ final class CollectionFounder {
 
   private final NodeContext context;
   private final ClusterMap map;
+  private final LongSet stoppingNodeIds = new LongOpenHashSet();
 
   /** {@code map} is the directory's. */
   CollectionFounder(NodeContext context, ClusterMap map) {
     this.context = context;
     this.map = map;
+  }
+
+  /** Records whether a node holds a stop permit, and so would refuse a new group. */
+  void recordStopping(long nodeId, boolean isStopping) {
+    if (isStopping) {
+      stoppingNodeIds.add(nodeId);
+    } else {
+      stoppingNodeIds.remove(nodeId);
+    }
   }
 
   /** Returns the first record of the next collection. */
@@ -70,7 +82,7 @@ final class CollectionFounder {
       PeerState peer = context.rpc().getPeer(node.address());
       if (node.state() == NodeState.UP && peer.isUnresponsive(context.nanoTime())) {
         context.rpc().pingPeer(peer);
-      } else if (node.state() == NodeState.UP) {
+      } else if (node.state() == NodeState.UP && !stoppingNodeIds.contains(node.nodeId())) {
         nodes.add(node);
       }
     }

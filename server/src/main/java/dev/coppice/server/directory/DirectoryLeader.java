@@ -192,6 +192,7 @@ public final class DirectoryLeader implements LeaderRole {
     if (report.heapBytes() > 0) {
       catalog.recordNodeSize(nodeId, new NodeSize(report.heapBytes(), report.load().coreCount()));
     }
+    catalog.recordStopping(nodeId, report.isStopping());
     failureDetector.recordReport(nodeId);
     status.recordReport(nodeId, report.load(), report.health());
     long nowNanos = context.nanoTime();
@@ -201,6 +202,7 @@ public final class DirectoryLeader implements LeaderRole {
               nodeId, report.load(), report.replicas(), report.isComplete(), nowNanos);
           planner.recordDiskState(nodeId, report.health().isDiskStalled());
           planner.recordAvoidance(nodeId, report.health().isAvoided());
+          planner.recordStopping(nodeId, report.isStopping());
         });
     if (report.isComplete()) {
       completelyReportedNodeIds.add(nodeId);

@@ -18,6 +18,7 @@ import dev.coppice.server.message.MembershipMessage.ReportReply;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.replica.restart.StopPermit;
 import dev.coppice.server.runtime.DepartureCounter;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class LoadReporter {
   private final LoadSampler sampler;
   private final ReportFilter filter;
   private final HealthMonitor health;
+  private final StopPermit stopPermit;
   private final DirectoryProbe directoryProbe;
   private boolean isScheduled;
 
@@ -70,6 +72,7 @@ public final class LoadReporter {
       double cpuCapacity) {
     this.health = health;
     this.context = context;
+    stopPermit = replicas.getStopPermit();
     directoryProbe = new DirectoryProbe(context);
     this.store = store;
     this.self = self;
@@ -189,7 +192,8 @@ public final class LoadReporter {
             map.getRecovery().version(),
             /* legacyFeatureLevel= */ 0,
             store.getDurableFeatureLevel(),
-            context.getMemory().getHeapBytes());
+            context.getMemory().getHeapBytes(),
+            stopPermit.isHeld());
 
     sampler.onReportSent();
     long confirmedMachineNanos = directoryProbe.getConfirmedMachineNanos();

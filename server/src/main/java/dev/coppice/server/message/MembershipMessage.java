@@ -68,6 +68,7 @@ public sealed interface MembershipMessage extends NodeMessage {
    * @param enforcedFeatureLevel the committed level below which no release starts on the node's
    *     disk, or 0
    * @param heapBytes the node's maximum heap; 0 from release 0.7.0
+   * @param isStopping the node holds a stop permit or is stopping, and joins no group
    */
   record NodeReport(
       NodeRecord node,
@@ -80,7 +81,8 @@ public sealed interface MembershipMessage extends NodeMessage {
       @Added long recoveryVersion,
       @Added int legacyFeatureLevel,
       @Added int enforcedFeatureLevel,
-      @Added long heapBytes)
+      @Added long heapBytes,
+      @Added boolean isStopping)
       implements MembershipMessage, LeaderRequest {
     @Override
     public long groupId() {

@@ -44,6 +44,7 @@ import dev.coppice.server.replica.restart.PeerLinks;
 import dev.coppice.server.replica.restart.ReplicaLoader;
 import dev.coppice.server.replica.restart.SoleVoterCheck;
 import dev.coppice.server.replica.restart.SpilledLogReplay;
+import dev.coppice.server.replica.restart.StopPermit;
 import dev.coppice.server.replica.restart.StopTicket;
 import dev.coppice.server.replica.restart.StoppedNodes;
 import dev.coppice.server.replica.snapshot.LogSpools;
@@ -97,6 +98,7 @@ public final class ReplicaSet {
   private final PeerContacts contacts;
   private final PeerLinks links;
   private final StopTicket stopTicket;
+  private final StopPermit stopPermit;
   private final LogSpools spools;
   private final NodeCondition condition;
   private final StoppedNodes stoppedNodes;
@@ -152,6 +154,7 @@ public final class ReplicaSet {
     stalledNodes = new StalledNodes(context.scheduler());
     links = new PeerLinks(context);
     stopTicket = new StopTicket(this);
+    stopPermit = new StopPermit(context.scheduler());
     spools = new LogSpools(this);
     stoppedNodes = new StoppedNodes(context.scheduler());
     founder = new GroupFounder(this);
@@ -328,6 +331,10 @@ public final class ReplicaSet {
 
   public StopTicket getStopTicket() {
     return stopTicket;
+  }
+
+  public StopPermit getStopPermit() {
+    return stopPermit;
   }
 
   public PeerLinks getLinks() {
@@ -787,7 +794,10 @@ public final class ReplicaSet {
   private @Nullable Replica createAddressedReplica(long groupId, long memberId) {
     Placement placement = context.map().getPlacement(groupId);
     if (Ids.getIncarnation(memberId) > 0 || (placement != null && placement.version() > 1)) {
-      return createReplica(groupId, memberId, null);
+      // A leader promotes no learner that has not answered.
+      boolean isVoter =
+          placement != null && MemberIds.contains(placement.voterNodeIds(), context.nodeId());
+      return stopPermit.isHeld() && !isVoter ? null : createReplica(groupId, memberId, null);
     }
     if (placement == null) {
       context.synchronizer().refresh(null);

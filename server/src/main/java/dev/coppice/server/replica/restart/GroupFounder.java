@@ -18,9 +18,10 @@ import dev.coppice.server.message.ReplicationMessage.RelayedFounderRequest;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
@@ -40,9 +41,12 @@ public final class GroupFounder {
   /** Bounds the proofs of groups that were never created. The oldest one is dropped. */
   private static final int MAX_PREPARED_COUNT = 4096;
 
+  private record Proof(Placement placement, long timeNanos) {}
+
   private final NodeContext context;
   private final ReplicaSet replicas;
-  private final Long2LongLinkedOpenHashMap memberIdsByGroupId = new Long2LongLinkedOpenHashMap();
+  private final Long2ObjectLinkedOpenHashMap<Proof> proofsByGroupId =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   public GroupFounder(ReplicaSet replicas) {
     this.replicas = replicas;
@@ -70,11 +74,17 @@ public final class GroupFounder {
         placement.voterNodeIds(),
         new GroupInquiry(placement.groupId(), placement.version()),
         isUnknown -> {
+          // A repair must not wait for a permit to end.
+          if (placement.version() == 1 && replicas.getStopPermit().isHeld()) {
+            request.replyError(
+                ErrorCode.UNAVAILABLE, "nodeId=%d is about to stop".formatted(context.nodeId()));
+            return;
+          }
           if (isUnknown) {
-            memberIdsByGroupId.putAndMoveToLast(
-                placement.groupId(), createMemberId(context.nodeId(), placement.version()));
-            if (memberIdsByGroupId.size() > MAX_PREPARED_COUNT) {
-              memberIdsByGroupId.removeFirstLong();
+            proofsByGroupId.putAndMoveToLast(
+                placement.groupId(), new Proof(placement, context.nanoTime()));
+            if (proofsByGroupId.size() > MAX_PREPARED_COUNT) {
+              proofsByGroupId.removeFirst();
             }
           }
           sendReply(request, placement.groupId(), isUnknown);
@@ -100,10 +110,25 @@ public final class GroupFounder {
    * has generated the node id.
    */
   public boolean takeProof(long groupId, long memberId) {
-    return memberIdsByGroupId.remove(groupId, memberId)
-        || (replicas.store.isFirstRun()
-            && groupId <= Ids.FIRST_LABEL
-            && Ids.getIncarnation(memberId) == 0);
+    Proof proof = proofsByGroupId.get(groupId);
+    if (proof != null
+        && createMemberId(context.nodeId(), proof.placement().version()) == memberId) {
+      proofsByGroupId.remove(groupId);
+      return true;
+    }
+    return replicas.store.isFirstRun()
+        && groupId <= Ids.FIRST_LABEL
+        && Ids.getIncarnation(memberId) == 0;
+  }
+
+  /**
+   * Returns the groups that the node has prepared within {@code maxAgeNanos}, and not yet created.
+   */
+  public List<Placement> listPreparedGroups(long maxAgeNanos) {
+    return proofsByGroupId.values().stream()
+        .filter(proof -> context.nanoTime() - proof.timeNanos() < maxAgeNanos)
+        .map(Proof::placement)
+        .toList();
   }
 
   private void sendReply(Request request, long groupId, boolean isUnknown) {

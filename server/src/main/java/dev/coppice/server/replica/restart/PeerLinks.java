@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * Finds out which nodes reach each other, so that a leader can tell a cut link from a failed voter.
- * A wrong answer costs only a leadership transfer or a demotion.
+ * A wrong answer costs only a leadership transfer, a demotion or a stop permit.
  */
 public final class PeerLinks {
   private static final long REFRESH_NANOS = SECONDS.toNanos(1);
@@ -59,6 +59,11 @@ public final class PeerLinks {
   public boolean hasReportedCut(long nodeId, long[] nodeIds) {
     return Arrays.stream(nodeIds)
         .anyMatch(other -> isStillCut(nodeId, other) || isStillCut(other, nodeId));
+  }
+
+  /** Passes to {@code onDone} whether {@code fromNodeId} reaches {@code toNodeId} now. */
+  public void checkLink(long fromNodeId, long toNodeId, Consumer<Boolean> onDone) {
+    testLink(new Link(fromNodeId, toNodeId), onDone);
   }
 
   public void handleInquiry(LinkInquiry inquiry, Request request) {
