@@ -18,7 +18,6 @@ import dev.coppice.protocol.message.AdminMessage.StatusReply;
 import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
-import dev.coppice.protocol.message.LookupMessage.GetReply;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -329,17 +328,15 @@ final class ClusterHistoryTest {
         .isEqualTo(expectedAction == Action.REBUILD);
   }
 
-  /** That release sends its wall-clock time in place of a history id. */
   @Test
-  void clientOfRelease060IsServedButItsNodeIsRefused() {
+  void requestOfAnEarlierOrOtherHistoryIsRefused() {
     List<Server> servers = foundCluster();
     rebuildShard(servers);
     Server server = servers.getFirst();
-    long sendMillis = 1_800_000_000_000L;
 
-    assertThat(sendEnvelope(server, sendMillis, new GetRequest(1))).isInstanceOf(GetReply.class);
+    assertThat(sendEnvelope(server, 0, new GetRequest(1))).isInstanceOf(RedirectReply.class);
     var inspect = new RecoveryRequest(0, 0, new InspectNode(0, new long[0]));
-    assertThat(sendEnvelope(server, sendMillis, inspect)).isInstanceOf(RedirectReply.class);
+    assertThat(sendEnvelope(server, 0, inspect)).isInstanceOf(RedirectReply.class);
     assertThat(sendEnvelope(server, getHistoryId(server), inspect))
         .isInstanceOf(RecoveryReply.class);
     assertThat(sendEnvelope(server, -1, new GetRequest(1))).isInstanceOf(RedirectReply.class);
