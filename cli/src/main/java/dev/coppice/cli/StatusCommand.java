@@ -86,6 +86,13 @@ final class StatusCommand implements Callable<Integer> {
           "An upgrade waits for nodes that are down or run an earlier release: %s.%n",
           String.join(", ", upgradeBlockers));
     }
+    for (CollectionStatus collection : status.collections()) {
+      if (collection.importStage() != null) {
+        output.printf(
+            "Collection %s refuses writes during an import by files, which is at stage %s.%n",
+            collection.name(), collection.importStage());
+      }
+    }
     printSummary(status, output);
     output.printf("%nNodes%n%s", formatNodes(status));
     if (status.collectionCount() > 1) {

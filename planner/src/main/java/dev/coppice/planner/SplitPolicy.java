@@ -255,8 +255,8 @@ final class SplitPolicy {
     remainingSelections--;
     allocator.prepareAffinities(donor, /* isSplit= */ true);
     List<ReplicaModel> voters = new ArrayList<>();
-    // A node that is down counts: a cell founded on two voters would not survive one lost disk.
-    while (voters.size() < Math.min(donor.getDesiredVoterCount(), model.memberNodeCount)) {
+    int voterCount = countFoundingVoters(donor);
+    while (voters.size() < voterCount) {
       NodeModel node = allocator.selectVoter(donor, voters, _ -> true, hasBudget);
       if (node == null) {
         return List.of();
@@ -264,5 +264,17 @@ final class SplitPolicy {
       voters.add(new ReplicaModel(node));
     }
     return voters;
+  }
+
+  /**
+   * A split waits for a node that is down, because its points would otherwise lose their third
+   * copy. The planned split of an empty cell moves none, and later writes reach only the same two
+   * disks in the donor too.
+   */
+  private int countFoundingVoters(GroupModel donor) {
+    int fullCount = Math.min(donor.getDesiredVoterCount(), model.memberNodeCount);
+    return donor.getPlannedCellCount() > 1 && donor.pointCount == 0
+        ? Math.clamp(model.eligibleNodes.size(), fullCount / 2 + 1, fullCount)
+        : fullCount;
   }
 }

@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,42 @@ final class ImportTest {
 
     assertThat(test.cluster.await(() -> AdminCalls.countCells(test.client))).isGreaterThan(1);
     test.checkPoints();
+  }
+
+  @Test
+  void plannedCellsAreCreatedWhileOneOfThreeNodesIsDown() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    Server stopped = test.servers.getLast();
+    stopped.kill();
+
+    assertThat(test.awaitResult(test.startImporter())).isTrue();
+    assertThat(test.cluster.await(() -> AdminCalls.countCells(test.client))).isGreaterThan(3);
+
+    test.restartServer(stopped, stopped.disk);
+    test.cluster.waitUntil(
+        () ->
+            test.getMap().getActivePlacements().stream()
+                .allMatch(placement -> placement.getActiveVoterNodeIds().length == 3));
+    test.checkPoints();
+  }
+
+  @Test
+  void statusShowsTheStageOfARunningImport() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    Supplier<BulkImport.Stage> getStage =
+        () -> {
+          test.cluster.runSeconds(3);
+          return test.cluster
+              .await(() -> AdminCalls.getStatusSummary(test.client))
+              .collections()
+              .getFirst()
+              .importStage();
+        };
+    assertThat(getStage.get()).isNull();
+    SimulatedImporter importer = startPartialImport(test);
+    assertThat(getStage.get()).isEqualTo(BulkImport.Stage.LOADING);
+    importer.abort();
+    assertThat(getStage.get()).isNull();
   }
 
   @Test

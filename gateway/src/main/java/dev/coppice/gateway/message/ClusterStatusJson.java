@@ -109,6 +109,9 @@ public final class ClusterStatusJson {
     writeIfKnown(json, "point_count", collection.pointCount(), collection.isPointCountKnown());
     writeRateIfKnown(json, "scan_rate", collection.scanRate(), collection.isPointCountKnown());
     writeRateIfKnown(json, "write_rate", collection.writeRate(), collection.isPointCountKnown());
+    if (collection.importStage() != null) {
+      json.writeStringProperty("import_stage", collection.importStage().name());
+    }
     json.writeEndObject();
   }
 

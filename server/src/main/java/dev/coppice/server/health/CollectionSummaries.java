@@ -25,7 +25,10 @@ final class CollectionSummaries {
 
   private CollectionSummaries() {}
 
-  /** Returns the unavailable collections first, and then the busiest and the largest. */
+  /**
+   * Returns the unavailable collections first, then those with an import, and then the busiest and
+   * the largest.
+   */
   static List<CollectionStatus> summarizeCollections(
       CollectionTable collections, Map<Integer, List<GroupStatus>> groupsByCollectionId) {
     return collections
@@ -39,6 +42,7 @@ final class CollectionSummaries {
                     groupsByCollectionId.getOrDefault(record.getId(), List.of())))
         .sorted(
             Comparator.comparing((CollectionStatus each) -> each.state() == GroupState.UNAVAILABLE)
+                .thenComparing(each -> each.importStage() != null)
                 .thenComparingLong(each -> Math.round(each.scanRate() + each.writeRate()))
                 .thenComparingLong(CollectionStatus::pointCount)
                 .reversed()
@@ -89,6 +93,7 @@ final class CollectionSummaries {
         groups.stream()
             .filter(group -> Ids.isShard(group.groupId()))
             .mapToDouble(GroupStatus::writeRate)
-            .sum());
+            .sum(),
+        record.getImport().isRunning() ? record.getImport().stage() : null);
   }
 }
