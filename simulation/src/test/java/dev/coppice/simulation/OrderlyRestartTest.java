@@ -48,6 +48,20 @@ final class OrderlyRestartTest {
         .allMatch(replica -> replica.getRaft().getConfiguration().demotedVoters().length == 1);
   }
 
+  @Test
+  void restartedNodeThatCrashesIsDemotedWithoutTheDelayOfItsStop() {
+    Server restarted = cluster.start(stopped.address, SEEDS, stopped.disk);
+    cluster.waitUntilRecovered(List.of(restarted));
+    restarted.kill();
+    for (int index = 0; index < 10; index++) {
+      writePoint(index);
+      cluster.runSeconds(1);
+    }
+    assertThat(servers.getFirst().node.getReplicas())
+        .isNotEmpty()
+        .allMatch(replica -> replica.getRaft().getConfiguration().demotedVoters().length == 1);
+  }
+
   private void writePoint(long id) {
     cluster.await(() -> client.upsert(new long[] {id}, new float[] {1}, null));
   }

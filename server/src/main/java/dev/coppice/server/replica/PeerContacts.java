@@ -15,6 +15,8 @@ import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.CommitPositions;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +28,12 @@ public final class PeerContacts {
   /** Without the directory, idle groups probe a node that has sent nothing for this long. */
   private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(2);
 
+  private record Run(long runId, long firstContactNanos) {}
+
   private final NodeContext context;
   final InstanceCheck instanceCheck;
   private final Long2LongMap lastContactNanos = new Long2LongOpenHashMap();
+  private final Long2ObjectMap<Run> runsByNodeId = new Long2ObjectOpenHashMap<>();
 
   /** The nodes that have answered a message for another node at their address. */
   private final Map<String, Long> successorIdsByAddress = new HashMap<>();
@@ -84,6 +89,10 @@ public final class PeerContacts {
       return;
     }
     long nodeId = Ids.getNodeId(batch.packets().getFirst().fromMemberId());
+    Run run = runsByNodeId.get(nodeId);
+    if (run == null || run.runId() != stamp.runId()) {
+      runsByNodeId.put(nodeId, new Run(stamp.runId(), context.nanoTime()));
+    }
     if (instanceCheck.detectOtherInstance(nodeId, stamp)) {
       positions.invalidateSyncPosition();
       throw new NodeConflictException(
@@ -91,6 +100,14 @@ public final class PeerContacts {
               + " a clone or was resumed from a memory snapshot; restart it only if no other"
               + " instance runs");
     }
+  }
+
+  /**
+   * Returns whether the first Raft batch of the node's last run arrived after {@code timeNanos}.
+   */
+  public boolean hasStartedSince(long nodeId, long timeNanos) {
+    Run run = runsByNodeId.get(nodeId);
+    return run != null && run.firstContactNanos() - timeNanos > 0;
   }
 
   /** Returns the size of the messages that the transport holds for the node. */
@@ -131,7 +148,7 @@ public final class PeerContacts {
   }
 
   /** Returns whether the node is this one, or was heard from within {@code intervalNanos}. */
-  boolean isActive(long nodeId, long intervalNanos) {
+  public boolean isActive(long nodeId, long intervalNanos) {
     return nodeId == context.nodeId()
         || (lastContactNanos.containsKey(nodeId)
             && context.nanoTime() - lastContactNanos.get(nodeId) < intervalNanos);

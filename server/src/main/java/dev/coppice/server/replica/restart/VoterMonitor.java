@@ -81,7 +81,7 @@ public final class VoterMonitor {
         continue;
       }
       absentSinceNanos.putIfAbsent(voter, nowNanos - (isDown ? DOWN_ABSENCE_NANOS : 0));
-      if (owner.getStoppedNodes().isRestarting(Ids.getNodeId(voter))) {
+      if (owner.getStoppedNodes().isRestarting(Ids.getNodeId(voter), owner.getContacts())) {
         continue;
       }
       long absenceNanos = nowNanos - absentSinceNanos.get(voter);
