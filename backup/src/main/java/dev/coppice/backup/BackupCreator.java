@@ -6,7 +6,6 @@ import dev.coppice.backup.format.CollectionBackup;
 import dev.coppice.backup.format.DamagedBackupException;
 import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
-import dev.coppice.backup.format.UnreadableObjectException;
 import dev.coppice.client.backup.BackupSender;
 import dev.coppice.client.backup.CatalogEntry;
 import dev.coppice.protocol.cluster.CollectionRecord;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -65,19 +65,19 @@ public final class BackupCreator {
   public Manifest createBackup(boolean isFull, long startMillis, Listener listener) {
     List<CatalogEntry> catalog = caller.callCluster(BackupSender::readCatalog);
     Repository.Listing listing = repository.listBackups();
-    Manifest base = isFull ? null : findBase(listing);
+    BackupInfo base = isFull ? null : findBase(listing);
+    Manifest baseManifest = base == null ? null : base.manifest();
     long lastId = listing.getAllIds().isEmpty() ? BackupIds.NONE : listing.getAllIds().last();
     var start =
         new BackupStart(
             BackupIds.createNextId(lastId, random),
             clusterId,
             startMillis,
-            base == null ? BackupIds.NONE : base.start().id());
+            base == null ? BackupIds.NONE : base.id());
     Manifest manifest;
     try {
       repository.writeStart(start);
-      // From now on a prune keeps the base's objects, unless it has deleted the base before.
-      if (base != null && !repository.hasStart(start.baseId())) {
+      if (isOutdated(start)) {
         repository.deleteStart(start.id());
         return createBackup(isFull, startMillis, listener);
       }
@@ -85,11 +85,22 @@ public final class BackupCreator {
           new Manifest(
               start,
               uploadCollections(
-                  start.id(), catalog, base == null ? List.of() : base.collections(), listener));
+                  start.id(),
+                  catalog,
+                  baseManifest == null ? List.of() : baseManifest.collections(),
+                  listener));
       checkUploadsAreVisible(manifest);
     } catch (RuntimeException failure) {
       try {
         repository.deleteStart(start.id());
+        // The prune that has ended this backup may have run before the uploads.
+        var _ =
+            Requests.runAll(
+                repository.listData(start.id()).keySet(),
+                key -> {
+                  repository.deleteData(key);
+                  return true;
+                });
       } catch (UncheckedIOException e) {
         failure.addSuppressed(e);
       }
@@ -108,19 +119,52 @@ public final class BackupCreator {
     return manifest;
   }
 
-  /** Returns this cluster's newest readable backup. */
-  private @Nullable Manifest findBase(Repository.Listing listing) {
-    for (long id : listing.getCompleteIds()) {
-      try {
-        Manifest manifest = repository.readManifest(id);
-        if (manifest != null && manifest.start().clusterId() == clusterId) {
-          return manifest;
+  /**
+   * Returns this cluster's newest backup that is complete and readable, or is an unfinished full
+   * one. It passes no backup that may be a full one, whose purpose may be to erase older objects.
+   */
+  private @Nullable BackupInfo findBase(Repository.Listing listing) {
+    for (long id : listing.startedIds().descendingSet()) {
+      BackupInfo backup = BackupInfo.read(repository, id);
+      BackupStart start = backup == null ? null : backup.start();
+      if (backup == null || (start != null && start.clusterId() != clusterId)) {
+        continue;
+      }
+      boolean mayBeFull = start == null || start.baseId() == BackupIds.NONE;
+      UncheckedIOException failure = backup.failure();
+      if (failure != null) {
+        LOGGER.warn("Ignoring backup {}: {}", BackupIds.formatId(id), failure.getMessage());
+        if (mayBeFull) {
+          return null;
         }
-      } catch (DamagedBackupException | UnreadableObjectException e) {
-        LOGGER.warn("Ignoring backup {}: {}", BackupIds.formatId(id), e.getMessage());
+      } else if (mayBeFull || backup.manifest() != null) {
+        return backup;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether another command has invalidated the listing from which {@code start} was
+   * chosen. Call it after {@code start} is written. From then on a prune keeps the base's objects,
+   * and of two backups that start concurrently, at least one sees the other.
+   */
+  private boolean isOutdated(BackupStart start) {
+    NavigableSet<Long> ids = repository.listBackups().startedIds();
+    boolean isFull = start.baseId() == BackupIds.NONE;
+    if (!isFull && !ids.contains(start.baseId())) {
+      return true;
+    }
+    return (isFull
+            ? ids.tailSet(start.id(), false)
+            : ids.subSet(start.baseId(), false, start.id(), false))
+        .stream()
+            .map(id -> BackupInfo.read(repository, id))
+            .map(backup -> backup == null ? null : backup.start())
+            .anyMatch(
+                other ->
+                    other != null
+                        && (start.skipsFullBackup(other) || other.skipsFullBackup(start)));
   }
 
   /**

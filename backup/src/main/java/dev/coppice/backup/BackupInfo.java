@@ -9,8 +9,9 @@ import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
 import dev.coppice.backup.format.UnreadableObjectException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -55,27 +56,40 @@ public record BackupInfo(
       }
       return manifest;
     }
-    List<BackupInfo> backups =
-        readAll(repository, listing).stream()
-            .filter(
-                backup ->
-                    listing.manifestIds().contains(backup.id())
-                        || listing.markedIds().contains(backup.id()))
-            .toList();
-    if (backups.isEmpty()) {
-      throw new IllegalArgumentException("the target has no complete backup");
-    }
-    if (backups.stream()
-            .map(BackupInfo::start)
-            .filter(Objects::nonNull)
-            .mapToLong(BackupStart::clusterId)
-            .distinct()
-            .count()
-        > 1) {
+    List<BackupInfo> newestBackups = findNewestOfEachCluster(repository, listing);
+    if (newestBackups.stream().filter(backup -> backup.start() != null).count() > 1) {
       throw new IllegalArgumentException(
           "the target has backups of several clusters; select one with --backup");
     }
-    BackupInfo newest = backups.getLast();
+    return selectIntactManifest(repository, newestBackups.getLast());
+  }
+
+  /** Returns the newest complete backup of each cluster, the oldest first. */
+  public static List<Manifest> selectNewestManifests(Repository repository) {
+    return findNewestOfEachCluster(repository, repository.listBackups()).stream()
+        .map(newest -> selectIntactManifest(repository, newest))
+        .toList();
+  }
+
+  /** A backup of an unknown cluster is included only if it is the newest of all. */
+  private static List<BackupInfo> findNewestOfEachCluster(
+      Repository repository, Repository.Listing listing) {
+    var clusterIds = new HashSet<Long>();
+    var newestBackups = new ArrayList<BackupInfo>();
+    for (BackupInfo backup : readAll(repository, listing).reversed()) {
+      BackupStart start = backup.start();
+      if ((listing.manifestIds().contains(backup.id()) || listing.markedIds().contains(backup.id()))
+          && (start == null ? newestBackups.isEmpty() : clusterIds.add(start.clusterId()))) {
+        newestBackups.addFirst(backup);
+      }
+    }
+    if (newestBackups.isEmpty()) {
+      throw new IllegalArgumentException("the target has no complete backup");
+    }
+    return newestBackups;
+  }
+
+  private static Manifest selectIntactManifest(Repository repository, BackupInfo newest) {
     UncheckedIOException failure = newest.failure();
     if (failure instanceof UnreadableObjectException) {
       throw new UnreadableObjectException(
@@ -112,7 +126,7 @@ public record BackupInfo(
   }
 
   /** A bad sector or an archived object must not keep the other backups from being used. */
-  private static @Nullable BackupInfo read(Repository repository, long id) {
+  static @Nullable BackupInfo read(Repository repository, long id) {
     UncheckedIOException failure = null;
     try {
       Manifest manifest = repository.readManifest(id);

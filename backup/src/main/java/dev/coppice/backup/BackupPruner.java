@@ -29,8 +29,8 @@ import java.util.function.Function;
  * reads no clock; docs/protocols/backup.md explains why it is safe beside backups and other prunes.
  */
 public final class BackupPruner {
-  /** What a prune has deleted. */
-  public record Result(List<Long> deletedIds, long deletedBytes) {}
+  /** What a prune has deleted, and the backups that remain, the oldest first. */
+  public record Result(List<Long> deletedIds, long deletedBytes, List<BackupInfo> keptBackups) {}
 
   private static final int MAX_ATTEMPT_COUNT = 20;
 
@@ -130,7 +130,12 @@ public final class BackupPruner {
       }
       // A backup that starts after this listing builds on one that is in it.
       if (repository.listBackups().startedIds().equals(garbage.keptIds)) {
-        return new Result(List.copyOf(deletedIds), garbage.deleteObjects());
+        long deletedBytes = garbage.deleteObjects();
+        repository.eraseDeletedObjects();
+        return new Result(
+            List.copyOf(deletedIds),
+            deletedBytes,
+            backups.stream().filter(backup -> garbage.keptIds.contains(backup.id())).toList());
       }
     }
     throw new CoppiceException(

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * changes a point.
  */
 public final class BackupRestorer {
+  private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(10);
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private final CoppiceClient client;
   private final Repository repository;
   private final long backupId;
@@ -76,6 +79,8 @@ public final class BackupRestorer {
         checkSettings(collection, existing);
         if (!isImporting(collection, existing) && checkPoints(collection)) {
           presentNames.add(collection.name());
+        } else if (collection.getPointCount() > 0) {
+          waitForRebuild(collection, existing.getId());
         }
         checkFurtherFields(collection, existing.fields().getEnforced());
       }
@@ -233,21 +238,27 @@ public final class BackupRestorer {
   private CoppiceClient prepareCollection(
       CollectionBackup collection, @Nullable CollectionRecord existing) {
     CollectionSpec spec = collection.spec();
+    Fields declared;
     if (existing == null) {
-      return client
-          .createCollection(
+      // An application's request to create the collection must list every initial field, but a
+      // backup does not tell those from the ones that were declared later.
+      Field partitionKey = spec.partitionKey();
+      declared = partitionKey == null ? Fields.of() : Fields.of(partitionKey);
+      var _ =
+          client.createCollection(
               collection.name(),
               new CollectionOptions(
                   spec.dimension(),
                   spec.metric(),
-                  collection.fields(),
+                  declared,
                   spec.shardCount(),
-                  spec.getPartitionKeyName()))
-          .fixCollection();
+                  spec.getPartitionKeyName()));
+    } else {
+      declared = existing.fields().declared();
     }
     CoppiceClient destination = client.getCollection(collection.name()).fixCollection();
     for (Field field : collection.fields().list()) {
-      if (existing.fields().declared().find(field.key()) == null) {
+      if (declared.find(field.key()) == null) {
         destination.declareField(field.key(), field.type());
       }
     }
@@ -257,14 +268,31 @@ public final class BackupRestorer {
   private void importPoints(CollectionBackup collection, CoppiceClient destination) {
     try {
       // The import of an earlier run may have ended since the first check.
-      if (!new CollectionImport(destination, repository, collection, onStored)
-              .tryImportPoints(getImportKey(collection), resumeTimeout)
-          && !checkPoints(collection)) {
-        throw createConflict(collection, "writes or a repair keep its import from beginning");
+      for (int attemptCount = 1;
+          !new CollectionImport(destination, repository, collection, onStored)
+                  .tryImportPoints(getImportKey(collection), resumeTimeout)
+              && !checkPoints(collection);
+          attemptCount++) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw createConflict(
+              collection,
+              "writes, a repair or a rebuild of its routing tree keep its import from beginning");
+        }
+        waitForRebuild(collection, destination.getSpec().id());
       }
     } catch (DamagedBackupException e) {
       throw new DamagedBackupException(
           "collection %s is not restored: %s".formatted(collection.name(), e.getMessage()));
+    }
+  }
+
+  /** The directory aborts every import into a collection whose routing tree is being rebuilt. */
+  private void waitForRebuild(CollectionBackup collection, int collectionId) {
+    if (!client.callBackupSender(sender -> sender.waitForRebuild(collectionId, REBUILD_TIMEOUT))) {
+      throw createConflict(
+          collection,
+          "the rebuild of its routing tree has not ended in %d minutes; restore again when it has"
+              .formatted(REBUILD_TIMEOUT.toMinutes()));
     }
   }
 

@@ -36,6 +36,8 @@ import tools.jackson.databind.JsonNode;
 final class BackupIT {
   private static final int POINT_COUNT = 5000;
   private static final Field TENANT = new Field("tenant", FieldType.INTEGER);
+  private static final CollectionOptions EMPTY_OPTIONS =
+      CollectionOptions.create(3).withShardCount(1).withFields(Fields.of(TENANT));
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -60,6 +62,7 @@ final class BackupIT {
                     .withPartitionKey(TENANT.key()));
         root.setAlias("current", "tiles");
         root.declareField(TENANT.key(), TENANT.type());
+        root.createCollection("empty", EMPTY_OPTIONS).declareField("city", FieldType.KEYWORD);
         tiles.upsert(createPoints(POINT_COUNT, 1));
         root.upsert(createPoints(20, 2));
         runBackup(source, "create", target).checkSuccess();
@@ -94,11 +97,16 @@ final class BackupIT {
         assertThat(root.describeCollection().fields()).isEqualTo(Fields.of(TENANT));
         assertThat(root.getCollection("tiles").describeCollection())
             .isEqualTo(expectedCollections.getLast());
+        assertThat(
+                root.createCollection("empty", EMPTY_OPTIONS).describeCollection().fields().list())
+            .containsExactlyInAnyOrder(TENANT, new Field("city", FieldType.KEYWORD));
 
         root.upsert(1, new float[] {9, 9, 9});
         assertThat(runBackup(destination, "restore", target).errorOutput())
             .contains("CONFLICT", "differs from the backup");
         assertThat(root.get(1).orElseThrow()).containsExactly(9, 9, 9);
+
+        checkBackupOfTheFormerClusterIsReported(destination, target);
       }
     } finally {
       destination.destroy();
@@ -181,6 +189,23 @@ final class BackupIT {
     assertThat(result.errorOutput()).contains("CONFLICT", "collection tiles", "drive");
     assertThat(root.countPoints(null)).isZero();
     root.deleteCollection("tiles");
+  }
+
+  private static void checkBackupOfTheFormerClusterIsReported(TestCluster cluster, Path target) {
+    String formerId =
+        Json.MAPPER
+            .readTree(runBackupCommand("list", target, "--json").checkSuccess())
+            .get(0)
+            .get("id")
+            .asString();
+    runBackup(cluster, "create", target, "--full").checkSuccess();
+    assertThat(runBackupCommand("prune", target, "--keep", 1).checkSuccess())
+        .contains("several clusters", formerId);
+    assertThat(runBackupCommand("verify", target).checkSuccess())
+        .contains(formerId)
+        .hasLineCount(2);
+    assertThat(runBackupCommand("prune", target, "--backup", formerId).checkSuccess())
+        .doesNotContain("several clusters");
   }
 
   private static void checkDamagedBackupStoresNothing(

@@ -1,6 +1,10 @@
 package dev.coppice.simulation;
 
 import static dev.coppice.simulation.BackupCluster.DEFAULT;
+import static dev.coppice.simulation.BackupCluster.DIMENSION;
+import static dev.coppice.simulation.ReplicaFinder.findLeader;
+import static dev.coppice.simulation.ReplicaFinder.findReplica;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +16,7 @@ import dev.coppice.backup.format.Layer;
 import dev.coppice.backup.format.Manifest;
 import dev.coppice.backup.format.Repository;
 import dev.coppice.backup.format.ShardIndex;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
@@ -27,8 +32,10 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -331,5 +338,43 @@ final class BackupTest {
               ErrorReply.class,
               error -> assertThat(error.code()).isEqualTo(ErrorCode.PERMISSION_DENIED));
     }
+  }
+
+  @Test
+  void backupSucceedsBesideAnUnfinishedWriteToALostCell() {
+    var test = new BackupCluster(1, new InMemoryObjectStore());
+    ManualCluster cluster = test.cluster;
+    test.insertPoints(DEFAULT, 150);
+    // No rule of the network applies to a node's calls to itself.
+    Server cellLeader = findLeader(test.servers, Ids.FIRST_LABEL);
+    long id =
+        LongStream.range(0, 10)
+            .filter(each -> findLeader(test.servers, findShardId(test, each)) != cellLeader)
+            .findFirst()
+            .orElseThrow();
+    long shardId = findShardId(test, id);
+    var shard =
+        (IdShard)
+            findReplica(findLeader(test.servers, shardId), shardId).orElseThrow().getMachine();
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("CellWrite") ? Rule.DROP : 0, SECONDS.toNanos(5));
+    var _ =
+        cluster.startRequest(() -> test.client.upsert(new long[] {id}, new float[DIMENSION], null));
+    cluster.waitUntil(shard::hasUnfinishedWork);
+    cluster.haltGroups(test.addresses, Ids.FIRST_LABEL);
+    cluster.runSeconds(40);
+    assertThat(shard.hasUnfinishedWork()).isTrue();
+
+    Manifest manifest = test.createBackup();
+
+    Map<Long, String> points = test.readPoints(manifest).get(DEFAULT);
+    assertThat(points)
+        .hasSize(151)
+        .containsKey(id)
+        .containsAllEntriesOf(test.pointsByName.get(DEFAULT));
+  }
+
+  private static long findShardId(BackupCluster test, long id) {
+    return Ids.getShardGroupId(test.client.getSettings().getDefaultCollection().findShardIndex(id));
   }
 }

@@ -195,6 +195,12 @@ public final class Repository {
     store.deleteObject(key);
   }
 
+  /** Erases the versions that a bucket has kept of deleted objects, or throws. */
+  public void eraseDeletedObjects() {
+    store.eraseDeletedObjects(DATA_PREFIX, DATA_KEY);
+    store.eraseDeletedObjects(BACKUP_PREFIX, BACKUP_KEY);
+  }
+
   public static String getDataKey(StoredObject object) {
     return getDataPrefix(object.backupId()) + HexFormat.of().toHexDigits(object.objectId());
   }

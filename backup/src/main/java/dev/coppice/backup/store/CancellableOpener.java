@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,16 @@ public final class CancellableOpener implements ObjectStore.Opener {
           runCall(
               () -> {
                 getStore().deleteObject(key);
+                return true;
+              });
+    }
+
+    @Override
+    public void eraseDeletedObjects(String prefix, Pattern keyPattern) {
+      var _ =
+          runCall(
+              () -> {
+                getStore().eraseDeletedObjects(prefix, keyPattern);
                 return true;
               });
     }

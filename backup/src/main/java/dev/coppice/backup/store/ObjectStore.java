@@ -2,6 +2,7 @@ package dev.coppice.backup.store;
 
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,12 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Deletes the object durably, if it exists. */
   void deleteObject(String key);
+
+  /**
+   * Erases the copies that the store has kept of deleted objects, or throws and describes those
+   * that remain. It affects only keys that start with {@code prefix} and match {@code keyPattern}.
+   */
+  default void eraseDeletedObjects(String prefix, Pattern keyPattern) {}
 
   @Override
   default void close() {}

@@ -1,32 +1,54 @@
 package dev.coppice.backup.store;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** The objects of an S3 bucket whose keys start with {@code rootPrefix}. */
 final class S3Store implements ObjectStore {
+  private record Version(String key, String versionId, boolean isDeleteMarker) {}
+
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int NOT_IMPLEMENTED = 501;
+  private static final int MAX_CONCURRENT_DELETE_COUNT = 16;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final S3Client client;
   private final String bucket;
   private final String rootPrefix;
   private final Duration retryTimeout;
+
+  /** Whether a response has named a version, which shows that the bucket has had versioning. */
+  private volatile boolean hasSeenVersion;
 
   S3Store(S3Client client, String bucket, String rootPrefix, Duration retryTimeout) {
     this.retryTimeout = retryTimeout;
@@ -37,17 +59,27 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void putObject(String key, byte[] bytes, int byteCount) {
+    // A bucket with a default retention period refuses an upload without a checksum.
+    String checksum = computeMd5(bytes, byteCount);
     var _ =
         runRequest(
             "write",
             key,
             () ->
                 client.putObject(
-                    request -> request.bucket(bucket).key(rootPrefix + key),
+                    request -> request.bucket(bucket).key(rootPrefix + key).contentMD5(checksum),
                     RequestBody.fromContentProvider(
                         () -> new ByteArrayInputStream(bytes, 0, byteCount),
                         byteCount,
                         "application/octet-stream")));
+  }
+
+  private static String computeMd5(byte[] bytes, int byteCount) {
+    try {
+      return Md5Utils.md5AsBase64(new ByteArrayInputStream(bytes, 0, byteCount));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -58,11 +90,11 @@ final class S3Store implements ObjectStore {
 
   private Optional<byte[]> readRange(String key, String range) {
     try {
-      return Optional.of(
-          client
-              .getObjectAsBytes(
-                  request -> request.bucket(bucket).key(rootPrefix + key).range(range))
-              .asByteArrayUnsafe());
+      ResponseBytes<GetObjectResponse> object =
+          client.getObjectAsBytes(
+              request -> request.bucket(bucket).key(rootPrefix + key).range(range));
+      recordVersion(object.response().versionId());
+      return Optional.of(object.asByteArrayUnsafe());
     } catch (NoSuchKeyException _) {
       return Optional.empty();
     } catch (S3Exception e) {
@@ -93,11 +125,106 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void deleteObject(String key) {
-    var _ =
+    recordVersion(
         runRequest(
-            "delete",
-            key,
-            () -> client.deleteObject(request -> request.bucket(bucket).key(rootPrefix + key)));
+                "delete",
+                key,
+                () -> client.deleteObject(request -> request.bucket(bucket).key(rootPrefix + key)))
+            .versionId());
+  }
+
+  private void recordVersion(@Nullable String versionId) {
+    if (versionId != null && !versionId.equals("null")) {
+      hasSeenVersion = true;
+    }
+  }
+
+  /** A key is written only once, so one that had a version and is absent later stays deleted. */
+  @Override
+  public void eraseDeletedObjects(String prefix, Pattern keyPattern) {
+    List<Version> versions = runRequest("list the versions of", prefix, () -> listVersions(prefix));
+    Set<String> existingKeys = listObjects(prefix).keySet();
+    Map<String, List<Version>> versionsByKey =
+        versions.stream()
+            .filter(version -> !existingKeys.contains(version.key()))
+            .filter(version -> keyPattern.matcher(version.key()).matches())
+            .collect(groupingBy(Version::key, TreeMap::new, toList()));
+    List<String> refusals =
+        versionsByKey.values().stream()
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_DELETE_COUNT, this::tryDeleteVersions))
+            .flatMap(Optional::stream)
+            .toList();
+    if (!refusals.isEmpty()) {
+      String message =
+          ("the bucket keeps old versions of deleted objects (count=%d), which may have deleted"
+                  + " points: %s. Prune again after their retention period, or with the permission"
+                  + " s3:DeleteObjectVersion")
+              .formatted(refusals.size(), refusals.getFirst());
+      throw new UncheckedIOException(message, new IOException(message));
+    }
+  }
+
+  /** A bucket without versioning needs neither this request nor the permission for it. */
+  private List<Version> listVersions(String prefix) {
+    var versions = new ArrayList<Version>();
+    try {
+      for (ListObjectVersionsResponse page :
+          client.listObjectVersionsPaginator(
+              request -> request.bucket(bucket).prefix(rootPrefix + prefix))) {
+        for (ObjectVersion each : page.versions()) {
+          versions.add(
+              new Version(each.key().substring(rootPrefix.length()), each.versionId(), false));
+        }
+        for (DeleteMarkerEntry each : page.deleteMarkers()) {
+          versions.add(
+              new Version(each.key().substring(rootPrefix.length()), each.versionId(), true));
+        }
+      }
+    } catch (S3Exception e) {
+      if (hasSeenVersion || !isRefusal(e)) {
+        throw e;
+      }
+    }
+    return versions;
+  }
+
+  /**
+   * Deletes the versions of one key, and returns the server's refusal, if any. The delete markers
+   * come last, because the object would exist again without them.
+   */
+  private Optional<String> tryDeleteVersions(List<Version> versions) {
+    String key = versions.getFirst().key();
+    String action = "delete a version of";
+    return runRequest(
+        action,
+        key,
+        () -> {
+          try {
+            versions.stream()
+                .sorted(Comparator.comparing(Version::isDeleteMarker))
+                .forEachOrdered(
+                    version ->
+                        client.deleteObject(
+                            request ->
+                                request
+                                    .bucket(bucket)
+                                    .key(rootPrefix + key)
+                                    .versionId(version.versionId())));
+            return Optional.empty();
+          } catch (S3Exception e) {
+            if (!isRefusal(e)) {
+              throw e;
+            }
+            return Optional.of(String.valueOf(createFailure(action, key, e).getMessage()));
+          }
+        });
+  }
+
+  private static boolean isRefusal(SdkException failure) {
+    return failure instanceof S3Exception refusal
+        && (refusal.statusCode() < HttpStatusCode.INTERNAL_SERVER_ERROR
+            || refusal.statusCode() == NOT_IMPLEMENTED)
+        && !refusal.isThrottlingException();
   }
 
   /** The SDK's own attempts last under a second, and do not cover a response that breaks off. */
@@ -107,11 +234,7 @@ final class S3Store implements ObjectStore {
       try {
         return request.get();
       } catch (SdkException e) {
-        boolean isRefusal =
-            e instanceof S3Exception refusal
-                && refusal.statusCode() < HttpStatusCode.INTERNAL_SERVER_ERROR
-                && !refusal.isThrottlingException();
-        if (isRefusal
+        if (isRefusal(e)
             || Thread.currentThread().isInterrupted()
             || System.nanoTime() - startNanos >= retryTimeout.toNanos()) {
           throw createFailure(action, key, e);

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.coppice.backup.BackupPruner;
+import dev.coppice.backup.format.Repository;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class S3StoreTest {
   private static final String TARGET = "s3://bucket/prefix";
   private static final String SECRET = "hidden";
+  private static final String LOCKED_KEY = "data/000001-00000000/0000000000000001";
+  private static final String GARBAGE_KEY = "data/000001-00000000/0000000000000002";
 
   @TempDir Path directory;
 
@@ -125,6 +130,53 @@ final class S3StoreTest {
       assertThat(requestCount).hasValue(5);
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  void uploadHasTheChecksumThatObjectLockNeeds() throws IOException {
+    try (var bucket = new VersionedBucket();
+        ObjectStore store = bucket.openStore()) {
+      store.putObject("data/a", "abcdef".getBytes(UTF_8), 3);
+
+      assertThat(bucket.checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+    }
+  }
+
+  @Test
+  void pruneErasesTheVersionsOfItsDeletedObjectsOrFails() throws IOException {
+    try (var bucket = new VersionedBucket();
+        ObjectStore store = bucket.openStore()) {
+      for (String key : List.of(LOCKED_KEY, GARBAGE_KEY, "data/notes.txt")) {
+        store.putObject(key, new byte[1], 1);
+      }
+      store.deleteObject("data/notes.txt");
+      var pruner = new BackupPruner(new Repository(store));
+
+      bucket.lockedKey = LOCKED_KEY;
+      assertThatThrownBy(() -> pruner.keepNewest(1))
+          .hasMessageContainingAll("old versions", "count=1", LOCKED_KEY, "status=403");
+      assertThat(bucket.getKeys()).containsExactly(LOCKED_KEY, "data/notes.txt");
+      assertThat(store.listObjects("data/")).isEmpty();
+
+      bucket.lockedKey = "";
+      pruner.keepNewest(1);
+      assertThat(bucket.getKeys()).containsExactly("data/notes.txt");
+    }
+  }
+
+  @Test
+  void onlyABucketWithVersionsNeedsThePermissionToListThem() throws IOException {
+    try (var bucket = new VersionedBucket();
+        ObjectStore store = bucket.openStore()) {
+      bucket.refusesVersionListing = true;
+      var pruner = new BackupPruner(new Repository(store));
+      pruner.keepNewest(1);
+
+      store.putObject(GARBAGE_KEY, new byte[1], 1);
+
+      assertThatThrownBy(() -> pruner.keepNewest(1))
+          .hasMessageContainingAll("versions", "status=403");
     }
   }
 }

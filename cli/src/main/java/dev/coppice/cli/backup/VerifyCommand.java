@@ -12,7 +12,10 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "verify",
-    description = "Read all of a backup, and fail if it is damaged. It needs no cluster.",
+    description = {
+      "Read all of a backup, and fail if it is damaged. It needs no cluster.",
+      "Without --backup, it reads the newest complete backup of each cluster."
+    },
     footer = "  coppice backup verify /mnt/backups")
 final class VerifyCommand implements Runnable {
   @Mixin private final TargetOptions target = new TargetOptions();
@@ -22,15 +25,17 @@ final class VerifyCommand implements Runnable {
   public void run() {
     try (ObjectStore store = target.openStore()) {
       var repository = new Repository(store);
-      Manifest manifest = selection.readManifest(repository);
-      try (ProgressBar progress = ProgressBars.start("Verifying", manifest.getPointCount())) {
-        for (CollectionBackup collection : manifest.collections()) {
-          new BackupReader(repository, collection).verifyPoints(progress::stepBy);
+      for (Manifest manifest : selection.readManifests(repository)) {
+        try (ProgressBar progress = ProgressBars.start("Verifying", manifest.getPointCount())) {
+          for (CollectionBackup collection : manifest.collections()) {
+            new BackupReader(repository, collection).verifyPoints(progress::stepBy);
+          }
         }
+        var report = BackupReport.create(manifest);
+        target.printResult(
+            report,
+            "Backup %s is intact, with %s.".formatted(report.id(), report.describeContent()));
       }
-      var report = BackupReport.create(manifest);
-      target.printResult(
-          report, "Backup %s is intact, with %s.".formatted(report.id(), report.describeContent()));
     }
   }
 }

@@ -21,6 +21,7 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.runtime.Scheduler;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -82,6 +83,30 @@ public final class BackupSender {
                   .map(record -> new CatalogEntry(record, collections.findAliases(record)))
                   .toList();
             });
+  }
+
+  /**
+   * Yields true once the collection's routing tree is not being rebuilt, or false after {@code
+   * timeout}.
+   */
+  public CompletableFuture<Boolean> waitForRebuild(int collectionId, Duration timeout) {
+    var result = new CompletableFuture<Boolean>();
+    pollRebuild(collectionId, scheduler.nanoTime() + timeout.toNanos(), result);
+    return result;
+  }
+
+  private void pollRebuild(
+      int collectionId, long deadlineNanos, CompletableFuture<Boolean> result) {
+    synchronizer.syncCompletely(
+        () -> {
+          boolean hasEnded = map.getTree(collectionId).getSuccessorId() == 0;
+          if (hasEnded || scheduler.nanoTime() > deadlineNanos) {
+            result.complete(hasEnded);
+          } else {
+            scheduler.schedule(
+                RETRY_DELAY_NANOS, () -> pollRebuild(collectionId, deadlineNanos, result));
+          }
+        });
   }
 
   /**
