@@ -37,6 +37,28 @@ public record Enclosure(float[] center, double radius, double medianDistance) {
         center, inflation * extents[(int) (COVERED_SHARE * count)], distances[count / 2]);
   }
 
+  /** Returns whether most members equal the center, which a tree must therefore not store. */
+  public boolean isCenterDuplicated() {
+    return medianDistance == 0;
+  }
+
+  /**
+   * Returns the ball that a tree may store: this one, or else one around it whose center has an
+   * offset, which is small beside the distances to the other {@code probes}.
+   */
+  public Enclosure hideDuplicatedCenter(List<Probe> probes) {
+    if (!isCenterDuplicated()) {
+      return this;
+    }
+    double maxOffset = CenterOffsets.computeMaxOffset(center, probes, Probe::center);
+    float[] newCenter = CenterOffsets.addOffset(center, maxOffset);
+    double offset = Math.sqrt(Distance.computeSquaredDistance(center, newCenter));
+    // A radius that followed the offset would reveal its length.
+    return offset == 0
+        ? this
+        : new Enclosure(newCenter, radius + INFLATION * Math.max(maxOffset, offset), offset);
+  }
+
   /** Small balls come first: they are the least likely to intersect the queries of later ones. */
   public static Division createBalls(List<Enclosure> enclosures) {
     List<Enclosure> balls =

@@ -12,7 +12,10 @@ public final class KMeans {
 
   private KMeans() {}
 
-  /** Returns {@code centerCount} centers, which need not be distinct. */
+  /**
+   * Returns {@code centerCount} centers, which need not be distinct. None is a mere copy of a
+   * point.
+   */
   public static List<float[]> findCenters(
       List<float[]> points, int centerCount, RandomGenerator random) {
     List<float[]> centers = new ArrayList<>();
@@ -29,11 +32,13 @@ public final class KMeans {
         members.get(CenterTable.findMinimumIndex(squaredDistances)).add(point);
       }
       for (int center = 0; center < centerCount; center++) {
-        centers.set(
-            center,
+        float[] mean =
             members.get(center).isEmpty()
                 ? points.get(random.nextInt(points.size()))
-                : Vectors.computeMean(members.get(center)));
+                : Vectors.computeMean(members.get(center));
+        boolean needsOffset =
+            iteration == ITERATION_COUNT - 1 && CenterOffsets.isCopy(mean, members.get(center));
+        centers.set(center, needsOffset ? CenterOffsets.createCenter(mean, points) : mean);
       }
     }
     return centers;

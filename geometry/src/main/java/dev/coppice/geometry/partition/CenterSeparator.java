@@ -94,7 +94,7 @@ final class CenterSeparator {
     List<float[]> centers = new ArrayList<>();
     for (int cluster : streamVisitingClusters(leaf).toArray()) {
       if (cluster == dominant || memberCounts.get(cluster) >= MIN_MEMBER_SHARE * sizes[cluster]) {
-        centers.add(clusterBalls.get(cluster).center());
+        centers.add(clusterBalls.get(cluster).hideDuplicatedCenter(leaf.visitors).center());
       }
     }
     if (centers.size() > 1) {

@@ -2,6 +2,7 @@ package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
+import dev.coppice.geometry.clustering.CenterOffsets;
 import dev.coppice.geometry.clustering.Enclosure;
 import dev.coppice.geometry.clustering.KMeans;
 import dev.coppice.geometry.clustering.Probe;
@@ -77,7 +78,7 @@ final class ClusterCutter {
       Region bounded = leaf;
       Region remainder = null;
       if (Double.isInfinite(leaf.enclosingRadius) && !leaf.members.isEmpty()) {
-        Enclosure ball = Enclosure.fit(leaf.members);
+        Enclosure ball = Enclosure.fit(leaf.members).hideDuplicatedCenter(leaf.visitors);
         List<Region> halves =
             leaf.refine(new Division.Balls(ball.center(), new double[] {ball.radius()}));
         bounded = halves.getFirst();
@@ -163,15 +164,18 @@ final class ClusterCutter {
    */
   static Division fitBall(List<Probe> probes, double share, RandomGenerator random) {
     float[] sampled = probes.get(random.nextInt(probes.size())).center();
+    List<float[]> points = Probe.listCenters(probes);
+    List<float[]> adjacent =
+        points.stream()
+            .sorted(
+                Comparator.comparingDouble(
+                    point -> Distance.computeSquaredDistance(sampled, point)))
+            .limit(BALL_CENTER_PROBE_COUNT)
+            .toList();
     float[] center =
-        Vectors.computeMean(
-            probes.stream()
-                .map(Probe::center)
-                .sorted(
-                    Comparator.comparingDouble(
-                        point -> Distance.computeSquaredDistance(sampled, point)))
-                .limit(BALL_CENTER_PROBE_COUNT)
-                .toList());
+        CenterOffsets.isCopy(sampled, adjacent)
+            ? CenterOffsets.createCenter(sampled, points)
+            : Vectors.computeMean(adjacent);
     double[] distances = new double[probes.size()];
     Arrays.setAll(
         distances,

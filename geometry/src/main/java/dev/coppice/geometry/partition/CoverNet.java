@@ -38,10 +38,7 @@ final class CoverNet {
   /** Returns the candidates that keep the invariants of {@code scope}, with the radii of levels. */
   static List<Ball> selectBalls(List<Ball> candidates, CoverScope scope) {
     List<Ball> sorted =
-        candidates.stream()
-            .filter(ball -> ball.radius() > 0 || !ball.isOptional())
-            .sorted(Comparator.comparingDouble(Ball::radius).reversed())
-            .toList();
+        candidates.stream().sorted(Comparator.comparingDouble(Ball::radius).reversed()).toList();
     if (sorted.isEmpty()) {
       return sorted;
     }

@@ -12,6 +12,7 @@ import dev.coppice.geometry.routing.RoutingTree;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
@@ -46,7 +47,7 @@ final class CoverParents {
     }
     List<CoverNet.Ball> parents =
         CoverNet.selectBalls(
-            groups.stream().map(group -> fitParent(clusters, group)).toList(), scope);
+            groups.stream().flatMap(group -> fitParent(clusters, group).stream()).toList(), scope);
     double maxCrossings = Math.min(MAX_CROSSINGS, children.size() / SIBLINGS_PER_CROSSING);
     return parents.size() > 1
             && computeMeanVisits(parents, listProbes(clusters, children)) <= 1 + maxCrossings
@@ -77,16 +78,19 @@ final class CoverParents {
     return groups;
   }
 
-  /** Returns a ball of a higher level than any of the children. */
-  private static CoverNet.Ball fitParent(Clusters clusters, List<Integer> group) {
+  /** Returns a ball of a higher level than any of the children, unless most are one vector. */
+  private static Optional<CoverNet.Ball> fitParent(Clusters clusters, List<Integer> group) {
     Enclosure ball = Enclosure.fit(listProbes(clusters, group));
+    if (ball.isCenterDuplicated()) {
+      return Optional.empty();
+    }
     double maxChildRadius =
         group.stream()
             .mapToDouble(child -> clusters.balls().get(child).radius())
             .max()
             .orElseThrow();
     double radius = Math.max(ball.radius(), Math.nextUp(CoverScope.roundUpToLevel(maxChildRadius)));
-    return new CoverNet.Ball(ball.center(), CoverScope.roundUpToLevel(radius), false);
+    return Optional.of(new CoverNet.Ball(ball.center(), CoverScope.roundUpToLevel(radius), false));
   }
 
   private static double computeMeanVisits(List<CoverNet.Ball> parents, List<Probe> probes) {

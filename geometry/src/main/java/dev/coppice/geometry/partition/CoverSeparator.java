@@ -81,9 +81,11 @@ final class CoverSeparator {
     List<CoverNet.Ball> candidates = new ArrayList<>();
     for (int cluster : visiting) {
       Enclosure ball = clusters.balls().get(cluster);
-      candidates.add(
-          new CoverNet.Ball(
-              ball.center(), ball.radius(), clusters.getSize(cluster) < clusters.minNestedSize()));
+      boolean isOptional = clusters.getSize(cluster) < clusters.minNestedSize();
+      if (ball.radius() > 0 || !isOptional) {
+        ball = ball.hideDuplicatedCenter(leaf.visitors);
+        candidates.add(new CoverNet.Ball(ball.center(), ball.radius(), isOptional));
+      }
     }
     List<CoverNet.Ball> balls = CoverNet.selectBalls(candidates, leaf.scope);
     if (!balls.isEmpty()) {
