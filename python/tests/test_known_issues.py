@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
-from subprocess import CalledProcessError
 from typing import Any
 
 import numpy as np
@@ -50,37 +49,19 @@ def test_history_survives_the_loss_of_the_directory_leader(tmp_path: Path) -> No
         assert history[0]["time_ms"] < kill_time_ms
 
 
-def test_old_and_new_token_are_valid_during_a_replacement(tmp_path: Path) -> None:
-    credentials = tmp_path / "credentials"
-    run_command("credentials", credentials)
-    token_path = credentials / "read-only.token"
-    old_token = token_path.read_text().strip()
-    options = ("--credentials", credentials)
-    with run_cluster(tmp_path / "data", 1, "--dimension", 2, "--id-shards", 1, *options) as cluster:
-        cluster.stop_nodes()
-        token_path.write_text(f"{old_token}\n{old_token[::-1]}\n")
-        try:
-            cluster.start_nodes(*options)
-        except CalledProcessError as error:
-            raise AssertionError("the node refuses a file with two tokens") from error
-        with urllib3.PoolManager(ca_certs=str(credentials / "ca.pem")) as pool:
-            statuses = [
-                pool.request("GET", cluster.get_url() + "/metrics", headers={"Authorization": f"Bearer {token}"}).status
-                for token in (old_token, old_token[::-1])
-            ]
-        assert statuses == [200, 200]
-
-
-def test_purge_erases_a_center_that_equals_a_deleted_vector(tmp_path: Path) -> None:
-    vectors = np.repeat(np.random.default_rng(1).random((2, 8), np.float32), 200, axis=0)
-    with run_cluster(tmp_path, 3, "--dimension", 8, "--id-shards", 1, "--max-cell-size", 300) as cluster:
+def test_purge_erases_a_location_that_all_points_of_a_cluster_had(tmp_path: Path) -> None:
+    vectors = np.random.default_rng(1).random((400, 4), np.float32)
+    # The first coordinate of the location (0, 0) in the routing space of dimension 4.
+    coordinate = np.float32(6_371_008.8 * 2 * 22_000 * 2 / 10).tobytes()
+    with run_cluster(tmp_path, 1, "--dimension", 4, "--id-shards", 1, "--max-cell-size", 300) as cluster:
         with coppice.Client(cluster.get_url()) as client:
-            client.upsert(np.arange(400), vectors)
+            tiles = client.create_collection("tiles", 4, fields={"location": "geo"}, partition_key="location")
+            tiles.upsert(np.arange(400), vectors, [{"location": {"lat": row // 200, "lon": 0}} for row in range(400)])
             wait_until(lambda: client.get_cluster()["totals"]["split_count"] > 0)
-            client.delete(np.arange(200))
+            tiles.delete(np.arange(200))
         run_command("purge", "--seeds", cluster.get_nodes()[0]["address"])
     paths = [path for pattern in ("wal-*", "segment-*") for path in tmp_path.rglob(pattern)]
-    assert [path.name for path in paths if vectors[0].tobytes() in path.read_bytes()] == []
+    assert [path.name for path in paths if coordinate in path.read_bytes()] == []
 
 
 def test_purge_does_not_succeed_while_a_diverged_store_has_a_deleted_vector(tmp_path: Path) -> None:

@@ -11,9 +11,10 @@ from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
+import urllib3
 
 import coppice
-from local_cluster import LAUNCHER, LocalCluster, find_base_port, run_command
+from local_cluster import LAUNCHER, LocalCluster, find_base_port, run_cluster, run_command
 
 DIMENSION = 8
 
@@ -72,3 +73,21 @@ def test_oversized_and_slow_requests_leave_the_node_serving(
     assert {future.result() for future in slow} == {408}
     assert {future.result() for future in oversized + dense} == {413}
     client.delete(7)
+
+
+def test_old_and_new_token_are_valid_during_a_replacement(tmp_path: Path) -> None:
+    credentials = tmp_path / "credentials"
+    run_command("credentials", credentials)
+    token_path = credentials / "read-only.token"
+    old_token = token_path.read_text().strip()
+    options = ("--credentials", credentials)
+    with run_cluster(tmp_path / "data", 1, "--dimension", 2, "--id-shards", 1, *options) as cluster:
+        cluster.stop_nodes()
+        token_path.write_text(f"{old_token}\n{old_token[::-1]}\n")
+        cluster.start_nodes(*options)
+        with urllib3.PoolManager(ca_certs=str(credentials / "ca.pem")) as pool:
+            statuses = [
+                pool.request("GET", cluster.get_url() + "/metrics", headers={"Authorization": f"Bearer {token}"}).status
+                for token in (old_token, old_token[::-1])
+            ]
+        assert statuses == [200, 200]

@@ -19,7 +19,9 @@ import java.security.MessageDigest;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +42,7 @@ public final class TransportSecurity {
   private record ServerCredentials(
       SslContext binaryContext,
       SslContext httpContext,
-      Map<Role, byte[]> tokens,
+      Map<Role, List<byte[]>> tokens,
       long expiryMillis) {}
 
   private final @Nullable SslContext clientContext;
@@ -70,10 +72,10 @@ public final class TransportSecurity {
     var caCertificate = credentialsDirectory.resolve(CredentialFiles.CA_CERTIFICATE).toFile();
     var certificate = credentialsDirectory.resolve(CredentialFiles.NODE_CERTIFICATE).toFile();
     var key = credentialsDirectory.resolve(CredentialFiles.NODE_KEY).toFile();
-    Map<Role, byte[]> tokens = new EnumMap<>(Role.class);
+    Map<Role, List<byte[]>> tokens = new EnumMap<>(Role.class);
     for (Role role : CredentialFiles.TOKEN_ROLES) {
       Path tokenFile = credentialsDirectory.resolve(CredentialFiles.getTokenFileName(role));
-      tokens.put(role, readToken(tokenFile).getBytes(UTF_8));
+      tokens.put(role, readTokens(tokenFile).stream().map(token -> token.getBytes(UTF_8)).toList());
     }
     SslContext binaryContext =
         buildContext(
@@ -119,13 +121,20 @@ public final class TransportSecurity {
   }
 
   /**
-   * Returns the token in {@code tokenFile}, without surrounding whitespace.
+   * Returns the first token in {@code tokenFile}, without surrounding whitespace.
    *
    * @throws IllegalArgumentException if the file cannot be read or holds no valid token
    */
   public static String readToken(Path tokenFile) {
+    return readTokens(tokenFile).getFirst();
+  }
+
+  /** A file has a token on each line, so that a node can accept a token and its replacement. */
+  private static List<String> readTokens(Path tokenFile) {
     try {
-      return parseToken(Files.readString(tokenFile), "the token in " + tokenFile);
+      return Arrays.stream(Files.readString(tokenFile).strip().split("\\R\\s*", -1))
+          .map(line -> parseToken(line, "the token in " + tokenFile))
+          .toList();
     } catch (IOException cause) {
       throw new IllegalArgumentException(
           "cannot read the token file %s: %s".formatted(tokenFile, cause), cause);
@@ -156,9 +165,11 @@ public final class TransportSecurity {
     }
     byte[] candidate = token.getBytes(UTF_8);
     Role role = null;
-    for (Map.Entry<Role, byte[]> entry : server.tokens().entrySet()) {
-      if (MessageDigest.isEqual(candidate, entry.getValue())) {
-        role = entry.getKey();
+    for (Map.Entry<Role, List<byte[]>> entry : server.tokens().entrySet()) {
+      for (byte[] validToken : entry.getValue()) {
+        if (MessageDigest.isEqual(candidate, validToken)) {
+          role = entry.getKey();
+        }
       }
     }
     return Optional.ofNullable(role);
