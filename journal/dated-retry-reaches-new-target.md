@@ -42,6 +42,18 @@ If the alias's binding is newer than a token, that token is stale.
 **Cost.** A token has 17 more characters. A dated retry through an alias waits at least 50 ms if its gateway has missed a change of any name. During an unfinished switch, a retry whose first token's issuer does not answer
 gets 503 until the old target has committed its fence; an outdated gateway now does that too. First attempts send no further message.
 
-**What remains.** A token has no version before feature level 5, because a node of 0.7.0 would refuse it. The version of a token from before a `recover` is ignored, because the repair may have lost it. The three cases remain possible with such a first token. `retryWithoutABindingVersionStaysInItsTarget` is the expected failure.
+**What remained.** A token has no version before feature level 5, because a node of 0.7.0 would refuse it. The version of a token from before a `recover` is ignored, because the repair may have lost it. The three cases remained possible with such a first token.
 
 **Test.** The six other cases of `UnfinishedSwitchTest` store the row twice if tokens have no version. They use the real `WriteTokens`, issuer and client, but a copy of `WriteEndpoint`'s loop over the targets. The cases were not reproduced on real processes.
+
+## A first token without a binding version
+
+**Cause.** The gateway took a missing version for "no switch since".
+
+**Fix.** It now takes it for "unknown". For such a retry it reads the binding from the directory, which closes the first two cases, and asks every former target, which closes the third.
+Once tokens have versions, one without is stale for an alias, which refuses the delayed first attempt. Before that, a delayed first attempt in the third case still applies, as it does on the remaining nodes of 0.7.0.
+Asking the former targets for every first attempt during an upgrade would close it only on upgraded nodes, and was not built.
+
+**Cost.** Those retries need the directory and the former targets. They occur only during the upgrade, and across a `recover`.
+
+**Test.** The three tests of `UnfinishedSwitchTest` with `WithoutABindingVersion` in their names.

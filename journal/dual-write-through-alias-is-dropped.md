@@ -11,6 +11,6 @@ by which name its write came, so the write by name counted as the first attempt.
 **Fix.** A write that does not say that it is a retry goes to the current target; the Java client's part of the mechanism is deleted. The gateway asks former targets only for a `dated-` client,
 which must not use one sequence for two names, and only if the retry's first token is not valid for the current target.
 
-**Cost.** As in 0.7.0, any other retry that follows a switch stores its rows in the new target too. That is an expected failure in `WholeCallTest`.
+**Cost.** As in 0.7.0, any other retry that followed a switch stored its rows in the new target too, until [sessions recorded the alias](undated-retry-follows-alias.md).
 
 **Test.** `WholeCallTest.writeThroughAnAliasIsNoRetryOfAWriteToItsFormerTarget`, and the test of the same name in `test_alias_writes.py`.

@@ -15,9 +15,8 @@ Their last request kept its list for 30 minutes. From feature level 3 on, the co
 and the session store one bit per row instead (`RefusedRows`). Tests: `BatchBuilderTest.partlyAcceptedRequestsLeaveRoomForOtherWrites`
 and `retryAcceptsExactlyTheRemainingRows`. It costs nothing at run time.
 
-## Still open
+## Very many refused rows
 
-These requests can still fill the sessions' memory, and new clients are then refused until they expire. That takes about 2 million rows
-per MiB of heap, counted up to 2 GiB, or 33,000 refused ids while a node runs 0.5.0. The expected failure is
-`ShardMemoryTest.refusedIdsOfAClientThatHasEndedDoNotBlockNewOnes`. Dropping an open request's rows early would be safe, but the retry that
-its caller is promised could never succeed.
+These requests could still fill the sessions' memory, at about 2 million rows per MiB of heap, and new clients were then refused for 30 minutes.
+Such a session now [expires after 2 minutes](inherited-sessions-block-writes.md) if its memory is needed. That is twice the longest timeout, so a waiting caller keeps its retry.
+Test: `ShardMemoryTest.refusedIdsOfAClientThatHasEndedDoNotBlockNewOnes`.

@@ -19,6 +19,28 @@ A `client_id` that starts with `dated-` promises dated retries, and is neither c
 **Cost.** 4 bytes per expired session, at most 1.3 MiB per shard, in snapshots from feature level 5 on. By the formula, a full stage has 0.9 false positives in a million; a last stage of 1 MiB
 has 0.03% after 500,000 sessions and 4% after a million. Callers with another `client_id`, among them Python 0.7.0, cannot write to a rebuilt shard for 30 minutes instead of 2.
 
-**What remains.** An undated retry that comes over 30 minutes after a rebuild counts as a new write. Nothing distinguishes it from a new client, so the only other rule refuses those clients for good.
+**What remained.** An undated retry that comes over 30 minutes after a rebuild counts as a new write. Nothing distinguishes it from a new client, so the only other rule refuses those clients for good.
 
-**Tests.** `ExpiredSessionTest.undatedRetryOfAForgottenWriteDoesNotUndoADelete`, `RebuiltShardClientTest.undatedRetryDoesNotApplyAgainWithinTheRetentionOfItsLostSession`, `SessionTableTest`.
+**Tests.** `ExpiredSessionTest.undatedRetryOfAForgottenWriteDoesNotUndoADelete`, `RebuiltShardClientTest.undatedRetryDoesNotApplyAgainAfterTheLossOfItsSession`, `SessionTableTest`.
+
+## Later than 30 minutes after a rebuild
+
+A rebuilt shard cannot tell a new client's first write from a retry. It can tell a client's *second* write: the caller sends one write at a time, so an attempt of sequence `s` from after the repair shows that
+no lost session had a higher one.
+
+| Option | Result |
+|---|---|
+| Copy the sessions from a survivor whose last version is at least every cell's watermark | Free where it applies, but not if the survivor lags or is lost, so it needs the last rule too. Not built. |
+| Keep a filter of undated clients in the cells | Complete, but new state in every handoff and rebuild. Not built. |
+| Exempt the Python client of 0.7.0, which dates its retries | Its id is a plain UUID, and it sends no header of its own. Not built. |
+| **Answer the first sequence as unknown, and accept the next** | No new message or stored field |
+
+**Fix.** The leader remembers the highest such sequence of 2,048 clients, in memory. The attempt's date must have the latest repair's version, so a delayed copy of an earlier write proves nothing.
+An unknown outcome now has a token, from which a Java client learns that version. The first 30 minutes are as before, and so also cover a caller that goes back to earlier sequences.
+
+**Cost.** On a rebuilt shard, the first write of every new `client_id` without `dated-` is unknown, for good, and so can be its second after a leader change. That includes each new Python client and importer of 0.7.0,
+whose users should upgrade after a `recover`.
+
+**What remains.** A caller that breaks the rule of increasing sequences, and repeats first an old one and then its last, over 30 minutes after the repair.
+
+**Tests.** The former expected failure, and `RebuiltShardClientTest.onlyAnAttemptFromAfterTheRepairAdmitsTheCallersNextSequence`. It was not run on real processes, where it takes over 30 minutes.

@@ -76,6 +76,25 @@ def test_retry_stays_in_the_collection_of_its_first_attempt(
     assert [target.count_points() for target in targets] == ([10, 0] if has_first_attempt_arrived else [0, 10])
 
 
+@pytest.mark.parametrize("dimension", [1, 2])
+def test_undated_retry_stays_in_the_collection_of_its_first_attempt(
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], dimension: int
+) -> None:
+    identity: dict[str, Any] = {"client_id": f"undated-{dimension}", "sequence": 1}
+    upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, **identity)
+    targets[0].delete(0)
+    new_target = client.create_collection("new", dimension, shard_count=2)
+    client.set_alias("live", "new")
+
+    for index in range(3):
+        _, result = upsert_with_renewals(cluster.get_url(index), UNKNOWN_TOKEN, **identity)
+        assert result["collection"] == "blue"
+    assert [targets[0].count_points(), new_target.count_points()] == [9, 0]
+    if dimension == 1:
+        _, result = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, **identity | {"sequence": 2})
+        assert result["collection"] == "new"
+
+
 @pytest.mark.parametrize("last_target", ["green", "red"])
 def test_retry_through_a_gateway_that_has_missed_two_switches(
     cluster: LocalCluster, client: Client, last_target: str

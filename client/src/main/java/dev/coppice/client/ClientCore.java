@@ -447,6 +447,7 @@ public final class ClientCore {
       PreparedWrite write, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     return routeWrite(
         write,
+        identity,
         writeCaller,
         (route, writeRoute, points, deadlineNanos) -> {
           CollectionSpec spec = route.getSpec();
@@ -488,6 +489,7 @@ public final class ClientCore {
       LongSet missingIds) {
     return routeWrite(
         write,
+        identity,
         writeCaller,
         (route, writeRoute, updates, deadlineNanos) -> {
           Limits.checkPointCount(updates.ids().length);
@@ -521,6 +523,7 @@ public final class ClientCore {
       PreparedWrite write, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     return routeWrite(
         write,
+        identity,
         writeCaller,
         (route, writeRoute, points, deadlineNanos) -> {
           Limits.checkPointCount(points.ids().length);
@@ -531,9 +534,12 @@ public final class ClientCore {
 
   /** A write keeps its position among this client's writes in each of its requests. */
   private CompletableFuture<@Nullable Void> routeWrite(
-      PreparedWrite write, WriteCaller writeCaller, WriteRouter.RequestSender sender) {
+      PreparedWrite write,
+      @Nullable WriteIdentity identity,
+      WriteCaller writeCaller,
+      WriteRouter.RequestSender sender) {
     Supplier<CompletableFuture<@Nullable Void>> start =
-        () -> writeRouter.routeWrite(write, writeCaller.getTarget(), sender);
+        () -> writeRouter.routeWrite(write, identity, writeCaller, sender);
     boolean hasOneRequest =
         router.isFixed() && write.dividedRows() == null && !write.checksFields();
     return shared

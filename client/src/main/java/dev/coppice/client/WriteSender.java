@@ -130,7 +130,8 @@ final class WriteSender {
       @Nullable WriteIdentity identity,
       WriteCaller writeCaller,
       long deadlineNanos) {
-    var writeRoute = new WriteRoute(route.routeVersion(), /* checkedRecordVersion= */ 0);
+    var writeRoute =
+        new WriteRoute(route.routeVersion(), /* checkedRecordVersion= */ 0, /* aliasHash= */ 0);
     return write(
         route.getSpec(), writeRoute, points, conditional, identity, writeCaller, deadlineNanos);
   }

@@ -148,6 +148,7 @@ final class AliasGateway implements TokenIssuer {
               case "getSpec" -> record.spec();
               case "getBinding" -> client.getLastBinding();
               case "learnRecords" -> client.learnRecords((List<CollectionRecord>) arguments[0]);
+              case "describeCollection" -> client.describeCollection();
               case "learnMapVersion" -> client.learnMapVersion((long) arguments[0]);
               case "mayHaveFormerTargets" -> completedFuture(true);
               case "listFormerTargets" -> client.listFormerTargets();

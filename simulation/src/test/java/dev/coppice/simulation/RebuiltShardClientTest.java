@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.coppice.client.ClientCore;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.cluster.Ids;
@@ -109,7 +110,7 @@ final class RebuiltShardClientTest {
   }
 
   @Test
-  void undatedRetryDoesNotApplyAgainWithinTheRetentionOfItsLostSession() {
+  void undatedRetryDoesNotApplyAgainAfterTheLossOfItsSession() {
     servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     var gateway = new SimulatedGateway(cluster, servers.getFirst());
     long[] ids = {7};
@@ -127,12 +128,53 @@ final class RebuiltShardClientTest {
     assertThatThrownBy(() -> sendWrite.accept(1)).hasMessageContaining("1 have an unknown outcome");
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
     cluster.runSeconds(30 * 60);
-    sendWrite.accept(1);
-    float[] vector = cluster.await(() -> gateway.client.get(7)).orElseThrow();
-    // After the retention, an undated retry cannot be told from the write of a new client.
-    KnownIssue.expectFailure(() -> assertThat(vector).containsExactly(2));
+    assertThatThrownBy(() -> sendWrite.accept(1)).hasMessageContaining("1 have an unknown outcome");
+    assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
     sendWrite.accept(3);
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(3);
+  }
+
+  /** A delayed copy of an earlier write does not show that the caller has sent no later one. */
+  @Test
+  void onlyAnAttemptFromAfterTheRepairAdmitsTheCallersNextSequence() {
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    var gateway = new SimulatedGateway(cluster, servers.getFirst());
+    long[] ids = {7};
+    HttpToken firstToken = cluster.await(() -> gateway.issueFreshToken(ids));
+    FirstAttempt firstDate = gateway.getDate();
+    Runnable sendFirstWrite =
+        () ->
+            cluster.await(
+                () ->
+                    gateway.write(
+                        ids,
+                        new float[] {1},
+                        firstToken,
+                        new WriteIdentity("caller", 1),
+                        0,
+                        firstDate));
+    ClientCore client = cluster.connect(ADDRESSES);
+    LongConsumer sendWrite =
+        sequence ->
+            cluster.await(
+                () ->
+                    client.upsert(
+                        ids, new float[] {sequence}, new WriteIdentity("caller", sequence)));
+    sendFirstWrite.run();
+    sendWrite.accept(2);
+    cluster.await(() -> client.delete(ids, null));
+    rebuildShard();
+    cluster.runSeconds(33 * 60);
+
+    assertThatThrownBy(sendFirstWrite::run).hasMessageContaining("1 have an unknown outcome");
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(() -> sendWrite.accept(2))
+          .hasMessageContaining("1 have an unknown outcome");
+    }
+
+    assertThat(cluster.await(() -> client.get(7))).isEmpty();
+    sendWrite.accept(3);
+    assertThat(cluster.await(() -> client.get(7)).orElseThrow()).containsExactly(3);
   }
 
   private void rebuildShard() {

@@ -131,7 +131,8 @@ final class Release060Test {
             /* routeVersion= */ 0,
             /* firstAttempt= */ null,
             /* checkedRecordVersion= */ 0,
-            /* followsOwnWrites= */ false);
+            /* followsOwnWrites= */ false,
+            /* aliasHash= */ 0);
     var request =
         new WriteRequest(
             0, "gateway", sequence, sequence, IDS, new float[] {1}, 5000, precondition);

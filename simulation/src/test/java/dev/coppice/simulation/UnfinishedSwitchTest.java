@@ -115,14 +115,70 @@ final class UnfinishedSwitchTest {
   @Test
   void retryWithoutABindingVersionStaysInItsTarget() {
     String firstToken = applyRetryBetweenTwoSwitches();
-    String unversionedToken = firstToken.replaceFirst("(-[0-9a-f]{32})-[0-9a-f]{16}", "$1");
-    assertThat(unversionedToken).isNotEqualTo(firstToken);
+    String unversionedToken = removeBindingVersion(firstToken);
 
     sendRetry(new AliasGateway(cluster, servers.getFirst(), "live"), unversionedToken);
 
-    List<Long> counts = countPoints();
-    assertThat(counts.getLast()).isOne();
-    KnownIssue.expectFailure(() -> assertThat(counts.getFirst()).isZero());
+    assertThat(countPoints()).containsExactly(0L, 1L);
+  }
+
+  /** The first attempt has applied in {@code green}, and {@code blue} lacks its fence. */
+  @Test
+  void retryWithoutABindingVersionDoesNotBeginInAnEarlierTarget() {
+    isFenceDropped = true;
+    CompletableFuture<?> aliasSwitch = startSwitch("green");
+    var gateway = new AliasGateway(cluster, servers.getFirst(), "live");
+    String firstToken = gateway.issueRedirectToken(write);
+    assertThat(gateway.sendUpsert(write, firstToken)).isEqualTo("green");
+    assertNodeIsOutdated();
+
+    var _ = catchThrowable(() -> sendRetry(outdatedGateway, removeBindingVersion(firstToken)));
+
+    isFenceDropped = false;
+    cluster.await(() -> aliasSwitch);
+    sendRetry(gateway, removeBindingVersion(firstToken));
+    assertThat(countPoints()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void delayedFirstAttemptWithoutABindingVersionIsStale() {
+    String firstToken = removeBindingVersion(applyRetryBetweenTwoSwitches());
+
+    boolean isApplied =
+        trySendAttempt(new AliasGateway(cluster, servers.getFirst(), "live"), firstToken);
+
+    assertThat(countPoints()).containsExactly(0L, 1L);
+    assertThat(isApplied).isFalse();
+  }
+
+  /** Neither attempt of a caller with undated retries says whether it is the first. */
+  @Test
+  void undatedWriteWaitsForTheFenceAndAppliesOnce() {
+    var undated =
+        new Write.Upsert(
+            write.ids(), new float[1], new int[] {1}, List.of(), new WriteIdentity("a", 1));
+    isFenceDropped = true;
+    CompletableFuture<?> aliasSwitch = startSwitch("green");
+    var gateway = new AliasGateway(cluster, servers.getFirst(), "live");
+    cluster.clientProcess.execute(
+        () -> cluster.clientProcess.schedule(SECONDS.toNanos(1), () -> isFenceDropped = false));
+
+    assertThat(gateway.sendUpsert(undated, gateway.issueRedirectToken(undated))).isEqualTo("green");
+    var _ =
+        catchThrowable(
+            () -> outdatedGateway.sendUpsert(undated, outdatedGateway.issueRedirectToken(undated)));
+    cluster.await(() -> aliasSwitch);
+    CompletableFuture<?> secondSwitch = startSwitch("blue");
+    cluster.await(() -> secondSwitch);
+
+    assertThat(gateway.sendUpsert(undated, gateway.issueRedirectToken(undated))).isEqualTo("green");
+    assertThat(countPoints()).containsExactly(0L, 1L);
+  }
+
+  private static String removeBindingVersion(String token) {
+    String unversionedToken = token.replaceFirst("(-[0-9a-f]{32})-[0-9a-f]{16}", "$1");
+    assertThat(unversionedToken).isNotEqualTo(token);
+    return unversionedToken;
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.coppice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.PointBatch;
@@ -37,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,7 +132,8 @@ final class WholeCallTest {
 
     cluster.await(() -> first);
 
-    assertThat(countPoints(name)).isEqualTo(2);
+    assertThat(countPoints("blue")).isEqualTo(2);
+    assertThat(countPoints("default")).isZero();
     assertThat(cluster.await(() -> admin.getCollection("blue").get(0))).hasValue(new float[] {1});
   }
 
@@ -154,9 +157,52 @@ final class WholeCallTest {
     assertThat(upsert).isNotDone();
     cluster.await(() -> upsert);
 
-    assertThat(cluster.await(() -> writer.get(otherId))).isPresent();
-    var deletedVector = cluster.await(() -> writer.get(0));
-    KnownIssue.expectFailure(() -> assertThat(deletedVector).isEmpty());
+    assertThat(cluster.await(() -> writer.get(0))).isEmpty();
+    assertThat(cluster.await(() -> admin.getCollection("blue").get(otherId))).isPresent();
+    assertThat(countPoints("blue")).isOne();
+    assertThat(countPoints("default")).isZero();
+  }
+
+  /** The later write is applied before the switch, but its reply arrives after the fence. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fencedWriteWaitsForTheOutcomeOfALaterOne(boolean isLaterWriteCancelled) {
+    ClientCore writer = client.getCollection("live");
+    cluster.await(() -> writer.delete(new long[] {0}, null));
+    long startNanos = cluster.events.getNowNanos();
+    var requestCount = new AtomicInteger();
+    var replyCount = new AtomicInteger();
+    cluster.network.addRule(
+        (_, _, type) ->
+            (type.equals("WriteRequest") && requestCount.getAndIncrement() == 0)
+                    || (type.equals("WriteReply") && replyCount.getAndIncrement() == 0)
+                ? SimulatedNetwork.Rule.DROP
+                : 0,
+        TimeUnit.SECONDS.toNanos(1));
+    CompletableFuture<?> first =
+        cluster.startRequest(
+            () -> startAsyncUpsert(writer, new PointBatch(new long[] {0}, new float[] {1})));
+    cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(500));
+    var laterCaller =
+        new WriteCaller() {
+          @Override
+          public boolean isAbandoned() {
+            return isLaterWriteCancelled
+                && cluster.events.getNowNanos() - startNanos > TimeUnit.SECONDS.toNanos(1);
+          }
+        };
+    var _ =
+        cluster.startRequest(
+            () -> writer.upsert(new long[] {0}, new float[] {2}, null, laterCaller));
+    cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+
+    changeCatalog(new SetAlias("live", "default"));
+
+    assertThat(first).isNotDone();
+    Throwable failure = catchThrowable(() -> cluster.await(() -> first));
+    assertThat(cluster.await(() -> admin.getCollection("blue").get(0))).hasValue(new float[] {2});
+    assertThat(countPoints("default")).isZero();
+    assertThat(failure != null).isEqualTo(isLaterWriteCancelled);
   }
 
   @Test
@@ -326,8 +372,46 @@ final class WholeCallTest {
     cluster.await(() -> client.getCollection("live").get(1));
 
     upsertWithIdentity("live");
-    long pointCount = countPoints("default");
-    KnownIssue.expectFailure(() -> assertThat(pointCount).isZero());
+    assertThat(countPoints("default")).isZero();
+    assertThat(countPoints("blue")).isOne();
+  }
+
+  @Test
+  void retryWithAnIdentityThroughAnotherClientFindsATargetWithAnotherDimension() {
+    changeCatalog(new CreateCollection("wide", CollectionOptions.create(2).withShardCount(1)));
+    upsertWithIdentity("live");
+    cluster.await(() -> admin.getCollection("blue").delete(new long[] {1}, null));
+    changeCatalog(new SetAlias("live", "default"));
+    changeCatalog(new SetAlias("live", "wide"));
+    ClientCore other = cluster.connect(ADDRESSES).getCollection("live");
+
+    cluster.await(() -> other.upsert(new long[] {1}, new float[1], new WriteIdentity("caller", 1)));
+    cluster.await(() -> other.upsert(new long[] {1}, new float[2], new WriteIdentity("caller", 2)));
+
+    assertThat(Stream.of("blue", "default", "wide").map(this::countPoints))
+        .containsExactly(0L, 0L, 1L);
+  }
+
+  @Test
+  void callerWithAnIdentityAsksTheFormerTargetOnlyUntilItsFirstAcknowledgment() {
+    changeCatalog(new SetAlias("live", "default"));
+    cluster.runSeconds(5);
+    ClientCore writer = cluster.connect(ADDRESSES).getCollection("live");
+    var refusalCount = new AtomicInteger();
+    cluster.network.addRule(
+        (_, _, type) -> {
+          refusalCount.addAndGet(type.equals("CollectionChanged") ? 1 : 0);
+          return 0;
+        },
+        TimeUnit.SECONDS.toNanos(10));
+
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      var identity = new WriteIdentity("caller", sequence);
+      cluster.await(() -> writer.upsert(new long[] {identity.sequence()}, new float[1], identity));
+    }
+
+    assertThat(refusalCount).hasValue(1);
+    assertThat(countPoints("default")).isEqualTo(3);
   }
 
   @Test

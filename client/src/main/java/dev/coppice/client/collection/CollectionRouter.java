@@ -8,6 +8,7 @@ import dev.coppice.payload.UndeclaredFieldException;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.CollectionTable;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
@@ -83,6 +84,27 @@ public final class CollectionRouter {
   /** Returns false only if {@link #listFormerTargets} would yield an empty list at once. */
   public boolean mayHaveFormerTargets() {
     return !hasAllFormerTargets() || !listCachedFormerTargets().isEmpty();
+  }
+
+  /** Returns whether the cached map proves that no former target accepts a new write. */
+  public boolean hasSettledFormerTargets() {
+    return hasAllFormerTargets()
+        && listCachedFormerTargets().stream().noneMatch(CollectionRecord::hasUnsettledFence);
+  }
+
+  /** Returns whether ID shards record the alias through which a write has come. */
+  public boolean areAliasesRecorded() {
+    return map.getFeatureLevel() >= FeatureLevel.VERSIONED_CATALOG;
+  }
+
+  /** Returns whether the name is an alias of {@code record}, and can switch. */
+  public boolean isAliasOf(CollectionRecord record) {
+    return fixedSpec == null && !name.equals(record.name());
+  }
+
+  /** Returns the version of the name's cached binding. */
+  public long getBindingVersion() {
+    return collections.getBinding(name).version();
   }
 
   /** Yields all collections that the name has left up to its cached binding, and that exist. */
@@ -193,8 +215,7 @@ public final class CollectionRouter {
    */
   public Throwable dropDeletedEffects(CollectionRoute route, Throwable failure) {
     CollectionRecord record = collections.getRecord(route.getSpec().id());
-    boolean isAlias = fixedSpec == null && !name.equals(record.name());
-    return isAlias && isDeleted(route)
+    return isAliasOf(record) && isDeleted(route)
         ? Replies.toError(new CollectionChanged(record)).toException()
         : failure;
   }

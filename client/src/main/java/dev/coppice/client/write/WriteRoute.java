@@ -18,20 +18,28 @@ public final class WriteRoute {
 
   private final List<FencedPart> fencedParts = new ArrayList<>(0);
   private final Predicate<CollectionRecord> isFenceFinal;
+  private final int aliasHash;
   private long version;
   private long checkedRecordVersion;
   private int openPartCount;
+  private Runnable acknowledgmentListener = () -> {};
+  private boolean isYieldRequested;
+  private boolean hasOpenFence;
 
   /** The parts that are open, or whose results rule out another route. */
   private int boundPartCount;
 
   /** See {@link WritePrecondition}. The consecutive requests of a call share one instance. */
-  public WriteRoute(long version, long checkedRecordVersion) {
-    this(version, checkedRecordVersion, _ -> true);
+  public WriteRoute(long version, long checkedRecordVersion, int aliasHash) {
+    this(version, checkedRecordVersion, aliasHash, _ -> true);
   }
 
   private WriteRoute(
-      long version, long checkedRecordVersion, Predicate<CollectionRecord> isFenceFinal) {
+      long version,
+      long checkedRecordVersion,
+      int aliasHash,
+      Predicate<CollectionRecord> isFenceFinal) {
+    this.aliasHash = aliasHash;
     this.version = version;
     this.checkedRecordVersion = checkedRecordVersion;
     this.isFenceFinal = isFenceFinal;
@@ -41,10 +49,12 @@ public final class WriteRoute {
    * Creates the route of a retry to a collection that {@code name} has left. A shard that has not
    * committed that yet could still accept a delayed attempt.
    */
-  public static WriteRoute createForFormerTarget(CollectionRecord former, String name) {
+  public static WriteRoute createForFormerTarget(
+      CollectionRecord former, String name, int aliasHash) {
     return new WriteRoute(
         WritePrecondition.FENCED_ROUTE_VERSION,
         /* checkedRecordVersion= */ 0,
+        aliasHash,
         record ->
             record.fenceVersion() >= former.fenceVersion()
                 && record.names().stream()
@@ -53,12 +63,28 @@ public final class WriteRoute {
   }
 
   WritePrecondition addVersions(WritePrecondition precondition) {
-    return precondition.withRoute(version, checkedRecordVersion);
+    return precondition.withRoute(version, checkedRecordVersion, aliasHash);
   }
 
   /** Returns whether a shard that has refused a part by {@code record} accepts no attempt of it. */
   boolean isFenceFinal(CollectionRecord record) {
-    return isFenceFinal.test(record);
+    boolean isFinal = isFenceFinal.test(record);
+    hasOpenFence |= !isFinal;
+    return isFinal;
+  }
+
+  /** Returns whether a shard has refused a part, but could still accept another attempt of it. */
+  public boolean hasOpenFence() {
+    return hasOpenFence;
+  }
+
+  void setAcknowledgmentListener(Runnable listener) {
+    acknowledgmentListener = listener;
+  }
+
+  /** Records that an earlier call waits at the fence for this one, as its own parts may. */
+  void requestYield() {
+    isYieldRequested = true;
   }
 
   /** Returns whether every part has ended at a fence, or has yielded to later writes. */
@@ -84,11 +110,12 @@ public final class WriteRoute {
   void recordAcknowledgment() {
     version = 0;
     checkedRecordVersion = 0;
+    acknowledgmentListener.run();
     takeFencedParts().forEach(part -> part.resume().run());
   }
 
   boolean hasFencedPart() {
-    return !fencedParts.isEmpty();
+    return !fencedParts.isEmpty() || (isYieldRequested && version != 0);
   }
 
   /** Runs one of the two actions, now or later. */

@@ -1,5 +1,7 @@
 package dev.coppice.gateway.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.client.write.WriteTarget;
@@ -81,50 +83,30 @@ public final class WriteTokens {
   }
 
   /**
-   * Returns whether {@code write} is a retry through an alias that names its first token. Only a
-   * dating client promises that no write by another name has the same identity.
+   * Returns whether {@code write} may be a retry through an alias. Only a dating client always says
+   * so, by naming its first token.
    */
   public static boolean isRetryThroughAlias(Cluster cluster, Write write, String text) {
     WriteIdentity identity = write.identity();
     return identity != null
-        && FirstAttempt.isDatingClient(identity.clientId())
-        && text.indexOf(',') >= 0
+        && (!FirstAttempt.isDatingClient(identity.clientId()) || text.indexOf(',') >= 0)
         && isAlias(cluster);
   }
 
   /**
    * Yields the collections that the alias has left, and in which the first attempt of {@code write}
-   * may have begun. There are none if that attempt's token is valid for the current target. It
-   * first updates the map to that token's binding version, so that the retry cannot begin in an
-   * earlier target, which accepts writes until it has committed its fence. It fails with {@link
-   * WrongTargetException} if that changes the target.
+   * may have begun. It fails with {@link WrongTargetException} if it learns of another target.
    */
   public CompletableFuture<List<WriteTarget>> listFormerTargets(
       Cluster cluster, Write write, String text) {
     if (!isRetryThroughAlias(cluster, write, text)) {
       return CompletableFuture.completedFuture(List.of());
     }
-    Matcher firstToken = matchToken(text.substring(text.indexOf(',') + 1).strip());
-    CollectionSpec current = cluster.getSpec();
-    String name = cluster.getBinding().name();
-    return cluster
-        .learnMapVersion(parseBindingVersion(firstToken))
-        .thenCompose(
-            record ->
-                record.getId() == current.id()
-                    ? cluster.mayHaveFormerTargets()
-                    : CompletableFuture.<Boolean>failedFuture(new WrongTargetException(name)))
-        .thenCompose(
-            mayHaveTargets ->
-                mayHaveTargets
-                    ? requireIssuer()
-                        .resolveToken(
-                            parseToken(firstToken), name, current, write.findTokenIds(current))
-                        .thenApply(
-                            first ->
-                                first.tokensByShard() == null
-                                    || precedesBinding(firstToken, cluster))
-                    : CompletableFuture.completedFuture(false))
+    return (FirstAttempt.isDatingClient(requireNonNull(write.identity()).clientId())
+            ? checkFirstToken(
+                cluster, write, matchToken(text.substring(text.indexOf(',') + 1).strip()))
+            // Only with the level's alias hashes can a shard tell a retry from a write by name.
+            : CompletableFuture.completedFuture(issuesBindingVersions()))
         .thenCompose(
             mayHaveBegunElsewhere ->
                 mayHaveBegunElsewhere
@@ -133,6 +115,39 @@ public final class WriteTokens {
         .thenApply(
             records ->
                 records.stream().map(each -> new WriteTarget(each, /* isFormer= */ true)).toList());
+  }
+
+  /**
+   * Yields false if {@code firstToken} proves that the write has not begun in a former target. It
+   * first updates the map to that token's binding version, or from the directory if the token has
+   * none. So the retry cannot begin in an earlier target, which accepts writes until it has
+   * committed its fence.
+   */
+  private CompletableFuture<Boolean> checkFirstToken(
+      Cluster cluster, Write write, Matcher firstToken) {
+    CollectionSpec current = cluster.getSpec();
+    String name = cluster.getBinding().name();
+    long bindingVersion = parseBindingVersion(firstToken);
+    return (bindingVersion == 0
+            ? cluster.describeCollection(name).thenCompose(_ -> cluster.learnRecords(List.of()))
+            : cluster.learnMapVersion(bindingVersion))
+        .thenCompose(
+            record ->
+                record.getId() == current.id()
+                    ? cluster.mayHaveFormerTargets()
+                    : CompletableFuture.<Boolean>failedFuture(new WrongTargetException(name)))
+        .thenCompose(
+            mayHaveTargets ->
+                mayHaveTargets && bindingVersion >= cluster.getBinding().version()
+                    ? requireIssuer()
+                        .resolveToken(
+                            parseToken(firstToken), name, current, write.findTokenIds(current))
+                        .thenApply(first -> first.tokensByShard() == null)
+                    : CompletableFuture.completedFuture(mayHaveTargets));
+  }
+
+  private boolean issuesBindingVersions() {
+    return requireIssuer().getBindingVersion() != 0;
   }
 
   /**
@@ -201,15 +216,18 @@ public final class WriteTokens {
   }
 
   /**
-   * Returns whether the alias has switched after the binding version of {@code token}. The issuer
-   * may not know that yet, and finds the token valid if the alias has returned to the same target.
+   * Returns whether the alias may have switched after the binding version of {@code token}. The
+   * issuer may not know that yet, and finds the token valid if the alias has returned to the same
+   * target.
    */
   private boolean precedesBinding(Matcher token, Cluster cluster) {
     if (!isAlias(cluster)) {
       return false;
     }
     long bindingVersion = parseBindingVersion(token);
-    return bindingVersion != 0 && bindingVersion < cluster.getBinding().version();
+    return bindingVersion == 0
+        ? issuesBindingVersions()
+        : bindingVersion < cluster.getBinding().version();
   }
 
   private static boolean isAlias(Cluster cluster) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *     against that version of the collection's record, and must do so again after a declaration
  * @param followsOwnWrites the client's sequences are in the order of its calls, so its write with a
  *     lower sequence does not make this one stale
+ * @param aliasHash if not 0, it identifies the alias through which a caller with undated retries
+ *     writes. With {@link #FENCED_ROUTE_VERSION}, only a write through that alias is an earlier
+ *     attempt.
  */
 public record WritePrecondition(
     WriteToken token,
@@ -39,7 +42,8 @@ public record WritePrecondition(
     @Added long routeVersion,
     @Added @Nullable FirstAttempt firstAttempt,
     @Added long checkedRecordVersion,
-    @Added boolean followsOwnWrites) {
+    @Added boolean followsOwnWrites,
+    @Added int aliasHash) {
   /** Unused; both components are 0. */
   public record HttpConnection(long connectionId, long requestIndex) {}
 
@@ -80,7 +84,8 @@ public record WritePrecondition(
         /* routeVersion= */ 0,
         /* firstAttempt= */ null,
         /* checkedRecordVersion= */ 0,
-        /* followsOwnWrites= */ false);
+        /* followsOwnWrites= */ false,
+        /* aliasHash= */ 0);
   }
 
   /** Creates that of a first attempt, whose caller still waits and has no identity. */
@@ -95,13 +100,15 @@ public record WritePrecondition(
   }
 
   public WritePrecondition withSkippedIds(long[] ids) {
-    return copy(ids, routeVersion, checkedRecordVersion, firstAttempt, followsOwnWrites);
+    return copy(ids, routeVersion, checkedRecordVersion, firstAttempt, followsOwnWrites, aliasHash);
   }
 
-  public WritePrecondition withRoute(long version, long checkedVersion) {
-    return version == routeVersion && checkedVersion == checkedRecordVersion
+  public WritePrecondition withRoute(long version, long checkedVersion, int newAliasHash) {
+    return version == routeVersion
+            && checkedVersion == checkedRecordVersion
+            && newAliasHash == aliasHash
         ? this
-        : copy(skippedIds, version, checkedVersion, firstAttempt, followsOwnWrites);
+        : copy(skippedIds, version, checkedVersion, firstAttempt, followsOwnWrites, newAliasHash);
   }
 
   /** Returns whether a later record of the collection can refuse the write, without a deletion. */
@@ -116,7 +123,8 @@ public record WritePrecondition(
   }
 
   public WritePrecondition withFirstAttempt(FirstAttempt attempt) {
-    return copy(skippedIds, routeVersion, checkedRecordVersion, attempt, followsOwnWrites);
+    return copy(
+        skippedIds, routeVersion, checkedRecordVersion, attempt, followsOwnWrites, aliasHash);
   }
 
   public WritePrecondition withOwnWritesFollowed() {
@@ -125,7 +133,8 @@ public record WritePrecondition(
         routeVersion,
         checkedRecordVersion,
         firstAttempt,
-        /* newFollowsOwnWrites= */ true);
+        /* newFollowsOwnWrites= */ true,
+        aliasHash);
   }
 
   public FirstAttempt getFirstAttempt() {
@@ -137,7 +146,8 @@ public record WritePrecondition(
       long newRouteVersion,
       long newCheckedVersion,
       @Nullable FirstAttempt attempt,
-      boolean newFollowsOwnWrites) {
+      boolean newFollowsOwnWrites,
+      int newAliasHash) {
     return new WritePrecondition(
         token,
         latestToken,
@@ -152,7 +162,8 @@ public record WritePrecondition(
         newRouteVersion,
         attempt,
         newCheckedVersion,
-        newFollowsOwnWrites);
+        newFollowsOwnWrites,
+        newAliasHash);
   }
 
   /** Returns whether the sender cannot use a later token, because its caller may have left. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientSession {
   /** This object, its array's header, and its slots in a half-full table. */
-  private static final int OVERHEAD_BYTES = 96;
+  private static final int OVERHEAD_BYTES = 104;
 
   private static final int ARRAY_HEADER_BYTES = 16;
 
@@ -28,6 +28,9 @@ public final class ClientSession {
 
   /** The latest start of an accepted request, on its sender's clock. */
   long maxStartMillis;
+
+  /** The {@code WritePrecondition.aliasHash} of the last accepted request. */
+  int aliasHash;
 
   /** The interned client id, which the node's shards share. */
   String sharedClientId = "";

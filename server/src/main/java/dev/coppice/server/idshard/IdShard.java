@@ -219,7 +219,9 @@ public final class IdShard implements StateMachine {
   /** Returns whether a request without a date may be the retry of one whose session is gone. */
   public boolean mayHaveForgottenRequest(String clientId, long sequence) {
     return !sessions.hasSession(clientId)
-        && (hasLostSessions() || sessions.mayHaveExpired(clientId, sequence));
+        && (hasLostSessions()
+            || sessions.mayHaveExpired(clientId, sequence)
+            || (wasRebuilt() && !sessions.isKnownToBeNew(clientId, sequence)));
   }
 
   public WriteOrder getOrder() {
@@ -289,6 +291,7 @@ public final class IdShard implements StateMachine {
     }
     order.recordBatch(index, acceptedIds);
     sessions.advanceClock(batch.elapsedMillis());
+    sessions.applyCountBound(batch.sessionCountBound());
     for (long version : batch.completedVersions()) {
       Intent intent =
           requireNonNull(

@@ -12,6 +12,7 @@ import java.util.List;
  */
 public record ImportStep(ImportPart part, long partCount, long[] replacedIds, boolean isLast) {
   public byte[] encodeCommand() {
-    return ShardBatch.CODEC.encode(new ShardBatch(0, new long[0], List.of(), null, null, this));
+    return ShardBatch.CODEC.encode(
+        new ShardBatch(0, new long[0], List.of(), null, null, this, /* sessionCountBound= */ 0));
   }
 }

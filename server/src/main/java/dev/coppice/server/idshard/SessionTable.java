@@ -7,6 +7,7 @@ import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.schema.Added;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionTable {
   private static final long RETENTION_MILLIS = FirstAttempt.SESSION_RETENTION_MILLIS;
 
-  /** The retention above {@link #maxSessionCount} sessions: twice the longest request timeout. */
+  /** The retention while the table is full: twice the longest request timeout. */
   private static final long MIN_RETENTION_MILLIS = 2L * Limits.MAX_TIMEOUT_MILLIS;
 
   private static final int BASE_SESSION_COUNT = 20_000;
@@ -35,6 +36,9 @@ public final class SessionTable {
 
   /** Up to this many small sessions never expire, so that their retries keep a known outcome. */
   private static final int MIN_SESSION_COUNT = 32;
+
+  /** No request is admitted above this many eighths of the limit. */
+  private static final int MAX_ALLOWED_EIGHTHS = 12;
 
   /**
    * The stored form of the table.
@@ -63,6 +67,7 @@ public final class SessionTable {
    * @param sequences empty in an expired session, which only release 0.6.0 has stored
    * @param contentHashes one for each sequence, or none if all are 0
    * @param isSequenceWithoutToken ignored; only release 0.6.0 sets it
+   * @param aliasHash 0 below feature level 5
    */
   record SessionImage(
       String clientId,
@@ -72,16 +77,24 @@ public final class SessionTable {
       List<long[]> refusedIds,
       @Added long[] contentHashes,
       @Added boolean isSequenceWithoutToken,
-      @Added long maxStartMillis) {}
+      @Added long maxStartMillis,
+      @Added int aliasHash) {}
 
   /** Least recently used first. */
   private final Object2ObjectLinkedOpenHashMap<String, ClientSession> sessions =
       new Object2ObjectLinkedOpenHashMap<>(0);
 
+  /**
+   * See {@link #recordUnknownRequest}. It is not replicated: a loss costs one more such outcome.
+   */
+  private final Object2LongLinkedOpenHashMap<String> unknownSequences =
+      new Object2LongLinkedOpenHashMap<>(0);
+
   private final ExpiredSessions expiredSessions;
   private final long maxSessionCount;
   private long clockMillis;
   private long heapBytes;
+  private boolean hasUnloggedExpiry;
 
   /**
    * Replicas may differ in {@code surplusBytes}, because only a leader reads the sessions, and it
@@ -105,6 +118,7 @@ public final class SessionTable {
       session.minOpenSequence = saved.minOpenSequence();
       session.lastUseMillis = saved.lastUseMillis();
       session.maxStartMillis = saved.maxStartMillis();
+      session.aliasHash = saved.aliasHash();
 
       for (int index = 0; index < saved.sequences().length; index++) {
         long contentHash = saved.contentHashes().length == 0 ? 0 : saved.contentHashes()[index];
@@ -157,6 +171,12 @@ public final class SessionTable {
     return expiredSessions.mayHaveForgotten(startMillis);
   }
 
+  /** Returns whether the client has a session whose last write did not use the alias. */
+  public boolean hasOtherAlias(String clientId, int aliasHash) {
+    ClientSession session = sessions.get(clientId);
+    return session != null && session.aliasHash != aliasHash;
+  }
+
   /** Returns whether the client has a session. */
   boolean hasSession(String clientId) {
     return sessions.containsKey(clientId);
@@ -165,6 +185,25 @@ public final class SessionTable {
   /** Returns whether the request may have been the last of a session that has expired. */
   boolean mayHaveExpired(String clientId, long sequence) {
     return expiredSessions.mayHaveEndedWith(clientId, sequence);
+  }
+
+  /**
+   * Records an undated request that began after the latest repair, and got an unknown outcome. Its
+   * caller sends one write at a time, so no lost session has had a higher sequence.
+   */
+  public void recordUnknownRequest(String clientId, long sequence) {
+    unknownSequences.putAndMoveToLast(
+        clientId, Math.max(sequence, unknownSequences.getOrDefault(clientId, sequence)));
+    if (unknownSequences.size() > ExpiredSessions.CAPACITY) {
+      unknownSequences.removeFirstLong();
+    }
+  }
+
+  /** Returns whether the client, which has no session, has shown this table a lower sequence. */
+  boolean isKnownToBeNew(String clientId, long sequence) {
+    long nextSequence = expiredSessions.findNextSequence(clientId);
+    return (nextSequence > 0 && sequence >= nextSequence)
+        || sequence > unknownSequences.getOrDefault(clientId, Long.MAX_VALUE);
   }
 
   /** Returns whether a session from before the table's first batch could still be retained. */
@@ -193,11 +232,55 @@ public final class SessionTable {
     } else if (session.findRequest(request.sequence()) >= 0) {
       return true;
     } else if (session.hasRefusedIdsBefore(request.minOpenSequence())) {
-      allowedEighths = 12;
+      allowedEighths = MAX_ALLOWED_EIGHTHS;
     } else {
       allowedEighths = session.getRequestCount() <= CLOSED_REQUEST_COUNT ? 10 : 11;
     }
     return 8 * heapBytes < allowedEighths * limitBytes;
+  }
+
+  /**
+   * Expires the least recently used sessions of other clients until {@code request} has room. A
+   * session stays for {@link #MIN_RETENTION_MILLIS}, unless the table is larger than admissions
+   * make it, as after an upgrade. Only a leader calls it; see {@link #pollCountBound}.
+   */
+  public void freeRoom(WriteRequest request, long limitBytes) {
+    boolean isOversized = 8 * heapBytes > MAX_ALLOWED_EIGHTHS * limitBytes;
+    while (!hasRoom(request, limitBytes)) {
+      String clientId = findOldestOtherClient(request.clientId());
+      if (clientId == null || (!isOversized && getIdleMillis(clientId) <= MIN_RETENTION_MILLIS)) {
+        return;
+      }
+      expireSession(clientId);
+      hasUnloggedExpiry = true;
+    }
+  }
+
+  /** Returns the next batch's {@link ShardBatch#sessionCountBound}. */
+  public int pollCountBound() {
+    int bound = hasUnloggedExpiry ? sessions.size() + 1 : 0;
+    hasUnloggedExpiry = false;
+    return bound;
+  }
+
+  /** Follows a leader's {@link #freeRoom}. */
+  void applyCountBound(int bound) {
+    while (bound > 0 && sessions.size() >= bound) {
+      expireSession(sessions.firstKey());
+    }
+  }
+
+  private @Nullable String findOldestOtherClient(String clientId) {
+    for (String otherId : sessions.keySet()) {
+      if (!otherId.equals(clientId)) {
+        return otherId;
+      }
+    }
+    return null;
+  }
+
+  private long getIdleMillis(String clientId) {
+    return clockMillis - requireNonNull(sessions.get(clientId)).lastUseMillis;
   }
 
   public void recordAcceptance(ShardBatch.AcceptedWrite accepted) {
@@ -207,6 +290,9 @@ public final class SessionTable {
       session.minOpenSequence = expiredSessions.findNextSequence(accepted.clientId());
     }
     session.lastUseMillis = clockMillis;
+    if (session.findRequest(accepted.sequence()) < 0) {
+      session.aliasHash = accepted.aliasHash();
+    }
     session.maxStartMillis = Math.max(session.maxStartMillis, accepted.startMillis());
     session.minOpenSequence = Math.max(session.minOpenSequence, accepted.minOpenSequence());
     session.putRequest(accepted.sequence(), accepted.contentHash(), accepted.refusedIds());
@@ -218,12 +304,15 @@ public final class SessionTable {
   public void advanceClock(long elapsedMillis) {
     clockMillis += elapsedMillis;
     while (isOldestExpired()) {
-      String clientId = sessions.firstKey();
-      ClientSession session = requireNonNull(removeSession(clientId));
-      long lastSequence = session.streamIndexes().mapToLong(session::getSequence).max().orElse(0);
-      expiredSessions.addClient(
-          clientId, Math.max(session.minOpenSequence, lastSequence + 1), session.maxStartMillis);
+      expireSession(sessions.firstKey());
     }
+  }
+
+  private void expireSession(String clientId) {
+    ClientSession session = requireNonNull(removeSession(clientId));
+    long lastSequence = session.streamIndexes().mapToLong(session::getSequence).max().orElse(0);
+    expiredSessions.addClient(
+        clientId, Math.max(session.minOpenSequence, lastSequence + 1), session.maxStartMillis);
   }
 
   private boolean isOldestExpired() {
@@ -267,6 +356,7 @@ public final class SessionTable {
         session.streamIndexes().mapToObj(session::getRefusedIds).toList(),
         Arrays.stream(contentHashes).allMatch(hash -> hash == 0) ? new long[0] : contentHashes,
         /* isSequenceWithoutToken= */ false,
-        session.maxStartMillis);
+        session.maxStartMillis,
+        session.aliasHash);
   }
 }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param refill the only content of an entry of a repair, apart from {@code record}
  * @param record of the collection; it holds for the writes of later batches
  * @param importStep the only content of an entry of an import, which is proposed beside the batches
+ * @param sessionCountBound if not 0, the leader has expired sessions for lack of memory, and kept
+ *     fewer than this; 0 below feature level 5
  */
 public record ShardBatch(
     long elapsedMillis,
@@ -24,14 +26,16 @@ public record ShardBatch(
     List<AcceptedWrite> writes,
     @Nullable Refill refill,
     @Added @Nullable CollectionRecord record,
-    @Added @Nullable ImportStep importStep) {
+    @Added @Nullable ImportStep importStep,
+    @Added int sessionCountBound) {
   public ShardBatch(
       long elapsedMillis,
       long[] completedVersions,
       List<AcceptedWrite> writes,
       @Nullable Refill refill,
       @Nullable CollectionRecord record) {
-    this(elapsedMillis, completedVersions, writes, refill, record, null);
+    this(
+        elapsedMillis, completedVersions, writes, refill, record, null, /* sessionCountBound= */ 0);
   }
 
   public ShardBatch(long elapsedMillis, long[] completedVersions, List<AcceptedWrite> writes) {
@@ -51,6 +55,7 @@ public record ShardBatch(
    * @param absentRows a bitmap of the rows whose ids the leader has found absent, which saves each
    *     replica the lookup; empty in a log of release 0.6.0
    * @param startMillis that of the request's first attempt; 0 in a log of release 0.6.0
+   * @param aliasHash that of the request's precondition; 0 below feature level 5
    */
   public record AcceptedWrite(
       String clientId,
@@ -63,7 +68,8 @@ public record ShardBatch(
       @Added boolean isSequenceWithoutToken,
       @Added List<byte[]> payloads,
       @Added long[] absentRows,
-      @Added long startMillis) {
+      @Added long startMillis,
+      @Added int aliasHash) {
     boolean isAbsent(int row) {
       return row / Long.SIZE < absentRows.length && (absentRows[row / Long.SIZE] & 1L << row) != 0;
     }

@@ -205,7 +205,8 @@ final class BatchBuilder {
               remainingRows,
               view.getShard().getCollection().dimension(),
               write.contentHash,
-              write.message.requirePrecondition().getFirstAttempt().startMillis()));
+              write.message.requirePrecondition().getFirstAttempt().startMillis(),
+              write.getLoggedAliasHash()));
       acceptedRows.add(
           new AcceptedRows(write, rows, !mustWait, findLatestStartCounter(write, rows)));
       rowCount += rows.size();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionRecord;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
@@ -383,12 +384,22 @@ public final class PendingWrite implements IdReservations.Attempt {
    */
   boolean resolveEarlierAttempts() {
     IdShard shard = view.getShard();
+    if (precondition.routeVersion() == WritePrecondition.FENCED_ROUTE_VERSION
+        && precondition.aliasHash() != 0
+        && shard.getSessions().hasOtherAlias(message.clientId(), precondition.aliasHash())) {
+      // The caller may have used the sequence for a write to this collection by another name.
+      return false;
+    }
     long[] remainingIds = shard.getSessions().getRefusedIds(message.clientId(), message.sequence());
     boolean isAbandoned = shard.getSessions().isAbandoned(message.clientId(), message.sequence());
     if (remainingIds == null) {
       if (isAbandoned || mayBeForgotten()) {
         replyAsUnknown(FORGOTTEN_REASON);
       } else if (mayBeUndatedRetry()) {
+        if (precondition.getFirstAttempt().recoveryVersion()
+            >= context.map().getRecovery().version()) {
+          shard.getSessions().recordUnknownRequest(message.clientId(), message.sequence());
+        }
         replyAsUnknown(UNDATED_REASON);
       } else {
         return false;
@@ -432,7 +443,15 @@ public final class PendingWrite implements IdReservations.Attempt {
     context.counters().increment(Counter.WRITES_ABANDONED);
     sendReply(
         new WriteReply(
-            new long[0], message.ids(), "sequence=%d %s".formatted(message.sequence(), reason)));
+            new long[0],
+            message.ids(),
+            "sequence=%d %s".formatted(message.sequence(), reason),
+            // It tells the client the version of the latest repair.
+            view.getShard().getOrder().createToken(startCounter),
+            /* isStale= */ false,
+            /* isDeferred= */ false,
+            /* isConflict= */ false,
+            /* unmatchedIds= */ new long[0]));
   }
 
   /** A caller that repeats its identity in a new call gives the retry the date of that call. */
@@ -486,14 +505,26 @@ public final class PendingWrite implements IdReservations.Attempt {
   /** Refuses a write that would enlarge the shard's sessions beyond their memory. */
   boolean refuseSessionGrowth() {
     SessionTable sessions = view.getShard().getSessions();
-    if (sessions.hasRoom(message, view.getSessionLimitBytes())) {
+    long limitBytes = view.getSessionLimitBytes();
+    if (hasVersionedCatalog()) {
+      sessions.freeRoom(message, limitBytes);
+    }
+    if (sessions.hasRoom(message, limitBytes)) {
       return false;
     }
     refusalReason =
-        "ID shard %d holds %d bytes for the clients of the last 30 minutes; reuse clients, or raise the heap size"
+        "ID shard %d holds %d bytes for the clients of the last 2 minutes; reuse clients, or raise the heap size"
             .formatted(message.shardIndex(), sessions.getHeapBytes());
     finishAcceptance();
     return true;
+  }
+
+  int getLoggedAliasHash() {
+    return hasVersionedCatalog() ? precondition.aliasHash() : 0;
+  }
+
+  private boolean hasVersionedCatalog() {
+    return context.map().getFeatureLevel() >= FeatureLevel.VERSIONED_CATALOG;
   }
 
   /** Records that the row is committed. The reply waits for the id's open task, if any. */

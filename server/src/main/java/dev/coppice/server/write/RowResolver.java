@@ -133,7 +133,12 @@ final class RowResolver {
 
   /** Returns the log's form of the checked {@code rows}; {@code remainingRows} are not accepted. */
   ShardBatch.AcceptedWrite createAcceptedWrite(
-      IntList rows, BitSet remainingRows, int dimension, long contentHash, long startMillis) {
+      IntList rows,
+      BitSet remainingRows,
+      int dimension,
+      long contentHash,
+      long startMillis,
+      int aliasHash) {
     long[] ids = message.ids();
     float[] vectors = message.vectors();
     List<byte[]> payloads = message.payloads();
@@ -167,7 +172,8 @@ final class RowResolver {
         /* isSequenceWithoutToken= */ false,
         payloads,
         absentWrittenRows.toLongArray(),
-        startMillis);
+        startMillis,
+        aliasHash);
   }
 
   private void copyNewVector(int row, int rowLength, float[] target, int offset) {

@@ -398,7 +398,9 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
                 completedVersions.toLongArray(),
                 batch.writes,
                 null,
-                recordUpdates.findDueRecord()));
+                recordUpdates.findDueRecord(),
+                null,
+                shard.getSessions().pollCountBound()));
     completedVersions.clear();
     isCompletionDue = false;
     if (completionTimer != null) {

@@ -26,7 +26,8 @@ class SessionTableTest {
             false,
             List.of(),
             new long[0],
-            startMillis));
+            startMillis,
+            /* aliasHash= */ 0));
   }
 
   @Test
@@ -79,7 +80,8 @@ class SessionTableTest {
             false,
             List.of(),
             new long[0],
-            /* startMillis= */ 0));
+            /* startMillis= */ 0,
+            /* aliasHash= */ 0));
     assertThat(table.isAbandoned("client-1", 6)).isTrue();
   }
 
@@ -136,7 +138,8 @@ class SessionTableTest {
               false,
               List.of(),
               new long[0],
-              /* startMillis= */ 0));
+              /* startMillis= */ 0,
+              /* aliasHash= */ 0));
     }
     assertThat(table.getHeapBytes()).isPositive();
 
@@ -153,9 +156,9 @@ class SessionTableTest {
             0,
             List.of(
                 new SessionTable.SessionImage(
-                    "plain", 0, 5, new long[0], List.of(), new long[0], true, 0),
+                    "plain", 0, 5, new long[0], List.of(), new long[0], true, 0, 0),
                 new SessionTable.SessionImage(
-                    "token", -1, 5, new long[0], List.of(), new long[0], false, 0)),
+                    "token", -1, 5, new long[0], List.of(), new long[0], false, 0, 0)),
             new long[0],
             /* expiredRequests= */ null));
 

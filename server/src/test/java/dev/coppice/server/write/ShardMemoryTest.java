@@ -1,11 +1,11 @@
 package dev.coppice.server.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.CollectionSpec;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
@@ -43,6 +43,10 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
       new IntentTask(
           this, new Intent(STUCK_ID, 1, new float[1], 0, null, Row.NO_PAYLOAD, Row.NO_PAYLOAD), 0);
   private final List<Message> replies = new ArrayList<>();
+
+  ShardMemoryTest() {
+    fixture.context.map().enableFeatureLevel(FeatureLevel.CURRENT);
+  }
 
   @Test
   void openIntentDoesNotKeepAnAnsweredWrite() {
@@ -92,7 +96,8 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
               false,
               List.of(),
               new long[0],
-              /* startMillis= */ 0));
+              /* startMillis= */ 0,
+              /* aliasHash= */ 0));
     }
     assertThat(tryWrite("new", 1)).isFalse();
 
@@ -104,7 +109,6 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
     assertThat(((WriteReply) replies.getLast()).unknownIds()).containsExactly(1);
   }
 
-  /** Expected to fail: a session keeps its refused ids until it expires. */
   @Test
   void refusedIdsOfAClientThatHasEndedDoNotBlockNewOnes() {
     long[] refusedIds = new long[SESSION_LIMIT_BYTES / Long.BYTES * 11 / 8];
@@ -122,15 +126,15 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
                 false,
                 List.of(),
                 new long[0],
-                /* startMillis= */ 0));
+                /* startMillis= */ 0,
+                /* aliasHash= */ 0));
     shard.getSessions().advanceClock(5 * 60_000);
-    boolean isAccepted = tryWrite("new", 1);
-
-    assertThatThrownBy(() -> assertThat(isAccepted).isTrue(), "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
+    assertThat(tryWrite("new", 1)).isTrue();
+    assertThat(tryWrite("client", 1)).isFalse();
+    assertThat(((WriteReply) replies.getLast()).unknownIds()).containsExactly(1);
   }
 
-  /** Expected to fail: 0.5.0 had no byte limit for sessions, so a shard can start above it. */
+  /** 0.5.0 had no byte limit for sessions, so a shard can start above it. */
   @Test
   void sessionsInheritedFromAnEarlierReleaseDoNotBlockAnEstablishedClient() {
     for (int sequence = 1; sequence <= 10; sequence++) {
@@ -151,14 +155,22 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
               false,
               List.of(),
               new long[0],
-              /* startMillis= */ 0));
+              /* startMillis= */ 0,
+              /* aliasHash= */ 0));
     }
     assertThat(sessions.getHeapBytes()).isGreaterThan(2L * SESSION_LIMIT_BYTES);
-    boolean isAccepted = tryWrite("established", 11);
+    assertThat(tryWrite("established", 11)).isTrue();
+    assertThat(sessions.getRefusedIds("established", 10)).isEmpty();
+    assertThat(tryWrite("client-0", 1)).isFalse();
+    assertThat(((WriteReply) replies.getLast()).unknownIds()).containsExactly(1);
 
-    assertThatThrownBy(() -> assertThat(isAccepted).isTrue(), "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
-    assertThat(((WriteReply) replies.getLast()).reason()).contains("reuse clients");
+    assertThat(sessions.pollCountBound()).isBetween(500, 1500);
+
+    // A follower learns of such an expiry from the batch.
+    shard.apply(
+        1, ShardBatch.CODEC.encode(new ShardBatch(0, new long[0], List.of(), null, null, null, 2)));
+    assertThat(sessions.getRefusedIds("client-1999", 1)).isNull();
+    assertThat(sessions.getRefusedIds("established", 11)).isEmpty();
   }
 
   @Test
