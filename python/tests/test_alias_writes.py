@@ -91,7 +91,8 @@ def test_undated_retry_stays_in_the_collection_of_its_first_attempt(
         assert result["collection"] == "blue"
     assert [targets[0].count_points(), new_target.count_points()] == [9, 0]
     if dimension == 1:
-        _, result = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, **identity | {"sequence": 2})
+        identity["sequence"] = 2
+        _, result = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, **identity)
         assert result["collection"] == "new"
 
 
