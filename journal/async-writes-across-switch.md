@@ -17,3 +17,6 @@ has an unknown outcome, and otherwise follows the alias. A later call that only 
 **Cost.** One entry in a sorted map per open `Async` call through an alias. The index by id is built only at a switch. A delete by filter does not count as a later call.
 
 **Tests.** `WholeCallTest.reroutedUpsert*` and `.fencedWriteWaitsForTheOutcomeOfALaterOne`. `fenceDoesNotFailAWriteWithARowThatALaterWriteHasReplaced` had expected the earlier row in the new collection; it now expects both rows in the old one.
+
+`overlappingWritesKeepTheirOrderAcrossASwitch` starts twelve writes under lost messages. Of 150 seeds, 21 broke the order before the fix and none after it; the test keeps six of those.
+With a caller that blocks on one write at a time, none broke the order either, but four refused a write. In the one that was traced, a later write of its id had an unknown outcome, which fails an earlier one without a switch too.

@@ -31,3 +31,6 @@ coordinator for `recover`, the clients' second search for `has_more`, and every 
 **Cost.** An upgrade from 0.6.0 needs a full stop, or two rolling restarts, and its Java clients must be upgraded first.
 
 **Tests.** `Release060Test`, `OldReleaseTest`, `ReadTest.voteOfAMemberThatMayBackALeaseDoesNotCount` and `test_results_of_release_060_are_refused`.
+
+On real processes, a new node exited beside 0.6.0 and beside 0.7.0 at level 3, and started again with its old release. The new `query` refused both clusters, and that of 0.6.0 was refused.
+A cluster of 0.6.0 reached level 5 with its points through 0.7.0, and by a full stop in which one node first returned with 0.6.0.

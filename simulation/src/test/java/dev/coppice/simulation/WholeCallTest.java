@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -203,6 +204,55 @@ final class WholeCallTest {
     assertThat(cluster.await(() -> admin.getCollection("blue").get(0))).hasValue(new float[] {2});
     assertThat(countPoints("default")).isZero();
     assertThat(failure != null).isEqualTo(isLaterWriteCancelled);
+  }
+
+  /** Each write stores its own number. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 11, 16, 42, 48, 49})
+  void overlappingWritesKeepTheirOrderAcrossASwitch(long seed) {
+    var random = new SplittableRandom(seed);
+    ClientCore writer = client.getCollection("live");
+    cluster.await(() -> writer.learnRecords(List.of()));
+    cluster.network.addRule(
+        (_, _, type) ->
+            List.of("WriteRequest", "WriteReply", "RecordUpdate").contains(type)
+                ? random.nextInt(12) == 0
+                    ? SimulatedNetwork.Rule.DROP
+                    : TimeUnit.MILLISECONDS.toNanos(random.nextInt(30))
+                : 0,
+        TimeUnit.MILLISECONDS.toNanos(500));
+    var callers = new ArrayList<WriteFuture>();
+    var writes = new ArrayList<CompletableFuture<?>>();
+    var lastNumbers = new float[6];
+    int switchNumber = random.nextInt(1, 12);
+    for (int number = 1; number <= 12; number++) {
+      long[] ids =
+          random.longs(0, lastNumbers.length).distinct().limit(random.nextInt(1, 4)).toArray();
+      var vectors = new float[ids.length];
+      Arrays.fill(vectors, number);
+      for (long id : ids) {
+        lastNumbers[(int) id] = number;
+      }
+      WriteFuture caller = writer.createWriteFuture(cluster.clientProcess);
+      callers.add(caller);
+      writes.add(cluster.startRequest(() -> writer.upsert(ids, vectors, null, caller)));
+      if (number == switchNumber) {
+        var _ = cluster.startRequest(() -> admin.changeCatalog(new SetAlias("live", "default")));
+      }
+      cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(random.nextInt(40)));
+    }
+
+    ObservedFuture.runWaiting(
+        List.copyOf(callers), () -> writes.forEach(write -> cluster.await(() -> write)));
+
+    for (int id = 0; id < lastNumbers.length; id++) {
+      float newNumber = readNumber("default", id);
+      assertThat(newNumber == 0 ? readNumber("blue", id) : newNumber).isEqualTo(lastNumbers[id]);
+    }
+  }
+
+  private float readNumber(String name, long id) {
+    return cluster.await(() -> admin.getCollection(name).get(id)).orElse(new float[1])[0];
   }
 
   @Test
