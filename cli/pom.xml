@@ -71,6 +71,11 @@
                   <artifact>tools.jackson.core:jackson-core</artifact>
                   <excludes><exclude>META-INF/versions/23/**</exclude></excludes>
                 </filter>
+                <filter>
+                  <!-- The module formats has a replacement. -->
+                  <artifact>io.jhdf:jhdf</artifact>
+                  <excludes><exclude>io/jhdf/object/datatype/OpaqueDataType.class</exclude></excludes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

@@ -9,7 +9,6 @@ tried first, and failed on a leading one.
 
 **Test.** `PythonFilesTest`: `empty-batches.parquet`, `nested-id.parquet` and `small.parquet`.
 
-**Open.** A column chunk of over 2 GiB, as in a default PyArrow file of 720,000 vectors of dimension 768, is still refused with exit code 2.
-Hardwood 1.1.0 has that limit too, but names it. Write the file with a smaller `row_group_size`.
+A column chunk of over 2 GiB [was fixed later](parquet-large-column-chunk.md).
 
 **Cost.** None.

@@ -133,7 +133,7 @@ def write_hdf5_id_samples() -> None:
         "string-ids.h5": {"keys": IDS.astype("S")},
         "variable-string-ids.h5": {"keys": [str(value) for value in IDS]},
         "row-vector-ids.h5": {"keys": IDS.reshape(1, -1)},
-        "unreadable-group.h5": {"meta/thumbnail": np.void(b"abc")},
+        "opaque-dataset.h5": {"meta/thumbnail": np.void(b"abc")},
         "unrelated-metadata.h5": {
             "captions": captions,
             "meta/names": np.array(captions, "S"),
@@ -151,6 +151,11 @@ def write_hdf5_id_samples() -> None:
     with h5py.File("unrelated-metadata.h5", "a") as file:
         file["meta/cycle"] = file["meta"]
         file.attrs.update(dimension=3, model_id=7, captions=captions)
+    write_hdf5("unreadable-group.h5")
+    with h5py.File("unreadable-group.h5", "a") as file:
+        layout = h5py.VirtualLayout(VECTORS.shape, VECTORS.dtype)
+        layout[:] = h5py.VirtualSource(file["train"])
+        file.create_virtual_dataset("meta/view", layout)
     write_hdf5("attribute-ids.h5")
     with h5py.File("attribute-ids.h5", "a") as file:
         file["train"].attrs["ids"] = IDS

@@ -116,7 +116,6 @@ def test_large_payloads_pass_through_a_small_heap(
     assert (result.returncode, "row 3000" in result.stderr) == (2, True), result.stdout + result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Hardwood's batches of nested text ignore its size")
 def test_large_nested_text_passes_through_a_small_heap(
     cluster: LocalCluster, points: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -125,4 +124,4 @@ def test_large_nested_text_passes_through_a_small_heap(
 
     result = import_columns(cluster, tmp_path / "points.parquet", {"texts": lists}, write_batch_size=16)
 
-    assert "OutOfMemoryError" not in result.stdout + result.stderr
+    assert (result.returncode, "row 3000" in result.stderr) == (2, True), result.stdout + result.stderr

@@ -150,6 +150,7 @@ public final class EstimateCommand implements Callable<Integer> {
     float[] vectors;
     try (var reader =
         new PointReader(file, fileOptions.toVectorOptions(dimension, defaultDataset))) {
+      reader.warnAboutMetric(metric);
       var sampler =
           new RowSampler(
               reader.getRowCount(), (int) Math.min(maxCount, reader.getRowCount()), dimension);

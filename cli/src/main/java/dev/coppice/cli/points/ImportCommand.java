@@ -175,6 +175,7 @@ public final class ImportCommand implements Callable<Integer> {
                         geoColumns.stream().map(PayloadOptions.GeoColumn::parse).toList(),
                         storesOtherColumns,
                         client.getFields())))) {
+      source.warnAboutMetric(client.getSpec().metric());
       long skippedCount;
       try (ProgressBar progress = ProgressBars.start("Importing", source.getRowCount())) {
         skippedCount = new ImportRun(client, source, progress, checkpointFile).importPoints();

@@ -70,7 +70,7 @@ public final class QueryCommand implements Callable<Integer> {
   @Option(
       names = "--max-distance",
       paramLabel = "DISTANCE",
-      description = "Return only neighbors within this Euclidean distance.")
+      description = "Return only neighbors within this distance, in the collection's metric.")
   private double maxDistance = Double.POSITIVE_INFINITY;
 
   @Option(
@@ -123,6 +123,7 @@ public final class QueryCommand implements Callable<Integer> {
     SearchWindow window = SearchWindow.createForTimeout(client.getTimeout());
     Deque<CompletableFuture<SearchResult>> results = new ArrayDeque<>();
     try (var reader = new PointReader(file, fileOptions.toVectorOptions(dimension, "test"))) {
+      reader.warnAboutMetric(client.getSpec().metric());
       reader.forEachBatch(
           0,
           batch -> {

@@ -111,10 +111,14 @@ record CsvLayout(
     return List.of();
   }
 
-  static CsvLayout parseHeader(List<String> names, Columns columns) {
+  /** {@code row} is the first row of data, or empty. */
+  static CsvLayout parseHeader(List<String> names, List<String> row, Columns columns) {
     String vectorName = columns.getOptions().vectorColumn();
-    if (vectorName != null) {
-      int vectorColumn = Columns.findNamed(names, "--vector-column", vectorName);
+    int vectorColumn =
+        vectorName == null
+            ? findListColumn(names, row, columns)
+            : Columns.findNamed(names, "--vector-column", vectorName);
+    if (vectorColumn != Columns.NONE) {
       int idColumn = columns.selectIdBesideList(names, vectorColumn);
       return new CsvLayout(names, names.size(), idColumn, List.of(vectorColumn), true, false);
     }
@@ -146,7 +150,7 @@ record CsvLayout(
                   || (options.ignoresOtherColumns() && options.vectorColumn() != null)
               ? recordSize
               : firstRow.size();
-      CsvLayout layout = parseHeader(listNumbers(columnCount), columns);
+      CsvLayout layout = parseHeader(listNumbers(columnCount), List.of(), columns);
       return new CsvLayout(
           List.of(),
           columnCount,
@@ -187,6 +191,25 @@ record CsvLayout(
         columns,
         name -> names.indexOf(name) != idColumn && !vectorColumns.contains(names.indexOf(name)),
         /* allowsAbsentNames= */ false);
+  }
+
+  /**
+   * Returns the only column in which {@code row} has a whole vector, if the other columns cannot
+   * all be assigned as in a table of components. Otherwise returns {@link Columns#NONE}.
+   */
+  private static int findListColumn(List<String> names, List<String> row, Columns columns) {
+    ReadOptions options = columns.getOptions();
+    int[] candidates =
+        IntStream.range(0, names.size())
+            .filter(column -> columns.couldHoldComponents(names.get(column)))
+            .toArray();
+    int[] lists =
+        IntStream.of(candidates)
+            .filter(column -> column < row.size() && TextValues.startsList(row.get(column)))
+            .filter(column -> TextValues.splitList(row.get(column)).length == options.dimension())
+            .toArray();
+    boolean hasOtherColumns = candidates.length > 1 || options.payloads().storesOtherColumns();
+    return lists.length == 1 && hasOtherColumns ? lists[0] : Columns.NONE;
   }
 
   private static List<String> listNumbers(int columnCount) {

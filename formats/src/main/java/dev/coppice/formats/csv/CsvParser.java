@@ -65,7 +65,10 @@ public final class CsvParser {
       throw TextValues.addLineNumber(parser.lineNumber, e);
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException cause) {
-        throw new IllegalArgumentException("malformed CSV: " + cause.getMessage(), e);
+        throw new IllegalArgumentException(
+            "malformed CSV: %s; a quotation mark within a quoted field must be doubled, as Spark does with option('escape', '\"')"
+                .formatted(cause.getMessage()),
+            e);
       }
       throw e.getCause();
     }
@@ -88,13 +91,17 @@ public final class CsvParser {
         CsvLayout.findCommentedHeader(rows.getLeadingComment(), firstRow, options);
     CsvLayout layout;
     if (commentedHeader.isEmpty() && CsvLayout.isHeader(firstRow, row, options)) {
-      layout = CsvLayout.parseHeader(firstRow, columns);
+      layout = CsvLayout.parseHeader(firstRow, row, columns);
+      if (columns.hasDeclaredIds()) {
+        // Such a header alone is the export of an empty table.
+        spool.allowEmpty();
+      }
       emptyColumnCheck.addHeader(layout, firstRowHasTrailingDelimiter);
     } else {
       if (commentedHeader.isEmpty()) {
         layout = CsvLayout.inferFromRow(firstRow, firstRecordSize, columns);
       } else {
-        layout = CsvLayout.parseHeader(commentedHeader, columns);
+        layout = CsvLayout.parseHeader(commentedHeader, firstRow, columns);
         emptyColumnCheck.addHeader(layout, rows.getLeadingComment().matches(".*[;|,]"));
       }
       checkRowIndex(layout, followsEmptyRecord);

@@ -3,6 +3,7 @@ package dev.coppice.formats.csv;
 import dev.coppice.formats.Json;
 import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.TextValues;
+import dev.coppice.formats.input.TimeValues;
 import dev.coppice.payload.FieldType;
 import java.math.BigDecimal;
 import java.util.Locale;
@@ -19,12 +20,6 @@ import tools.jackson.core.JacksonException;
 public final class CsvValues {
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,4})?");
-
-  /** pandas, R and databases put a space between the date and the time. */
-  private static final Pattern SPACED_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) (\\d.*)");
-
-  /** Arrow and Polars write an offset as +0100, and DuckDB and PostgreSQL as +01. */
-  private static final Pattern SHORT_OFFSET = Pattern.compile("(:[\\d.]+[-+]\\d\\d)(\\d\\d)?$");
 
   private CsvValues() {}
 
@@ -45,24 +40,20 @@ public final class CsvValues {
       return checkJson(text);
     }
     return switch (type) {
-      case DATETIME -> PayloadLayout.quoteText(convertTime(text));
+      case DATETIME -> TimeValues.convertTimes(PayloadLayout.quoteText(text));
       case BOOLEAN -> convertBoolean(text);
       default -> convertNumber(normalizeNumber.apply(text));
     };
   }
 
-  private static String convertTime(String text) {
-    return SHORT_OFFSET
-        .matcher(SPACED_TIME.matcher(text).replaceFirst("$1T$2"))
-        .replaceFirst(match -> match.group(2) == null ? "$1:00" : "$1:$2");
-  }
-
+  /** PostgreSQL writes t and f, and SQLite and MySQL write 1 and 0. */
   private static String convertBoolean(String text) {
-    String lowerCase = text.toLowerCase(Locale.ROOT);
-    if (!lowerCase.equals("true") && !lowerCase.equals("false")) {
-      throw new IllegalArgumentException(TextValues.quote(text) + " is neither true nor false");
-    }
-    return lowerCase;
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "t", "1" -> "true";
+      case "false", "f", "0" -> "false";
+      default ->
+          throw new IllegalArgumentException(TextValues.quote(text) + " is neither true nor false");
+    };
   }
 
   private static String convertNumber(String text) {

@@ -8,6 +8,7 @@ import dev.coppice.formats.input.Matrix;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.formats.input.SpoolFile;
 import dev.coppice.formats.input.TextValues;
+import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import io.jhdf.HdfFile;
 import io.jhdf.api.Attribute;
 import io.jhdf.api.Dataset;
@@ -25,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -53,7 +55,6 @@ public final class Hdf5Files {
     List<HdfFile> files = columns.hasIds() ? List.of(file) : List.of(file, vectors.getHdfFile());
     columns.ignoreDatasets(
         callLibrary(() -> Hdf5Inventory.listUnusedNames(files, vectors, ids)), name);
-    warnAboutDistance(file);
     long[] shape = vectors.getDimensionsAsLong();
     BiFunction<Long, Integer, Object> reader = createReader(vectors);
     return new FileContent(
@@ -75,19 +76,25 @@ public final class Hdf5Files {
     }
   }
 
-  private static void warnAboutDistance(HdfFile file) {
+  /** Compares {@code metric} with the attribute distance of ann-benchmarks. */
+  public static void warnAboutMetric(HdfFile file, Metric metric) {
+    String metricName = metric.name().toLowerCase(Locale.ROOT);
     try {
-      Attribute distance = file.getAttribute("distance");
-      if (distance != null && !"euclidean".equals(distance.getData())) {
+      Attribute attribute = file.getAttribute("distance");
+      if (attribute != null
+          && attribute.getData() instanceof String distance
+          && !metricName.equalsIgnoreCase(distance.equals("angular") ? "cosine" : distance)) {
         LOGGER.warn(
-            "{} is meant for distance={}, but Coppice uses Euclidean distance",
+            "{} is meant for distance={}, but the collection has metric={}",
             file.getName(),
-            distance.getData());
+            distance,
+            metricName);
       }
     } catch (RuntimeException e) {
       LOGGER.warn(
-          "Cannot read the attributes of {}; Coppice uses Euclidean distance: {}",
+          "Cannot read the attributes of {}; the collection has metric={}: {}",
           file.getName(),
+          metricName,
           TextValues.describeRootCause(e));
     }
   }

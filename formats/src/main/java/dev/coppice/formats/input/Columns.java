@@ -73,6 +73,11 @@ public final class Columns {
     return idColumn;
   }
 
+  /** Returns whether the ids are those of a column that is not only inferred to hold them. */
+  public boolean hasDeclaredIds() {
+    return idColumn != null && idColumn.origin() == IdColumn.Origin.DECLARED;
+  }
+
   /** Returns whether a column or an option has settled what the ids are. */
   public boolean hasIds() {
     return idColumn != null || options.idsFile() != null || options.ignoresIds();
@@ -166,6 +171,15 @@ public final class Columns {
         || (options.payloads().storesOtherColumns()
             && !options.isIgnored(name)
             && !IS_UNNAMED_INDEX.test(name));
+  }
+
+  /** Returns false for a column that an option names, or that is named like ids. */
+  public boolean couldHoldComponents(String name) {
+    return !isNamedForPayload(name)
+        && !options.isIgnored(name)
+        && !name.equalsIgnoreCase(options.idColumn())
+        && !IS_UNNAMED_INDEX.test(name)
+        && (options.idColumn() != null || !IS_ID_NAME.test(name));
   }
 
   private boolean isNamedForPayload(String name) {

@@ -185,7 +185,8 @@ public final class PayloadLayout {
 
   private @Nullable String readValue(RowValues row, int column, @Nullable FieldType type) {
     try {
-      return row.readJson(column, type);
+      String json = row.readJson(column, type);
+      return json != null && type == FieldType.DATETIME ? TimeValues.convertTimes(json) : json;
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "column %s: %s".formatted(Columns.quoteArgument(names.get(column)), e.getMessage()), e);

@@ -42,10 +42,12 @@ public final class RowSpool implements Closeable {
     isEmptyAllowed = true;
   }
 
+  /** Returns whether the file has no rows, and does not state that. */
+  public boolean lacksRows() {
+    return rowCount == 0 && !isEmptyAllowed;
+  }
+
   public FileContent mapContent() throws IOException {
-    if (rowCount == 0 && !isEmptyAllowed) {
-      throw new IllegalArgumentException("the file has no data rows");
-    }
     return new FileContent(
         BinaryMatrices.openFloats(vectorFile.mapContent(), options.dimension()),
         hasIds ? idFile.mapLongs() : null,

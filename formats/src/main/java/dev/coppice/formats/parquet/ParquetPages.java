@@ -5,35 +5,26 @@ import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
-import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.metadata.PageLocation;
 import java.lang.foreign.MemorySegment;
-import java.util.function.Predicate;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Detects a page that ends beyond its column chunk, on which Hardwood 1.1 loops forever. */
+/**
+ * Lists pages. Detects one that ends beyond its column chunk, on which Hardwood 1.1 loops forever.
+ */
 final class ParquetPages {
   private static final int MAX_HEADER_BYTES = 1 << 30;
 
   private ParquetPages() {}
 
-  /** Checks the pages of the top-level columns whose names match {@code isProjected}. */
-  static void checkBounds(
-      MemorySegment content, ParquetFileReader file, Predicate<String> isProjected) {
-    for (RowGroup group : file.getFileMetaData().rowGroups()) {
-      if (group.numRows() == 0) {
-        continue;
-      }
-      for (int column = 0; column < file.getFileSchema().getColumnCount(); column++) {
-        String name = file.getFileSchema().getColumn(column).fieldPath().topLevelName();
-        if (isProjected.test(name)) {
-          checkChunk(content, group.columns().get(column), name);
-        }
-      }
-    }
-  }
-
-  /** Like the library, stops after the chunk's last value, since padding may follow it. */
-  private static void checkChunk(MemorySegment content, ColumnChunk chunk, String columnName) {
+  /**
+   * Like the library, stops after the chunk's last value, since padding may follow it. The pages
+   * have no row indexes, which only a read that skips rows needs.
+   */
+  static List<PageLocation> listDataPages(
+      MemorySegment content, ColumnChunk chunk, String columnName) {
+    var pages = new ArrayList<PageLocation>();
     chunk.requireSameFile();
     long offset = chunk.chunkStartOffset();
     long chunkEnd = offset + chunk.metaData().totalCompressedSize();
@@ -58,13 +49,18 @@ final class ParquetPages {
                 .formatted(
                     TextValues.quote(columnName), offset, header.compressedPageSize(), chunkEnd));
       }
-      valueCount +=
+      int pageValueCount =
           switch (header.type()) {
             case DATA_PAGE -> header.dataPageHeader().numValues();
             case DATA_PAGE_V2 -> header.dataPageHeaderV2().numValues();
             default -> 0;
           };
+      if (pageValueCount > 0) {
+        pages.add(new PageLocation(offset, Math.toIntExact(pageEnd - offset), 0));
+      }
+      valueCount += pageValueCount;
       offset = pageEnd;
     } while (offset < chunkEnd && valueCount < chunk.metaData().numValues());
+    return pages;
   }
 }

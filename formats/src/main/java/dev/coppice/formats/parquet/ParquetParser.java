@@ -1,7 +1,5 @@
 package dev.coppice.formats.parquet;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.coppice.formats.Json;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.InputFiles;
@@ -12,6 +10,7 @@ import dev.coppice.formats.input.RowSpool;
 import dev.coppice.formats.input.TextValues;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.ParsedFooter;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -19,15 +18,12 @@ import dev.hardwood.row.PqList;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
-import dev.hardwood.schema.SchemaNode.GroupNode;
-import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -65,16 +61,6 @@ public final class ParquetParser {
       return Stream.concat(Stream.ofNullable(idField), vectorFields.stream());
     }
 
-    /** Returns the payload columns that the row reader leaves to {@link TextColumns}. */
-    List<SchemaNode> listTextFields() {
-      List<SchemaNode> pointFields = streamPointFields(idField, vectorFields).toList();
-      return payloads
-          .streamColumns()
-          .mapToObj(fields::get)
-          .filter(field -> TextColumns.isText(field) && !pointFields.contains(field))
-          .toList();
-    }
-
     List<String> listNames() {
       return Stream.concat(
               streamPointFields(idField, vectorFields),
@@ -99,34 +85,27 @@ public final class ParquetParser {
   public static void parseRows(Path path, Columns columns, RowSpool spool) throws IOException {
     ReadOptions options = columns.getOptions();
     var input = new MappedParquetFile(String.valueOf(path.getFileName()), mapContent(path));
-    try (HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
+    try (HardwoodContext context = createContext(input);
         ParquetFileReader file = ParquetFileReader.open(input, context)) {
-      ParquetConcatenation.checkSingleFile(input.content(), file.getFileMetaData());
+      ParquetConcatenation.checkSingleFile(input.getContent(), file.getFileMetaData());
       Layout layout = findLayout(file.getFileSchema().getRootNode().children(), columns);
       checkPandasIndex(
           file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"), columns);
       checkRepetitionTypes(file.getFileMetaData(), layout);
       ColumnProjection projection = createProjection(file.getFileSchema(), layout);
-      ParquetPages.checkBounds(
-          input.content(),
-          file,
-          projection.projectsAll() ? _ -> true : Set.copyOf(layout.listNames())::contains);
       var values =
           new ParquetValues(
               layout.payloads().streamColumns().findAny().isEmpty()
                   ? List.of()
                   : ArrowTypes.readLeafTypes(
                       file.getFileMetaData(), file.getFileSchema().getColumnCount()));
-      try (RowReader rows = file.buildRowReader().projection(projection).build();
-          var texts = new TextColumns()) {
-        for (SchemaNode field : layout.listTextFields()) {
-          texts.addColumn(file, (PrimitiveNode) field);
-        }
+      // The footer states the row count.
+      spool.allowEmpty();
+      try (RowReader rows = ParquetRows.openReader(input, file, context, projection)) {
         for (long rowIndex = 0; rows.hasNext(); rowIndex++) {
           rows.next();
-          texts.advanceRow();
           try {
-            parseRow(rows, texts, layout, values, spool, options);
+            parseRow(rows, layout, values, spool, options);
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("row %d: %s".formatted(rowIndex, e.getMessage()), e);
           }
@@ -138,6 +117,15 @@ public final class ParquetParser {
       throw new IllegalArgumentException(
           "cannot read Parquet: " + TextValues.describeRootCause(e), e);
     }
+  }
+
+  /** The file and its row reader would otherwise each parse the footer. */
+  private static HardwoodContext createContext(MappedParquetFile input) throws IOException {
+    ParsedFooter footer = ParsedFooter.readFrom(input);
+    return HardwoodContext.builder()
+        .threads(DECODER_THREAD_COUNT)
+        .metadataSource(_ -> footer)
+        .build();
   }
 
   /** The library takes such a column for optional, and would decode its values as null flags. */
@@ -170,12 +158,10 @@ public final class ParquetParser {
             "the column name %s is repeated".formatted(TextValues.quote(name)));
       }
     }
-    List<String> textNames = layout.listTextFields().stream().map(SchemaNode::name).toList();
-    List<String> rowNames = names.stream().filter(name -> !textNames.contains(name)).toList();
     // A projection would take a dot in a name for nesting.
-    return rowNames.stream().anyMatch(name -> name.contains("."))
+    return names.stream().anyMatch(name -> name.contains("."))
         ? ColumnProjection.all()
-        : ColumnProjection.columns(rowNames.toArray(String[]::new));
+        : ColumnProjection.columns(names.toArray(String[]::new));
   }
 
   private static Layout findLayout(List<SchemaNode> fields, Columns columns) {
@@ -183,7 +169,9 @@ public final class ParquetParser {
     List<String> names = fields.stream().map(SchemaNode::name).toList();
     List<SchemaNode> lists =
         fields.stream()
-            .filter(field -> findElement(field) != null && !options.isIgnored(field.name()))
+            .filter(
+                field ->
+                    ParquetValues.findElement(field) != null && !options.isIgnored(field.name()))
             .filter(
                 field ->
                     options.payloads().columns().stream().noneMatch(field.name()::equalsIgnoreCase))
@@ -237,17 +225,12 @@ public final class ParquetParser {
   }
 
   private static void parseRow(
-      RowReader row,
-      TextColumns texts,
-      Layout layout,
-      ParquetValues values,
-      RowSpool spool,
-      ReadOptions options)
+      RowReader row, Layout layout, ParquetValues values, RowSpool spool, ReadOptions options)
       throws IOException {
     var vector = new FloatArrayList();
     for (SchemaNode field : layout.vectorFields()) {
       Object value = row.getValue(field.name());
-      SchemaNode element = findElement(field);
+      SchemaNode element = ParquetValues.findElement(field);
       if (element != null && value instanceof PqList list) {
         for (Object component : list.values()) {
           vector.add(parseComponent(field, ParquetValues.applySign(element, component), options));
@@ -268,12 +251,6 @@ public final class ParquetParser {
             .createPayload(
                 (column, _) -> {
                   SchemaNode field = layout.fields().get(column);
-                  if (texts.hasColumn(field.name())) {
-                    byte[] bytes = texts.getBytes(field.name());
-                    return bytes == null
-                        ? "null"
-                        : values.convertToJson(field, new String(bytes, UTF_8), () -> bytes);
-                  }
                   return values.convertToJson(
                       field, row.getValue(field.name()), () -> row.getRawValue(field.name()));
                 }));
@@ -296,9 +273,5 @@ public final class ParquetParser {
     throw new IllegalArgumentException(
         "column %s: %s is not a number"
             .formatted(field.name(), TextValues.quote(String.valueOf(value))));
-  }
-
-  private static @Nullable SchemaNode findElement(SchemaNode field) {
-    return field instanceof GroupNode group && group.isList() ? group.getListElement() : null;
   }
 }

@@ -1,12 +1,14 @@
 package dev.coppice.formats.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.coppice.formats.input.PayloadLayout;
 import dev.coppice.formats.input.TextValues;
 import dev.coppice.formats.parquet.ArrowTypes.LeafType;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.row.PqList;
 import dev.hardwood.row.PqMap;
 import dev.hardwood.row.PqStruct;
@@ -37,9 +39,20 @@ final class ParquetValues {
     this.leafTypes = leafTypes;
   }
 
+  /**
+   * Returns the node of a list's elements, or null if {@code field} is no list. A repeated field
+   * outside a LIST annotation is a list, and describes its own elements.
+   */
+  static @Nullable SchemaNode findElement(SchemaNode field) {
+    if (field instanceof GroupNode group && group.isList()) {
+      return group.getListElement();
+    }
+    return field.repetitionType() == RepetitionType.REPEATED ? field : null;
+  }
+
   /** The library returns the bits of an unsigned integer in a signed type. */
   static @Nullable Object applySign(SchemaNode field, @Nullable Object value) {
-    if (value != null
+    if (value instanceof Number
         && field instanceof PrimitiveNode node
         && node.logicalType() instanceof LogicalType.IntType type
         && !type.isSigned()) {
@@ -83,7 +96,7 @@ final class ParquetValues {
       case LocalTime time -> PayloadLayout.quoteText(DateTimeFormatter.ISO_LOCAL_TIME.format(time));
       case LocalDateTime time ->
           PayloadLayout.quoteText(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time));
-      case PqList list -> convertList((GroupNode) field, list);
+      case PqList list -> convertList(requireNonNull(findElement(field)), list);
       case PqStruct struct -> convertStruct((GroupNode) field, struct);
       case PqMap map -> convertMap((GroupNode) field, map);
       default ->
@@ -101,14 +114,11 @@ final class ParquetValues {
     return Double.isNaN(number) ? "null" : Double.toString(number);
   }
 
-  private String convertList(GroupNode field, PqList list) {
+  private String convertList(SchemaNode element, PqList list) {
     var json = new StringJoiner(",", "[", "]");
     IntStream.range(0, list.size())
         .forEach(
-            index ->
-                json.add(
-                    convertToJson(
-                        field.getListElement(), list.get(index), () -> list.getRaw(index))));
+            index -> json.add(convertToJson(element, list.get(index), () -> list.getRaw(index))));
     return json.toString();
   }
 

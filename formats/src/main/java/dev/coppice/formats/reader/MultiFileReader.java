@@ -4,6 +4,7 @@ import dev.coppice.client.PointBatch;
 import dev.coppice.formats.input.Columns;
 import dev.coppice.formats.input.ComponentOrder;
 import dev.coppice.formats.input.ReadOptions;
+import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ final class MultiFileReader implements PointSource {
       throw new IllegalArgumentException(directory + ": --ids applies only to a single file");
     }
     hasRowIds = options.ignoresIds();
-    files =
+    List<PointReader> allFiles =
         selection.files().stream()
             .gather(
                 Gatherers.mapConcurrent(
@@ -44,14 +45,16 @@ final class MultiFileReader implements PointSource {
                             path,
                             new PathColumns(path, directory, options, readsSharedDirectories),
                             options)))
-            .filter(file -> file.getRowCount() > 0)
             .toList();
-    if (files.isEmpty()) {
+    files = allFiles.stream().filter(file -> file.getRowCount() > 0).toList();
+    if (files.isEmpty() && allFiles.stream().anyMatch(PointReader::lacksRows)) {
       throw new IllegalArgumentException(directory + ": the files have no data rows");
     }
-    options
-        .payloads()
-        .checkNamesOccur(name -> files.stream().anyMatch(file -> file.hasPayloadName(name)));
+    if (!files.isEmpty()) {
+      options
+          .payloads()
+          .checkNamesOccur(name -> files.stream().anyMatch(file -> file.hasPayloadName(name)));
+    }
     if (options.componentOrder() != ComponentOrder.FILE) {
       checkComponentNames(files);
     }
@@ -64,7 +67,7 @@ final class MultiFileReader implements PointSource {
             hasRowIds
                 ? getRowCount()
                 : IdCounts.countIds(this::getId, getRowCount()).distinctCount(),
-            files.getFirst().getSummary().idSource(),
+            (files.isEmpty() ? allFiles : files).getFirst().getSummary().idSource(),
             files.stream()
                 .flatMap(file -> file.getSummary().ignoredColumns().stream())
                 .distinct()
@@ -94,6 +97,11 @@ final class MultiFileReader implements PointSource {
               Math.max(0, firstRow - firstRows[index]),
               batch -> consumer.accept(shiftIds(batch, idOffset)));
     }
+  }
+
+  @Override
+  public void warnAboutMetric(Metric metric) {
+    files.forEach(file -> file.warnAboutMetric(metric));
   }
 
   @Override

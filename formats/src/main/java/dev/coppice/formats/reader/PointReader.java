@@ -26,6 +26,7 @@ import dev.coppice.formats.json.JsonLinesParser;
 import dev.coppice.formats.npy.NpyArray;
 import dev.coppice.formats.npy.NpyFileException;
 import dev.coppice.formats.parquet.ParquetParser;
+import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import io.jhdf.HdfFile;
 import java.io.BufferedReader;
 import java.io.CharConversionException;
@@ -67,6 +68,7 @@ public final class PointReader implements PointSource {
   private @Nullable String idSource;
   private @Nullable HdfFile hdfFile;
   private @Nullable ExportTrailer trailer;
+  private boolean lacksRows;
 
   /** Opens a file and checks its structure, its dimension and its ids. */
   public PointReader(Path path, ReadOptions options) throws IOException {
@@ -139,6 +141,13 @@ public final class PointReader implements PointSource {
   }
 
   @Override
+  public void warnAboutMetric(Metric metric) {
+    if (hdfFile != null) {
+      Hdf5Files.warnAboutMetric(hdfFile, metric);
+    }
+  }
+
+  @Override
   public void close() {
     if (hdfFile != null) {
       hdfFile.close();
@@ -149,10 +158,13 @@ public final class PointReader implements PointSource {
     return ids.applyAsLong(row);
   }
 
-  /** Returns whether the ids are those of a column that is not only inferred to hold them. */
   boolean hasDeclaredIds() {
-    IdColumn column = columns.getIdColumn();
-    return column != null && column.origin() == IdColumn.Origin.DECLARED;
+    return columns.hasDeclaredIds();
+  }
+
+  /** See {@link RowSpool#lacksRows}. */
+  boolean lacksRows() {
+    return lacksRows;
   }
 
   boolean hasPayloadName(String name) {
@@ -277,24 +289,29 @@ public final class PointReader implements PointSource {
 
   private FileContent parseRows(FileFormat format) throws IOException {
     try (var spool = new RowSpool(options)) {
-      if (allowsEmpty) {
-        spool.allowEmpty();
-      }
       if (format == FileFormat.PARQUET) {
         // By convention NAME.parquet.gz is a plain Parquet file with compressed pages.
         ParquetParser.parseRows(path, columns, spool);
-        return spool.mapContent();
+      } else {
+        parseText(format, spool);
       }
-      try (BufferedReader input = TextValues.openReader(path)) {
-        if (format == FileFormat.CSV) {
-          CsvParser.parseRows(input, columns, spool);
-        } else if (format == FileFormat.JSON) {
-          JsonLinesParser.parseDocument(input, columns, spool);
-        } else {
-          JsonLinesParser.parseRows(input, columns, spool);
-        }
+      lacksRows = spool.lacksRows();
+      if (lacksRows && !allowsEmpty) {
+        throw new IllegalArgumentException("the file has no data rows");
       }
       return spool.mapContent();
+    }
+  }
+
+  private void parseText(FileFormat format, RowSpool spool) throws IOException {
+    try (BufferedReader input = TextValues.openReader(path)) {
+      if (format == FileFormat.CSV) {
+        CsvParser.parseRows(input, columns, spool);
+      } else if (format == FileFormat.JSON) {
+        JsonLinesParser.parseDocument(input, columns, spool);
+      } else {
+        JsonLinesParser.parseRows(input, columns, spool);
+      }
     }
   }
 

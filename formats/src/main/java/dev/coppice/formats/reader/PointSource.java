@@ -3,6 +3,7 @@ package dev.coppice.formats.reader;
 import dev.coppice.client.PointBatch;
 import dev.coppice.formats.input.ReadOptions;
 import dev.coppice.payload.Fields;
+import dev.coppice.protocol.cluster.CollectionSpec.Metric;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,9 @@ public interface PointSource extends Closeable {
   default Fields getFields() {
     return Fields.NONE;
   }
+
+  /** Logs a warning if the source states that it is meant for another metric. */
+  default void warnAboutMetric(Metric metric) {}
 
   /** Passes the rows from {@code firstRow} on, and throws at a component that is not finite. */
   void forEachBatch(long firstRow, Consumer<PointBatch> consumer);

@@ -106,6 +106,7 @@ class PythonFilesTest {
     "row-vector-ids.h5, could hold the ids",
     "attribute-ids.h5, train@ids' could hold the ids",
     "unreadable-group.h5, meta/*' could hold the ids",
+    "opaque-dataset.h5, meta/thumbnail' could hold the ids",
     "unrelated-metadata.h5, '/@captions,captions,neighbors,meta/names'",
     "snappy.parquet, text' would not be stored",
     "soft-link.h5, 'model/ids,other/vectors'",
