@@ -77,6 +77,15 @@ final class LateCatalogChangeTest {
         new Case(List.of(CREATE), DECLARE, List.of(DELETE, CREATE)));
   }
 
+  static Stream<Case> listInterleavedCases() {
+    return Stream.of(
+        new Case(List.of(CREATE), SET_ALIAS, List.of(RESET_ALIAS)),
+        new Case(List.of(CREATE, RESET_ALIAS), SET_ALIAS, List.of(DELETE_ALIAS)),
+        new Case(List.of(CREATE, RESET_ALIAS), DELETE_ALIAS, List.of(SET_ALIAS)),
+        new Case(List.of(), CREATE, List.of(DELETE)),
+        new Case(List.of(CREATE), DELETE, List.of(CREATE)));
+  }
+
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("coppice.seedCount", 2));
   }
@@ -86,7 +95,7 @@ final class LateCatalogChangeTest {
   void everyAnswerSupersedesEarlierRequestsAlsoAfterARestart(Case example) {
     startCluster(1);
     example.earlier().forEach(this::changeCatalog);
-    long version = ((CatalogReply) sendRequest(example.late(), 0)).startVersion();
+    long version = startChange(example.late());
     example.later().forEach(this::changeCatalog);
     List<CollectionInfo> expected = listCollections();
     servers = cluster.startCopies(servers, ADDRESSES);
@@ -95,6 +104,29 @@ final class LateCatalogChangeTest {
     changeCatalog(example.late(), CatalogCaller.UNPROVEN);
 
     assertThat(listCollections()).isEqualTo(expected);
+  }
+
+  /** {@code late} takes one or both of its steps between the two requests of {@code later}. */
+  @ParameterizedTest
+  @MethodSource("listInterleavedCases")
+  void abandonedChangeDoesNotVoidALaterOne(Case example) {
+    for (boolean hasVersion : List.of(true, false)) {
+      startCluster(1);
+      example.earlier().forEach(this::changeCatalog);
+      long version = startChange(example.late());
+      CatalogOperation later = example.later().getFirst();
+      long laterVersion = startChange(later);
+      var lateCaller = new CatalogCaller(hasVersion ? version : 0, version, () -> false);
+
+      changeCatalog(example.late(), lateCaller);
+      changeCatalog(later, new CatalogCaller(laterVersion, laterVersion, () -> true));
+
+      List<String> actual = describeNames();
+      startCluster(1);
+      example.earlier().forEach(this::changeCatalog);
+      changeCatalog(later);
+      assertThat(actual).as("hasVersion=%s", hasVersion).isEqualTo(describeNames());
+    }
   }
 
   @Test
@@ -170,6 +202,14 @@ final class LateCatalogChangeTest {
                     .thenCompose(core -> core.changeCatalog(operation))));
     cluster.events.runFor(MILLISECONDS.toNanos(cluster.events.getRandom().nextInt(5, 100)));
     process.kill();
+  }
+
+  private long startChange(CatalogOperation operation) {
+    return ((CatalogReply) sendRequest(operation, 0)).startVersion();
+  }
+
+  private List<String> describeNames() {
+    return listCollections().stream().map(info -> info.name() + info.aliases()).toList();
   }
 
   private Message sendRequest(CatalogOperation operation, long startVersion) {

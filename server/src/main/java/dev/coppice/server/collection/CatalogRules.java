@@ -45,6 +45,12 @@ final class CatalogRules {
   /** The directory must commit a new version of these keys, and nothing else. */
   record Supersede(long[] keyHashes) implements Step {}
 
+  /**
+   * The directory must commit a new version of this key, and then reply with the version to echo.
+   * If {@code isStale}, that is the one before the commit, which permits no effect.
+   */
+  record Begin(long keyHash, boolean isStale) implements Step {}
+
   /** The directory must commit these records. */
   record Commit(List<CollectionRecord> records) implements Step {}
 

@@ -2,9 +2,11 @@ package dev.coppice.server.collection;
 
 import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.message.CatalogOperation;
+import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
 import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
+import dev.coppice.server.collection.CatalogRules.Begin;
 import dev.coppice.server.collection.CatalogRules.Commit;
 import dev.coppice.server.collection.CatalogRules.Finish;
 import dev.coppice.server.collection.CatalogRules.Found;
@@ -20,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * effect only if its key has had no change since its caller last showed that it waits. It gets its
  * answer, whatever that is, only once its key has a later version than the request, which rules out
  * an effect of every earlier request.
+ *
+ * <p>An operation that finds its name bound anew succeeds without an effect. That is right only if
+ * the other caller has waited since this one began, so a first request already rules out the effect
+ * of all earlier ones.
  *
  * <p>The key of a declaration is its name and field, and that of any other change its name. A
  * declaration and an alias also use a name, whose earlier changes they supersede too.
@@ -40,7 +46,11 @@ final class LateChangeRule {
       return new Supersede(new long[0]);
     }
     if (startVersion == 0) {
-      return step;
+      return needsStartVersion(request.operation())
+          ? new Begin(
+              ChangeVersions.hashKey(getStartKey(request.operation())),
+              hasLaterStart(request.operation(), request.getProvenVersion()))
+          : step;
     }
     if (startVersion < 0 || startVersion > currentVersion) {
       return new Restart(/* isStale= */ true);
@@ -71,20 +81,40 @@ final class LateChangeRule {
     String usedName = findUsedName(operation);
     return request.startVersion() < versions.getFirstVersion()
         || versions.getVersion(getKey(operation)) > provenVersion
+        || hasLaterStart(
+            operation,
+            operation instanceof CreateCollection ? provenVersion : request.startVersion())
         // The name may have been bound before the first version.
         || collections.getBinding(getKey(operation)).version() > provenVersion
         || (usedName != null && versions.getVersion(getDepartureKey(usedName)) > provenVersion);
+  }
+
+  /** Concurrent creations of one name must not restart each other, since none needs an echo. */
+  private boolean needsStartVersion(CatalogOperation operation) {
+    return operation instanceof CreateCollection
+        ? collections.getBinding(operation.name()).isBound()
+        : !(operation instanceof DeclareField);
+  }
+
+  /** Returns whether a change of the same key has begun after {@code version}. */
+  boolean hasLaterStart(CatalogOperation operation, long version) {
+    return versions.getVersion(getStartKey(operation)) > version;
   }
 
   private static Stream<String> streamKeys(CatalogOperation operation) {
     return Stream.concat(Stream.of(getKey(operation)), Stream.ofNullable(findUsedName(operation)));
   }
 
-  /** No name has a slash or a space, so the three kinds of keys are distinct. */
+  /** No name has a slash or a space, so the four kinds of keys are distinct. */
   private static String getKey(CatalogOperation operation) {
     return operation instanceof DeclareField declare
         ? declare.name() + "/" + declare.field().key()
         : operation.name();
+  }
+
+  /** Returns the key that changes with the first request of a change. */
+  private static String getStartKey(CatalogOperation operation) {
+    return getKey(operation) + " start";
   }
 
   /** Returns the key that changes whenever {@code name} stops standing for a collection. */
