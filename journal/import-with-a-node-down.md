@@ -7,6 +7,8 @@
 **Fix.** The planned split of an empty cell needs only a majority of the voters, as a new collection does. The rows reach the same two disks as in the undivided cell, and the planner adds the third voter when it returns.
 Falling back to upserts would not have helped: the cell could not split either.
 
+On three real nodes with one killed, 200,000 rows took 45 s and one cell before, and 18 s and 40 cells after (one run each, on a busy machine). All cells had three voters 25 s after the node's start.
+
 **Cost.** The returning node copies each cell as a new member.
 
 **Test.** `ImportTest.plannedCellsAreCreatedWhileOneOfThreeNodesIsDown`, which had one cell without the fix.

@@ -1,6 +1,7 @@
 package dev.coppice.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.RebuildPlanner;
@@ -146,13 +147,58 @@ final class RebuildPolicyTest {
     List<SimulatedNode> lostNodes = cluster.getCells().getFirst().getNodes(true).subList(0, 2);
     lostNodes.forEach(node -> node.isRunning = false);
     cluster.runFor(10);
-    cluster.tree.merge(List.of(cluster.tree.getNode(TreeNode.ROOT_ID).withSuccessor(1 << 20)));
+    startRebuild();
     cluster.runFor(120);
     assertThat(drains).isEmpty();
 
     lostNodes.forEach(node -> node.isRunning = true);
     cluster.runFor(120);
     assertThat(drains.stream().map(DrainLeaves::groupId).distinct()).hasSize(CELL_COUNT);
+  }
+
+  /** An expected failure: the planner learns of the loss only from the failure detector. */
+  @Test
+  void drainsEndAsSoonAsACellLosesItsMajority() {
+    startRebuild();
+    cluster.runFor(60);
+    cluster
+        .getCells()
+        .getFirst()
+        .getNodes(true)
+        .subList(0, 2)
+        .forEach(node -> node.isRunning = false);
+    drains.clear();
+    cluster.runFor(10);
+    assertThatThrownBy(() -> assertThat(drains).isEmpty(), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
+
+    drains.clear();
+    cluster.runFor(60);
+    assertThat(drains).isEmpty();
+  }
+
+  /** An expected failure: load delays only the start of a rebuild. */
+  @Test
+  void drainsSlowDownOnBusyNodes() {
+    startRebuild();
+    cluster.runFor(60);
+    drains.clear();
+    cluster.runFor(120);
+    int idleCount = drains.size();
+    assertThat(idleCount).isPositive();
+
+    cluster.demandCores = 6;
+    cluster.runFor(60);
+    drains.clear();
+    cluster.runFor(120);
+    assertThatThrownBy(
+            () -> assertThat(drains).hasSizeLessThan(idleCount * 3 / 4),
+            "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void startRebuild() {
+    cluster.tree.merge(List.of(cluster.tree.getNode(TreeNode.ROOT_ID).withSuccessor(1 << 20)));
   }
 
   private SimulatedGroup startHotspot() {

@@ -10,6 +10,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CollectionOptions;
+import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.server.health.StopGate;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
@@ -83,6 +84,10 @@ final class StopGateTest {
             link.equals(Set.copyOf(List.of(source, destination))) ? Rule.DROP : 0,
         SECONDS.toNanos(40));
     cluster.runSeconds(30);
+    ClusterHealth health = first.node.getClusterHealth();
+    assertThat(health.isComplete()).isTrue();
+    KnownIssue.expectFailure(
+        () -> assertThat(health.problems()).as("status reports the cut link").isNotEmpty());
     assertThat(requestPermits(first).getFirst()).contains("links between these voters are cut");
 
     cluster.runSeconds(30);
