@@ -100,7 +100,7 @@ def send_change(transport: Transport, method: str, path: str, fields: Mapping[st
     query = ""
     for _ in transport.generate_attempts():
         reply = transport.send(method, path + query, body, JSON_MEDIA_TYPE, _NODE_CHANGE_TIMEOUT_S)
-        # A node sends at most three redirects in a row, and then reports a stale token.
+        # A node sends at most four redirects in a row, and then reports a stale token.
         while isinstance(reply, Failure) and reply.error.code == _REDIRECT_CODE and "?" in reply.location:
             query = "?" + urlsplit(reply.location).query
             reply = transport.send(method, path + query, body, JSON_MEDIA_TYPE, _NODE_CHANGE_TIMEOUT_S)

@@ -101,12 +101,12 @@ final class WriteEndpointTest {
   }
 
   @Test
-  void staleTokenOfTheUrlIsRenewedTwice() throws IOException {
+  void staleTokenOfTheUrlIsRenewedThreeTimes() throws IOException {
     failWrites(new long[] {1, 2}, NO_IDS);
 
     Reply refusal = connection.call(DELETE, IDS);
 
-    assertThat(attemptCount).hasValue(3);
+    assertThat(attemptCount).hasValue(4);
     assertThat(refusal.status()).isEqualTo(409);
     assertThat(refusal.getText()).contains(REFUSED_IDS);
   }
@@ -150,7 +150,7 @@ final class WriteEndpointTest {
   @ParameterizedTest
   @CsvSource({
     "attempt=1, attempt=0",
-    "attempt=1, attempt=4",
+    "attempt=1, attempt=5",
     "attempt=1, attempt=%z",
     "attempt=1, attempt=1&attempt=1",
     "attempt=1, attempt=1&k=1",

@@ -231,6 +231,28 @@ final class HttpTokenTest {
     assertThat(countStaleWrites()).isPositive();
   }
 
+  @Test
+  void callerThatStallsBeforeItsThirdAttemptSucceedsInTheFourth() {
+    gateways.forEach(other -> writeRepeatedly(other, 2000).exceptionally(_ -> 0));
+    SimulatedGateway gateway = gateways.getFirst();
+    HttpToken token = cluster.await(() -> gateway.issueFreshToken(IDS));
+    var outcomes = new ArrayList<Boolean>();
+
+    for (int delayMillis : new int[] {100, 0, 500, 0}) {
+      cluster.events.runFor(MILLISECONDS.toNanos(delayMillis));
+      HttpToken sent = token;
+      outcomes.add(
+          cluster.await(
+              () ->
+                  gateway
+                      .write(IDS, new float[] {7}, sent, null, /* turnKey= */ 1)
+                      .handle((_, failure) -> failure == null)));
+      token = gateway.getToken();
+    }
+
+    assertThat(outcomes).containsExactly(false, false, false, true);
+  }
+
   private CompletableFuture<Integer> writeRepeatedly(SimulatedGateway gateway, int writeCount) {
     CompletableFuture<Integer> write =
         gateway.writeWithRedirects(IDS, new float[] {writeCount % 2});

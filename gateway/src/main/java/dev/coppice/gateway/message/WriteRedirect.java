@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 public record WriteRedirect(String token, int attempt, String path) {
   public static final int STATUS = 307;
 
-  /** Three redirects are within the default limit of common HTTP clients. */
-  private static final int MAX_ATTEMPT = 3;
+  /**
+   * A contended write needs three attempts, and one more if its caller stalls and misses its turn.
+   * The JDK's client follows no more redirects than that.
+   */
+  private static final int MAX_ATTEMPT = 4;
 
   private static final String TOKEN_PARAMETER = "write_token";
   private static final String ATTEMPT_PARAMETER = "attempt";

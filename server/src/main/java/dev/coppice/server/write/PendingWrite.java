@@ -293,7 +293,7 @@ public final class PendingWrite implements IdReservations.Attempt {
     long id = message.ids()[row];
     return precondition.isFinal()
         && precondition.mayBeRepeated()
-        && view.getReservations().hasReservation(id, this)
+        && view.getReservations().tryRestoreReservation(id, this)
         && !view.getReservations().claimTurn(id, this);
   }
 

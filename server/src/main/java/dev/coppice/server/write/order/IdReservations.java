@@ -90,23 +90,33 @@ public final class IdReservations {
 
   /** Keeps the turn of {@code attempt}, which is refused as stale, for its retry. */
   public void reserveId(long id, Attempt attempt) {
-    // A caller that only follows redirects has no client id, and no attempt after its third.
-    boolean isLastTurn =
-        attempt.getRequestKey().clientId().isEmpty() && hasReservation(id, attempt);
     Reservation reservation =
         reservationsByKey.computeIfAbsent(
             new Key(id, attempt), key -> new Reservation(key, attempt.getStartCounter()));
     reservation.renewalNanos = scheduler.nanoTime();
     reservation.expiryNanos =
-        reservation.renewalNanos
-            + (isLastTurn ? MAX_TIMEOUT_NANOS : computeTimeoutNanos(attempt.getRequestKey()));
+        reservation.renewalNanos + computeTimeoutNanos(attempt.getRequestKey());
     reservation.attempt = null;
     queuesById.computeIfAbsent(id, (long _) -> new TreeSet<>(START_ORDER)).add(reservation);
     scheduleExpiry();
   }
 
-  public boolean hasReservation(long id, Attempt attempt) {
-    return findReservation(id, attempt) != null;
+  /**
+   * Returns whether {@code attempt} has a reservation. One that has missed its turn gets a new one
+   * behind the others, if there are any.
+   */
+  public boolean tryRestoreReservation(long id, Attempt attempt) {
+    RequestKey key = attempt.getRequestKey();
+    if (findReservation(id, attempt) != null) {
+      return true;
+    }
+    boolean isLate =
+        refusalNanosByLateRequest.containsKey(key) || retryNanosByRequest.containsKey(key);
+    if (!isLate || !queuesById.containsKey(id)) {
+      return false;
+    }
+    reserveId(id, attempt);
+    return true;
   }
 
   /**

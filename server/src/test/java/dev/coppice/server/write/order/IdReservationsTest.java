@@ -28,8 +28,8 @@ class IdReservationsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 1, 400, true", "'', 2, 2900, false", "'', 2, 3100, true", "java, 2, 400, true"})
-  void onlyTheLastRedirectKeepsItsTurnThroughAStall(
+  @CsvSource({"'', 1, 400, true", "'', 2, 200, false", "'', 2, 400, true", "java, 2, 400, true"})
+  void callerThatDoesNotReturnLosesItsTurnSoon(
       String clientId, int refusalCount, int stallMillis, boolean isTurnLost) {
     var scheduler = new ManualScheduler();
     var reservations = new IdReservations(scheduler, () -> {});
