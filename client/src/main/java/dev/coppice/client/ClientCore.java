@@ -292,12 +292,18 @@ public final class ClientCore {
     return tokenPrefetch;
   }
 
-  /** Asks the ID shards of the collection for their tokens, and yields its record. */
-  public CompletableFuture<CollectionRecord> fetchTokens() {
-    long deadlineNanos = scheduler.nanoTime() + MILLISECONDS.toNanos(TokenPrefetch.TIMEOUT_MILLIS);
+  /**
+   * Asks the ID shards of the collection for their tokens, and yields its record. {@code onToken}
+   * runs for each one.
+   */
+  public CompletableFuture<CollectionRecord> fetchTokens(Runnable onToken) {
+    long deadlineNanos = createDeadline();
     return findRecord()
         .thenCompose(
-            record -> writeSender.fetchTokens(record.spec(), deadlineNanos).thenApply(_ -> record));
+            record ->
+                writeSender
+                    .fetchTokens(record.spec(), deadlineNanos, onToken)
+                    .thenApply(_ -> record));
   }
 
   /** The client's collection must be {@linkplain #fixCollection fixed}. */

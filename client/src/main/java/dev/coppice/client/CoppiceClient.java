@@ -448,7 +448,9 @@ public final class CoppiceClient implements AutoCloseable {
   private WriteFuture createWriteFuture() {
     CompletableFuture<?> fetch =
         core.getTokenPrefetch()
-            .getFetch(core.getRouter().getLastRecord(), () -> submit(core::fetchTokens));
+            .getFetch(
+                core.getRouter().getLastRecord(),
+                onToken -> submit(() -> core.fetchTokens(onToken)));
     if (!eventLoop.isOwnerThread()) {
       fetch.join();
     }

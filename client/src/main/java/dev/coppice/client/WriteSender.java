@@ -81,16 +81,17 @@ final class WriteSender {
   }
 
   /** Asks each ID shard for its token. The future completes normally also if some do not answer. */
-  CompletableFuture<?> fetchTokens(CollectionSpec collection, long deadlineNanos) {
+  CompletableFuture<?> fetchTokens(
+      CollectionSpec collection, long deadlineNanos, Runnable onToken) {
     return CompletableFuture.allOf(
         collection
             .streamShardIndexes()
-            .mapToObj(shardIndex -> fetchToken(collection, shardIndex, deadlineNanos))
+            .mapToObj(shardIndex -> fetchToken(collection, shardIndex, deadlineNanos, onToken))
             .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> fetchToken(
-      CollectionSpec collection, int shardIndex, long deadlineNanos) {
+      CollectionSpec collection, int shardIndex, long deadlineNanos, Runnable onToken) {
     var result = new CompletableFuture<@Nullable Void>();
     WriteRequest request =
         WriteRequest.createTokenRequest(
@@ -106,6 +107,7 @@ final class WriteSender {
         outcome -> {
           if (outcome.reply() instanceof WriteReply reply && reply.token() != null) {
             tokens.recordToken(shardIndex, reply.token());
+            onToken.run();
           }
           result.complete(null);
         });

@@ -109,7 +109,7 @@ final class CoppiceClientTest {
   void firstAsynchronousWriteHasATokenWithoutAWaitingThread() {
     // On a busy machine, loading the classes of a first fetch can take more than its timeout.
     try (CoppiceClient otherClient = CoppiceClient.connect(firstAddress)) {
-      var _ = otherClient.callCore(ClientCore::fetchTokens);
+      var _ = otherClient.callCore(core -> core.fetchTokens(() -> {}));
     }
 
     var _ = client.deleteAsync(new long[] {1});

@@ -84,11 +84,13 @@ final class CacheDestinations {
     return destinations;
   }
 
+  /** A node whose groups cannot serve looks idle, but copies would delay their elections. */
   private boolean isCandidate(NodeModel node) {
     return !firstCell.hasCopyOn(node)
         && model.nowNanos >= node.suspectUntilNanos
         && budget.canReceive(Priority.SCALE_OUT, node)
-        && group.computeRoom(node, utilization) + group.writeCores >= ClusterModel.MIN_USEFUL_CORES;
+        && group.computeRoom(node, utilization) + group.writeCores >= ClusterModel.MIN_USEFUL_CORES
+        && !node.hasElectingGroup();
   }
 
   /** A voter may be the source, and its machine receives the waiting queries too. */

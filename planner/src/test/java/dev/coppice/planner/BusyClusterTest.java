@@ -65,6 +65,22 @@ final class BusyClusterTest {
   }
 
   @Test
+  void nodesOfALeaderlessGroupGetNoCache() {
+    SimulatedCluster cluster = createServing(0.5);
+    List<SimulatedGroup> leaderlessCells =
+        cluster.getCells().subList(HOT_CELL_COUNT, HOT_CELL_COUNT + 10);
+    cluster.stepListener = () -> leaderlessCells.forEach(cell -> cell.leader = null);
+    cluster.runFor(2);
+    cluster.setHotspot(0, HOT_CELL_COUNT, 0.3);
+    cluster.runFor(10);
+
+    assertThat(cluster.getCells().stream().flatMap(cell -> cell.getCacheNodes().stream()))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(
+            leaderlessCells.stream().flatMap(cell -> cell.getNodes(true).stream()).toList());
+  }
+
+  @Test
   void firstQueriesAfterAStripedImportMoveFewLeaderships() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 48, 48 * 20);
     StripeTest.shareQueriesWithNeighbors(cluster);

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,19 @@ final class WrappedWriteTest {
     cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     client = cluster.connect(ADDRESSES);
     cluster.await(() -> client.upsert(IDS, new float[] {0}, null));
+  }
+
+  @Test
+  void tokensOfAColdClientArriveAfterSeconds() {
+    ClientCore coldClient = cluster.connect(ADDRESSES);
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("WriteReply") ? SimulatedNetwork.Rule.DROP : 0,
+        SECONDS.toNanos(3));
+    var tokenCount = new AtomicInteger();
+
+    cluster.await(() -> coldClient.fetchTokens(tokenCount::incrementAndGet));
+
+    assertThat(tokenCount).hasValue(coldClient.getSettings().shardCount());
   }
 
   @Test
@@ -276,7 +290,7 @@ final class WrappedWriteTest {
     cluster.await(
         () -> client.changeCatalog(new CreateCollection("other", CollectionOptions.create(1))));
     ClientCore writer = cluster.connect(ADDRESSES).getCollection(name);
-    cluster.await(writer::fetchTokens);
+    cluster.await(() -> writer.fetchTokens(() -> {}));
     var random = new Random(1);
     var expectedValues = new float[100];
     var writes = new ArrayList<CompletableFuture<Void>>();
@@ -307,7 +321,7 @@ final class WrappedWriteTest {
     small.settings = ManualCluster.createSettings(16);
     small.foundCluster(ADDRESSES, ADDRESSES.size());
     ClientCore writer = small.connect(ADDRESSES);
-    small.await(writer::fetchTokens);
+    small.await(() -> writer.fetchTokens(() -> {}));
     long[] ids = LongStream.range(0, 10_000).toArray();
     WriteFuture firstCaller = writer.createWriteFuture(small.clientProcess);
     WriteFuture secondCaller = writer.createWriteFuture(small.clientProcess);
@@ -334,7 +348,7 @@ final class WrappedWriteTest {
   void wrappedWriteSucceedsAfterASwitchThatItsClientHasNotSeen() {
     cluster.await(() -> client.changeCatalog(new SetAlias("current", "default")));
     ClientCore alias = cluster.connect(ADDRESSES).getCollection("current");
-    cluster.await(alias::fetchTokens);
+    cluster.await(() -> alias.fetchTokens(() -> {}));
     cluster.await(
         () -> client.changeCatalog(new CreateCollection("other", CollectionOptions.create(1))));
     cluster.await(() -> client.changeCatalog(new SetAlias("current", "other")));

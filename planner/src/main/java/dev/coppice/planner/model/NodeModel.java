@@ -105,6 +105,16 @@ public final class NodeModel {
     return isWritable() && state == NodeState.UP && !isDedicatedToDirectory && !isStopping;
   }
 
+  /** Returns whether one of the node's groups has no leader, although all its voters are live. */
+  public boolean hasElectingGroup() {
+    return votedGroups.stream()
+        .anyMatch(
+            group ->
+                group.leader == null
+                    && group.isIdle()
+                    && group.members.voters().stream().allMatch(voter -> voter.node.isLive));
+  }
+
   public int getLeaderCount(GroupModel groupOfKind) {
     return groupOfKind.isCell() ? cellLeaderCount : shardLeaderCount;
   }
