@@ -204,10 +204,13 @@ record CsvLayout(
             .filter(column -> columns.couldHoldComponents(names.get(column)))
             .toArray();
     int[] lists =
-        IntStream.of(candidates)
-            .filter(column -> column < row.size() && TextValues.startsList(row.get(column)))
-            .filter(column -> TextValues.splitList(row.get(column)).length == options.dimension())
-            .toArray();
+        row.isEmpty()
+            ? candidates
+            : IntStream.of(candidates)
+                .filter(column -> column < row.size() && TextValues.startsList(row.get(column)))
+                .filter(
+                    column -> TextValues.splitList(row.get(column)).length == options.dimension())
+                .toArray();
     boolean hasOtherColumns = candidates.length > 1 || options.payloads().storesOtherColumns();
     return lists.length == 1 && hasOtherColumns ? lists[0] : Columns.NONE;
   }

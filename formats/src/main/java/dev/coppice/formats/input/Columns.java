@@ -192,8 +192,10 @@ public final class Columns {
   public Components selectComponents(List<String> names) {
     if (options.payloads().storesOtherColumns()) {
       throw new IllegalArgumentException(
-          "--store-other-columns needs the vectors in one column; pass --vector-column NAME, or"
-              + " --payload-columns NAME,...");
+          ("--store-other-columns needs the vectors in one column, which is not evident among %s;"
+               + " remove any title or second header row, or pass --vector-column NAME, or"
+               + " --payload-columns NAME,...")
+              .formatted(quoteNames(names)));
     }
     int declaredColumn = findDeclaredId(names, "id");
     var vectorColumns = new ArrayList<Integer>();

@@ -45,9 +45,16 @@ class CommonTablesTest {
   }
 
   @Test
+  void refusalOfATitleNamesIt() throws IOException {
+    Path path = Files.writeString(directory.resolve("a.csv"), "Chairs,\nid,v\n1,\"[1,2,3]\"\n");
+    assertRejected(path, parseOptions("--store-other-columns"), "'Chairs'; remove any title");
+  }
+
+  @Test
   void emptyTablesNeedAHeaderWithIds() throws IOException {
     Path path = Files.writeString(directory.resolve("a.csv"), "id,vector,payload\n");
     assertThat(read(path, parseOptions("")).ids()).isEmpty();
+    assertThat(read(path, parseOptions("--store-other-columns")).ids()).isEmpty();
     assertThat(read(directory, parseOptions("")).ids()).isEmpty();
 
     Files.writeString(directory.resolve("b.csv"), "");
