@@ -10,4 +10,4 @@
 
 **Cost.** The result can still take 1 s more than a node's. A search that the second node does not improve within 1 s stays partial.
 
-**Test.** `test_partial_result_waits_only_once_for_a_lost_cell`, against scripted nodes: 4 s instead of 6 s.
+**Test.** `test_partial_result_waits_only_once_for_a_lost_cell`, against scripted nodes: 4 s instead of 6 s. `test_partial_result_keeps_the_wait_of_one_node` is expected to fail for the remaining second.

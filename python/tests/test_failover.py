@@ -252,6 +252,18 @@ def test_partial_result_waits_only_once_for_a_lost_cell(start_node: NodeFactory)
     assert time.monotonic() - start_time < 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second node gets another second")
+def test_partial_result_keeps_the_wait_of_one_node(start_node: NodeFactory) -> None:
+    nodes = [start_node(OWN_ID) for _ in range(2)]
+    for node in nodes:
+        node.is_isolated = True
+        node.cell_timeout_s = 1
+    client = coppice.Client([node.url for node in nodes])
+    start_time = time.monotonic()
+    client.search(np.zeros(1024), allow_partial=True)
+    assert time.monotonic() - start_time < 1.5
+
+
 def test_sending_may_take_longer_than_connecting(start_node: NodeFactory, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(_connections, "_CONNECT_TIMEOUT_S", 0.3)
     node = start_node(OWN_ID)
