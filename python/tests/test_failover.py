@@ -59,12 +59,12 @@ class FakeHandler(BaseHTTPRequestHandler):
         if partial:
             time.sleep(self.server.cell_timeout_s)
         if self.path == "/v1/search":
-            self.send_reply({"neighbors": [], **partial})
+            self.send_reply({"neighbors": [], "has_more": bool(partial), **partial})
             return
         self.send_response(200)
         self.send_header("Coppice-Cluster-Id", self.server.cluster_id)
         self.end_headers()
-        self.wfile.write(struct.pack("<4s6I", b"CPRE", 1, 1, 0, 0, 1, 1))
+        self.wfile.write(struct.pack("<4s6I?", b"CPRE", 2, 1, 0, 0, 1, 1, bool(partial)))
         self.wfile.write(json.dumps([{"index": 0, **partial}] if partial else []).encode())
 
     def do_GET(self) -> None:
