@@ -40,6 +40,7 @@ class ScriptedServer(ThreadingHTTPServer):
         self.replies_by_sequence: dict[int, list[Reply]] = {}
         self.bodies: list[bytes] = []
         self.received_tokens: list[str] = []
+        self.received_targets: list[tuple[str, str | None]] = []
         self.delay_s = 0.0
         self.token_date = ""
         # With None, a request for a collection's settings gets no answer.
@@ -67,6 +68,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         self.server.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
         self.server.received_tokens.append(self.headers.get("Coppice-Write-Token", ""))
+        self.server.received_targets.append((self.path, self.headers.get("Coppice-Collection-Id")))
         if self.server.delay_s:
             time.sleep(self.server.delay_s)
         replies = self.server.replies

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from test_async_client import create_client
-from test_retries import NO_ANSWER, OK, Reply, ScriptedServer
+from test_retries import NO_ANSWER, OK, ScriptedServer
 from test_retries import server as server
 
 import coppice
@@ -23,13 +23,13 @@ def test_invalid_row_does_not_refuse_later_batches(server: ScriptedServer) -> No
 
 
 def test_delete_by_filter_with_a_lost_response_does_not_follow_the_alias(server: ScriptedServer) -> None:
-    def create_stale_reply(collection: str) -> Reply:
-        error = {"code": "STALE_WRITE_TOKEN", "message": "scripted", "collection": collection}
-        return (409, json.dumps({"error": error}).encode())
+    error = {"code": "STALE_WRITE_TOKEN", "message": "scripted"}
+    alias_reply = (409, json.dumps({"error": error | {"collection": "blue", "collection_id": "7"}}).encode())
+    direct_reply = (409, json.dumps({"error": error}).encode())
+    server.replies = [alias_reply, NO_ANSWER, direct_reply, (200, b'{"deleted_count":1}')]
 
-    server.replies = [create_stale_reply("blue"), NO_ANSWER, create_stale_reply("green"), (200, b'{"deleted_count":1}')]
-    with pytest.raises(coppice.CoppiceError, match="OUTCOME_UNKNOWN: the delete may have begun in collection blue"):
-        server.connect_client().get_collection("live").delete(filter={"has_id": [1]})
+    assert server.connect_client().get_collection("live").delete(filter={"has_id": [1]}) == 1
+    assert server.received_targets[2:] == [("/v1/collections/blue/points/delete", "7")] * 2
 
 
 def test_async_write_that_gets_no_thread_lists_its_ids(server: ScriptedServer, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -193,8 +193,8 @@ public final class Columns {
     if (options.payloads().storesOtherColumns()) {
       throw new IllegalArgumentException(
           ("--store-other-columns needs the vectors in one column, which is not evident among %s;"
-               + " remove any title or second header row, or pass --vector-column NAME, or"
-               + " --payload-columns NAME,...")
+                  + " remove any title or second header row, or pass --vector-column NAME, or"
+                  + " --payload-columns NAME,...")
               .formatted(quoteNames(names)));
     }
     int declaredColumn = findDeclaredId(names, "id");
