@@ -210,7 +210,7 @@ final class Endpoints {
               search.checkArguments(cluster.getDimension());
               cluster.prepareFilter(search.options().filter());
               // Before the result waits for a thread, where no budget would count it.
-              return cluster.search(search).thenApply(memory::reservePayloads);
+              return cluster.search(search).thenApply(memory::reserveDetails);
             })
         .thenApplyAsync(
             result -> Response.createJson(JsonResponses.encodeResult(result)), executor);
@@ -229,7 +229,7 @@ final class Endpoints {
                       .max()
                       .orElse(0);
               return SearchBatch.runSearches(
-                  search -> cluster.search(search).thenApply(memory::reservePayloads),
+                  search -> cluster.search(search).thenApply(memory::reserveDetails),
                   searches,
                   maxFilterBytes,
                   request::isCancelled,

@@ -62,6 +62,24 @@ final class BoundedCatalogTest {
   }
 
   @Test
+  void highDimensionLowersTheLimit() {
+    Server stopped = servers.getLast();
+    stopped.kill();
+    cluster.heapBytes = 16 << 20;
+    servers.set(2, cluster.start(stopped.address, ADDRESSES, stopped.disk));
+    cluster.waitUntilRecovered(servers);
+    cluster.runSeconds(5);
+    CollectionOptions options = CollectionOptions.create(4096).withShardCount(1);
+
+    // Each has six vectors of 16 KiB on that node.
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, 43)
+                    .forEach(index -> changeCatalog(new CreateCollection("c" + index, options))))
+        .hasMessageContaining("the limit is a quarter of its heap");
+  }
+
+  @Test
   void fullCatalogIsChargedAtMostAQuarterOfTheHeap() {
     Server stopped = servers.getLast();
     stopped.kill();

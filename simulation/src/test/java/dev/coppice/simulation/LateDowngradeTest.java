@@ -2,6 +2,7 @@ package dev.coppice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -14,6 +15,7 @@ import dev.coppice.server.message.MembershipMessage.NodeReport;
 import dev.coppice.server.message.MembershipMessage.ReportReply;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +103,24 @@ final class LateDowngradeTest {
     cluster.runSeconds(5);
 
     assertThat(restarted.node.getContext().map().getFeatureLevel()).isEqualTo(NEW_LEVEL);
+  }
+
+  @Test
+  void importByFilesBeginsDuringAnUpgrade() {
+    var cluster = new ManualCluster(1);
+    List<String> addresses = List.of("a0:1", "a1:1", "a2:1");
+    Server server = new OldNodeStub(cluster).foundCluster(addresses).getFirst();
+    assertThat(server.node.getContext().map().findUpgradeBlockers()).isNotEmpty();
+    ClientCore client = cluster.await(cluster.connect(addresses)::fixCollection);
+
+    boolean hasBegun =
+        cluster.await(
+            () ->
+                client
+                    .createImportSession(ImportCluster.OPTIONS)
+                    .begin(() -> CompletableFuture.completedFuture(true)));
+
+    assertThat(hasBegun).isTrue();
   }
 
   /** A node of 0.6.0 stores and reports a committed level that it does not support. */

@@ -110,9 +110,6 @@ public final class ImportSession {
    * one if {@code mayBegin} yields true, and yields whether it has done either.
    */
   public CompletableFuture<Boolean> begin(Supplier<CompletableFuture<Boolean>> mayBegin) {
-    if (!map.findUpgradeBlockers().isEmpty()) {
-      return completedFuture(false);
-    }
     // The upserts into a collection that has points must not depend on the directory.
     return map.getCollections().getRecord(collection.id()).getImport().isRunning()
         ? tryJoin(mayBegin, MAX_BEGIN_COUNT)

@@ -134,7 +134,7 @@ public final class BinaryFormat {
   }
 
   /** Returns the highest version that {@code acceptHeader} asks for, or version 1. */
-  public static byte[] encodeBatch(List<SearchOutcome> outcomes, String acceptHeader) {
+  public static ByteBuf encodeBatch(List<SearchOutcome> outcomes, String acceptHeader) {
     int version =
         RESULTS_MEDIA_TYPE
             .matcher(acceptHeader)
@@ -152,12 +152,10 @@ public final class BinaryFormat {
                         : EMPTY_RESULT)
             .toList();
     int neighborCount = results.stream().mapToInt(result -> result.neighbors().size()).sum();
-    byte[] trailer = JsonResponses.encodeTrailer(outcomes, version >= OPTIONS_VERSION);
     int byteCount =
         RESULTS_HEADER_BYTES
             + neighborCount * (Long.BYTES + Double.BYTES)
-            + results.size() * (3 * Integer.BYTES + (includesHasMore ? 1 : 0))
-            + trailer.length;
+            + results.size() * (3 * Integer.BYTES + (includesHasMore ? 1 : 0));
     byte[] bytes = new byte[byteCount];
     ByteBuffer output = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
     output.put("CPRE".getBytes(US_ASCII)).putInt(version);
@@ -175,8 +173,9 @@ public final class BinaryFormat {
     if (includesHasMore) {
       results.forEach(result -> output.put((byte) (result.hasMore() ? 1 : 0)));
     }
-    output.put(trailer);
-    return bytes;
+    return Unpooled.wrappedBuffer(
+        Unpooled.wrappedBuffer(bytes),
+        JsonResponses.encodeTrailer(outcomes, version >= OPTIONS_VERSION));
   }
 
   public static ByteBuf encodePoints(

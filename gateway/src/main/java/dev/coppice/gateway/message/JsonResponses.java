@@ -23,7 +23,7 @@ public final class JsonResponses {
    * Returns the body of {@code POST /v1/search}, which {@code coppice query --json} also prints.
    */
   public static String formatResult(SearchResult result) {
-    return new String(encodeResult(result), StandardCharsets.UTF_8);
+    return encodeResult(result).toString(StandardCharsets.UTF_8);
   }
 
   static byte[] encodeStatus(String status) {
@@ -31,8 +31,8 @@ public final class JsonResponses {
         json -> json.writeStartObject().writeStringProperty("status", status).writeEndObject());
   }
 
-  public static byte[] encodeResult(SearchResult result) {
-    return Json.encode(json -> writeResult(json, result));
+  public static ByteBuf encodeResult(SearchResult result) {
+    return Json.encodeInChunks(json -> writeResult(json, result));
   }
 
   /** Empties {@code outcomes}, so that the heap holds each one as objects or as text, not both. */
@@ -55,8 +55,8 @@ public final class JsonResponses {
    * Returns an array with one object, which has {@code index}, per failed or partial search, or
    * with {@code includesDetails} per search.
    */
-  static byte[] encodeTrailer(List<SearchOutcome> outcomes, boolean includesDetails) {
-    return Json.encode(
+  static ByteBuf encodeTrailer(List<SearchOutcome> outcomes, boolean includesDetails) {
+    return Json.encodeInChunks(
         json -> {
           json.writeStartArray();
           for (int index = 0; index < outcomes.size(); index++) {

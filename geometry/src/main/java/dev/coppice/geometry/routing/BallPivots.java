@@ -12,7 +12,10 @@ final class BallPivots {
   private final double[] estimates = new double[MAX_COUNT];
 
   private final double[] exteriorDistances = new double[MAX_COUNT];
-  private final float[][] centers;
+  private final int dimension;
+
+  /** Allocated on first use, since the tree of an empty collection has no balls. */
+  private final float[][] centers = new float[MAX_COUNT][0];
 
   private int count;
 
@@ -20,7 +23,7 @@ final class BallPivots {
   private int preparedCount;
 
   BallPivots(int dimension) {
-    centers = new float[MAX_COUNT][dimension];
+    this.dimension = dimension;
   }
 
   /** Selects the pivots among the candidates from {@code start} to {@code end}. */
@@ -73,6 +76,9 @@ final class BallPivots {
   }
 
   private void preparePivot(BallChain chain, int pivot) {
+    if (centers[pivot].length == 0) {
+      centers[pivot] = new float[dimension];
+    }
     chain.copyCenter(balls[pivot], centers[pivot]);
 
     exteriorDistances[pivot] = chain.computeDistanceToExterior(balls[pivot], estimates[pivot]);

@@ -110,9 +110,12 @@ public final class CatalogCapacity {
               : map.getTree(record.getId()).getNodeCount() / 2 + 1;
       long byteCount = record.estimateBytes();
       recordBytes += byteCount;
-      bytesPerMap += COLLECTION_BYTES + (shardCount + 1) * PLACEMENT_BYTES;
+      // The routing trees of the maps and of the first cell each keep their last query.
+      long vectorBytes = (long) record.spec().dimension() * Float.BYTES;
+      bytesPerMap += COLLECTION_BYTES + (shardCount + 1) * PLACEMENT_BYTES + vectorBytes;
       replicaCount += shardCount * shardShare + cellShare;
-      recordCopyBytes += byteCount * (shardCount * shardShare + cellCount * cellShare);
+      recordCopyBytes +=
+          byteCount * (shardCount * shardShare + cellCount * cellShare) + vectorBytes * cellShare;
     }
 
     long estimateHeapBytes(int coreCount) {
