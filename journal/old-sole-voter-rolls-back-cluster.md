@@ -28,7 +28,28 @@ if it has, the group halts.
 
 Without a reboot, the [commit positions](two-old-disks-lose-writes.md) stop the copy (`KnownIssuesTest.isolatedOldSoleVoterAnswersNothingWithoutAReboot`).
 
-**No fix exists** after a reboot for a copy that reaches no member and that none reaches: it sees exactly what a single node sees after a restart, and
-that must serve unattended.
+## A copy that reaches no member after a reboot
 
-Checked by a model that did not write it: the argument holds after a reboot, also for a copy that knows former peers, because those of a real sole survivor are silent too.
+Until 0.7.0 this was called unfixable: the copy sees what a single node sees after a reboot, and that must serve unattended. A model reviewer noticed that the
+argument assumes the same command line in both runs.
+
+**Fix.** A node with one seed that has founded its cluster alone is *standalone* (`StandaloneRule`). It serves after a reboot, and refuses joins. To grow, it needs
+a second seed, and no copy of the disk can take that away. Any other sole voter without an intact disk waits until every seed and one other node have answered, or for `recover`.
+
+| Option | Verdict |
+|---|---|
+| Every sole voter waits after a reboot | A single node needs an operator after each reboot |
+| Every node with one seed refuses joins | No cluster with one seed could be created, or get its evicted nodes back |
+| The same, unless other nodes wait at the founding, or its map already has some | Chosen. The file that records it precedes the first map, so every copy has it. |
+| A majority of the seeds suffices | Those can be empty or lag behind, while the growth went to the others |
+
+**Model.** [sole-voter.pml](sole-voter.pml), with `models/check`. The rule passes, and fails without the refusal, the file or the wait.
+
+**Tests.** `KnownIssuesTest.isolatedOldSoleVoterAnswersNothing`, and three in `SoleVoterTest`. The tests that grow a single node now restart it first.
+
+**Cost.** Growing a single node takes one restart; `cluster start` does it. A cluster with one seed needs a second node running before `init`. The last node
+after `recover` needs the command again after each reboot, until it has grown or is made standalone.
+
+**What remains.** The command line is the evidence. A copy that starts with its old `--seeds`, as in a snapshot of the whole machine, is the standalone node of that time in every
+respect, and no rule can separate them. The same holds for a cluster that grew from one seed before 0.8.0, until that node gets a second one.
+An empty node at a seed's address counts as an answer, so replaced disks on all other seeds release the copy too. That is beyond the fault bound.

@@ -53,7 +53,7 @@ def nodes(tmp_path: Path) -> Iterator[Nodes]:
 def test_only_seed_waits_for_init_and_others_reach_it_by_name(nodes: Nodes) -> None:
     port = find_base_port(4)
     seeds = f"--seeds=127.0.0.1:{port}"
-    nodes.start_node("seed", port, seeds, "--id-shards=1")
+    seed = nodes.start_node("seed", port, seeds, "--id-shards=1")
     nodes.wait_for_log("seed", "coppice init")
     run_command("init", "--data-dir", nodes.directory / "seed")
     cluster_id = coppice.Client(f"127.0.0.1:{port + 1}", timeout_s=60).cluster_id
@@ -61,6 +61,10 @@ def test_only_seed_waits_for_init_and_others_reach_it_by_name(nodes: Nodes) -> N
     assert nodes.start_node("conflict", port + 2, seeds, f"--advertise=127.0.0.1:{port}").wait(60) == 2
     nodes.wait_for_log("conflict", f"already advertises 127.0.0.1:{port}")
     nodes.start_node("second", port + 2, f"--seeds=seed.test:{port}")
+    nodes.wait_for_log("second", "it is a standalone node")
+    seed.terminate()
+    seed.wait()
+    nodes.start_node("seed", port, f"{seeds},127.0.0.1:{port + 2}")
     nodes.wait_for_log("second", f"The cluster has id {cluster_id}")
 
 
@@ -172,7 +176,11 @@ def test_connection_follows_a_name_that_led_to_another_node(nodes: Nodes) -> Non
     port = find_base_port(4)
     (nodes.directory / "hosts").write_text("127.0.0.9 seed.test\n")
     run_command("init", "--data-dir", nodes.directory / "seed")
-    nodes.start_node("seed", port, f"--seeds=127.0.0.1:{port}", "--id-shards=1")
+    standalone = nodes.start_node("seed", port, f"--seeds=127.0.0.1:{port}", "--id-shards=1")
+    nodes.wait_for_log("seed", "The cluster has id")
+    standalone.terminate()
+    standalone.wait()
+    nodes.start_node("seed", port, f"--seeds=127.0.0.1:{port},127.0.0.1:{port + 2}")
     nodes.start_node("other", port, f"--seeds=127.0.0.9:{port}", host="127.0.0.9")
     nodes.wait_for_log("other", "coppice init")
     nodes.start_node("second", port + 2, f"--seeds=seed.test:{port}")

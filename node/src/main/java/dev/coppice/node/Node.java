@@ -41,6 +41,7 @@ import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.membership.RejoinCondition;
+import dev.coppice.server.membership.StandaloneRule;
 import dev.coppice.server.membership.UpgradeCheck;
 import dev.coppice.server.message.MembershipMessage.Announcement;
 import dev.coppice.server.message.MembershipMessage.JoinReply;
@@ -76,6 +77,7 @@ public final class Node {
   private final Disk disk;
   private final NodeMemory memory;
   private final NodeStore store;
+  private final StandaloneRule standaloneRule;
   private final NodeRecord self;
   private final Runnable onEvicted;
   private final @Nullable QueryLoops queryLoops;
@@ -132,6 +134,7 @@ public final class Node {
     this.disk = disk;
     this.onEvicted = onEvicted;
     store = new NodeStore(disk, scheduler, workers, config.tuning());
+    standaloneRule = new StandaloneRule(disk, config.seeds());
     rpc = new Rpc(scheduler, transport, config.address());
     self =
         new NodeRecord(
@@ -291,13 +294,19 @@ public final class Node {
           store.setMap(map);
           store.whenAllDurable(() -> rpc.getScheduler().defer(() -> loadReplicas(map)));
         };
-    joiner = new ClusterJoiner(rpc, disk, self, config.seeds(), config.settings(), onJoined);
+    joiner =
+        new ClusterJoiner(
+            rpc, disk, self, config.seeds(), config.settings(), standaloneRule, onJoined);
     joiner.start();
   }
 
   private void loadReplicas(ClusterMap map) {
     clusterId = map.getClusterId();
     ClusterJoiner.deleteMarkers(disk);
+    if (map.getNodes().stream()
+        .anyMatch(node -> node.nodeId() != self.nodeId() && node.state() != NodeState.REPLACED)) {
+      standaloneRule.recordOtherNodes();
+    }
     revokeFoundingPermission();
     LOGGER.info("The cluster has id {} and {}", Ids.formatClusterId(clusterId), map.getSettings());
     map.setLocalNode(self);
@@ -324,7 +333,7 @@ public final class Node {
     Runnable serve =
         () -> {
           services = newServices;
-          newServices.start();
+          newServices.start(standaloneRule.isStandalone());
           if (queryLoops != null) {
             newServices.startQueryLoops(queryLoops, config.seeds());
           }
@@ -361,7 +370,15 @@ public final class Node {
       request.reply(e.toReply());
       return;
     }
+    if (joiner != null && message instanceof JoinRequest join && !join.isProbe()) {
+      joiner.recordJoinRequest();
+    }
     switch (message) {
+      case JoinRequest join
+          when !join.isProbe() && context != null && standaloneRule.isStandalone() ->
+          request.replyError(
+              ErrorCode.CONFLICT,
+              "it is a standalone node. To add nodes, restart it with their addresses in --seeds");
       // A founder whose map is not yet durable has no context, and answers as one that has no
       // cluster.
       case JoinRequest join when isIdentityDurable && (context == null || join.isProbe()) ->

@@ -268,7 +268,7 @@ final class NodeServices implements GroupFactory {
   }
 
   /** Starts the periodic work, and the replicas that the founding of the cluster gave this node. */
-  void start() {
+  void start(boolean isStandalone) {
     replicas.getMembershipLease().start();
     replicas.getStopTicket().startRedemption();
     replicas.getCondition().start(/* isCold= */ !store.isFirstRun(), reporter::scheduleReport);
@@ -280,7 +280,7 @@ final class NodeServices implements GroupFactory {
         replicas.bootstrapGroup(placement);
       }
     }
-    replicas.getSoleVoterCheck().start(seeds, NodeAnnouncer.LISTEN_NANOS, onEvicted);
+    replicas.getSoleVoterCheck().start(seeds, isStandalone, NodeAnnouncer.LISTEN_NANOS, onEvicted);
     reporter.scheduleReport();
     context.scheduler().scheduleRepeating(TICK_INTERVAL_NANOS, this::tick);
   }

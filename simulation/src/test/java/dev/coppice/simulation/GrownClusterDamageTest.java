@@ -19,7 +19,7 @@ final class GrownClusterDamageTest {
   @ValueSource(ints = {0, 1})
   void replicaIsCopiedAgainFromTheSecondNode(int damagedIndex) {
     var cluster = new ManualCluster(1);
-    Server first = cluster.foundCluster(SEEDS, 1).getFirst();
+    Server standalone = cluster.foundCluster(SEEDS, 1).getFirst();
     ClientCore client = cluster.connect(SEEDS);
     long[] ids = LongStream.range(0, POINT_COUNT).toArray();
     float[] vectors = new float[POINT_COUNT];
@@ -28,6 +28,7 @@ final class GrownClusterDamageTest {
     }
     cluster.await(() -> client.upsert(ids, vectors, null));
     cluster.runSeconds(10);
+    Server first = cluster.restart(standalone, List.of("a", "b"));
     Server second = cluster.start("b", SEEDS, new InMemoryDisk());
     cluster.runSeconds(30);
 

@@ -25,8 +25,7 @@ final class KnownIssuesTest {
 
   @Test
   void isolatedOldSoleVoterAnswersNothing() {
-    boolean isReportedAbsent = readFromOldSoleVoter(/* isReboot= */ true);
-    expectFailure(() -> assertThat(isReportedAbsent).isFalse());
+    assertThat(readFromOldSoleVoter(/* isReboot= */ true)).isFalse();
   }
 
   @Test
@@ -36,8 +35,9 @@ final class KnownIssuesTest {
 
   /** Returns whether the node reports an acknowledged point as absent. */
   private boolean readFromOldSoleVoter(boolean isReboot) {
-    Server first = cluster.foundCluster(FIRST_SEED, 1).getFirst();
-    InMemoryDisk copy = first.disk.copy();
+    Server standalone = cluster.foundCluster(FIRST_SEED, 1).getFirst();
+    InMemoryDisk copy = standalone.disk.copy();
+    Server first = cluster.restart(standalone, ADDRESSES);
     ADDRESSES.stream()
         .skip(1)
         .forEach(other -> cluster.start(other, FIRST_SEED, new InMemoryDisk()));
@@ -58,7 +58,7 @@ final class KnownIssuesTest {
     if (!isReboot) {
       copy.adoptCommitPositions(first.disk);
     }
-    cluster.start(first.address, FIRST_SEED, copy);
+    cluster.start(first.address, ADDRESSES, copy);
     ClientCore reader = cluster.connect(FIRST_SEED);
     return cluster.await(
         () -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false));

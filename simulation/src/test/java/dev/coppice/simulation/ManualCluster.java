@@ -185,6 +185,12 @@ final class ManualCluster {
     return server;
   }
 
+  /** Restarts a node without a reboot, as a standalone one needs before others can join. */
+  Server restart(Server server, List<String> seeds) {
+    server.kill();
+    return start(server.address, seeds, server.disk);
+  }
+
   ClientCore connect(List<String> seeds) {
     Transport transport = createClientTransport();
     return await(() -> ClientCore.connect(clientProcess, transport, seeds, Duration.ofSeconds(30)));

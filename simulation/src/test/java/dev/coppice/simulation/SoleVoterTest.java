@@ -3,9 +3,11 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
+import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -39,13 +41,58 @@ final class SoleVoterTest {
     assertThat(restarted.isEvicted).isFalse();
   }
 
+  @Test
+  void standaloneNodeRebootsUnattendedAndAdmitsNoOther() {
+    List<String> seeds = List.of(FIRST_ADDRESS);
+    Server rebooted = cluster.startCopies(cluster.foundCluster(seeds, 1), seeds).getFirst();
+    Server second = cluster.start(ADDRESSES.get(1), seeds, new InMemoryDisk());
+    cluster.runSeconds(20);
+
+    assertThat(rebooted.node.isRecovered()).isTrue();
+    assertThat(second.node.getClusterId()).isZero();
+  }
+
+  @Test
+  void soleVoterWaitsAfterARebootUntilEverySeedHasAnswered() {
+    List<Server> standalone = cluster.foundCluster(List.of(FIRST_ADDRESS), 1);
+    Server rebooted = cluster.startCopies(standalone, ADDRESSES).getFirst();
+    cluster.start(ADDRESSES.get(1), ADDRESSES, new InMemoryDisk());
+    cluster.runSeconds(20);
+    assertThat(hasLeader(rebooted)).isFalse();
+
+    cluster.start(ADDRESSES.get(2), ADDRESSES, new InMemoryDisk());
+
+    cluster.waitUntilRecovered(List.of(rebooted));
+  }
+
+  /** With one seed, the other nodes were waiting at the founding, so the seed is not standalone. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void copyFromAfterARecoveryWaitsForAnOperator(int seedCount) {
+    List<String> seeds = ADDRESSES.subList(0, seedCount);
+    List<Server> servers = cluster.foundCluster(ADDRESSES, seedCount);
+    servers.stream().skip(1).forEach(Server::kill);
+    cluster.runRepair(List.of(FIRST_ADDRESS));
+    cluster.startCopies(servers.subList(0, 1), seeds);
+    ClientCore client = cluster.connect(List.of(FIRST_ADDRESS));
+
+    assertThatThrownBy(() -> cluster.await(() -> client.get(1)))
+        .hasMessageContaining("may be a copy from before other nodes joined");
+
+    RecoveryReport report = cluster.runRepair(List.of(FIRST_ADDRESS));
+    assertThat(report.state()).isEqualTo(RecoveryReport.State.SUCCEEDED);
+    assertThat(report.evictedNodes()).isEmpty();
+    assertThat(cluster.await(() -> client.get(1))).isEmpty();
+  }
+
   /** With {@code isSeed} false, the restored node is no seed of the others, nor they of it. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void copyFromBeforeTheGrowthNeverLeads(boolean isSeed) {
     List<String> seeds = List.of(FIRST_ADDRESS);
-    Server first = cluster.foundCluster(seeds, 1).getFirst();
-    InMemoryDisk copy = first.disk.copy();
+    Server standalone = cluster.foundCluster(seeds, 1).getFirst();
+    InMemoryDisk copy = standalone.disk.copy();
+    Server first = cluster.restart(standalone, ADDRESSES);
     grow(first, seeds);
     for (int index = 0; !isSeed && index < others.size(); index++) {
       Server other = others.get(index);
@@ -103,8 +150,9 @@ final class SoleVoterTest {
 
   private Server restoreInIsolation() {
     List<String> seeds = List.of(FIRST_ADDRESS);
-    Server first = cluster.foundCluster(seeds, 1).getFirst();
-    InMemoryDisk copy = first.disk.copy();
+    Server standalone = cluster.foundCluster(seeds, 1).getFirst();
+    InMemoryDisk copy = standalone.disk.copy();
+    Server first = cluster.restart(standalone, ADDRESSES);
     grow(first, seeds);
     first.kill();
     cluster.network.addRule(

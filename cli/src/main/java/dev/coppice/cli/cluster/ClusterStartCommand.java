@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Start one process per node on loopback, and return when the cluster serves.",
       "Run again, it reuses the earlier options and starts only the nodes that are down. A larger"
-          + " --nodes adds nodes. DIR/cluster.json lists the nodes."
+          + " --nodes adds nodes, and restarts a single one. DIR/cluster.json lists the nodes."
     },
     footer = {
       "  coppice cluster start --data-dir data --dimension 128",

@@ -112,6 +112,12 @@ public final class LocalCluster implements Closeable {
   public int start() throws IOException, InterruptedException {
     ClientOptions clientOptions = createClientOptions();
     boolean needsInitRequest = isNew() && !FileDisk.canPermitFounding();
+    if (nodes.size() > 1
+        && readOptions(directory).filter(old -> old.nodeCount() == 1).isPresent()) {
+      nodes
+          .getFirst()
+          .stop(); // A standalone node admits others only after a start with more seeds.
+    }
     int startedCount = spawnStoppedNodes(nodes).size();
     if (needsInitRequest) {
       ClusterInitializer.initializeCluster(

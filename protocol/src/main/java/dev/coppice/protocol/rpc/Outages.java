@@ -13,6 +13,9 @@ import java.util.function.Predicate;
 
 /** Describes why a group is unavailable, and the remedy. */
 public final class Outages {
+  /** Stands for the seeds among awaited node ids. No node has this id. */
+  public static final long SEEDS_NODE_ID = 0;
+
   private Outages() {}
 
   /** Returns the error of a group whose restarted replicas wait for {@code awaitedNodeIds}. */
@@ -32,6 +35,12 @@ public final class Outages {
    */
   public static String describeWait(
       ClusterMap map, long groupId, long[] awaitedNodeIds, long reporterNodeId) {
+    if (Arrays.equals(awaitedNodeIds, new long[] {SEEDS_NODE_ID})) {
+      return ("%s is unavailable: its only voter %s has rebooted, and its data directory may be a"
+              + " copy from before other nodes joined. Start or reconnect its seeds and the other"
+              + " nodes. Only if they are gone, run `coppice recover`")
+          .formatted(Ids.formatGroup(groupId), formatNodes(map, new long[] {reporterNodeId}));
+    }
     return Arrays.equals(awaitedNodeIds, new long[] {reporterNodeId})
         ? ("%s is unavailable: %s is running, but its data directory lacks committed writes, as a"
                + " restored copy does. Start that node with its latest data directory. Only if that"

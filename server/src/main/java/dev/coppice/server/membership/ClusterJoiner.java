@@ -11,6 +11,8 @@ import dev.coppice.protocol.map.MapDownload;
 import dev.coppice.protocol.map.SeedVote;
 import dev.coppice.protocol.message.AdminMessage.InitReply;
 import dev.coppice.protocol.message.AdminMessage.InitRequest;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -56,6 +58,7 @@ public final class ClusterJoiner {
   private final NodeRecord self;
   private final List<String> seeds;
   private final ClusterFounder founder;
+  private final StandaloneRule standaloneRule;
   private final Consumer<ClusterMap> onJoined;
   private final Map<String, String> lastReasons = new HashMap<>();
 
@@ -67,6 +70,7 @@ public final class ClusterJoiner {
   /** The last node that has announced itself with the same seeds. */
   private @Nullable NodeRecord member;
 
+  private boolean hasWaitingNode;
   private boolean isAskingMember;
   private boolean isDone;
 
@@ -76,12 +80,14 @@ public final class ClusterJoiner {
       NodeRecord self,
       List<String> seeds,
       ClusterSettings foundingSettings,
+      StandaloneRule standaloneRule,
       Consumer<ClusterMap> onJoined) {
     this.rpc = rpc;
     this.disk = disk;
     this.self = self;
     this.seeds = seeds;
     founder = new ClusterFounder(rpc.getScheduler(), self, seeds, foundingSettings);
+    this.standaloneRule = standaloneRule;
     this.onJoined = onJoined;
     formerClusterId = findMarkerIds(REJOIN_MARKER_PREFIX).findFirst().orElse(0);
     rejoinCondition =
@@ -132,6 +138,11 @@ public final class ClusterJoiner {
     }
   }
 
+  /** Records a request that is no probe. Once it knows itself, an only seed sends only probes. */
+  public void recordJoinRequest() {
+    hasWaitingNode |= founder.isFirstOfEmptySeeds();
+  }
+
   /** Founds a cluster at once if {@code request} asks for that and nothing prevents it. */
   public InitReply answerInit(InitRequest request) {
     if (formerClusterId != 0) {
@@ -148,7 +159,9 @@ public final class ClusterJoiner {
 
   private void askSeed(String seed) {
     if (!isDone) {
-      var request = new JoinRequest(/* isProbe= */ false);
+      var request =
+          new JoinRequest(
+              /* isProbe= */ standaloneRule.isStandalone() && founder.isFirstOfEmptySeeds());
       rpc.call(seed, request, TIMEOUT_NANOS, 4, reply -> handleReply(seed, reply));
     }
   }
@@ -158,7 +171,9 @@ public final class ClusterJoiner {
       return;
     }
     founder.forgetSeed(seed);
-    if (!(reply instanceof JoinReply join)) {
+    if (reply instanceof ErrorReply error && error.code() == ErrorCode.CONFLICT) {
+      retryJoin(seed, error.message());
+    } else if (!(reply instanceof JoinReply join)) {
       retryJoin(seed, "it is unreachable");
     } else if (join.map() != null
         && join.map().clusterId() == formerClusterId
@@ -245,6 +260,9 @@ public final class ClusterJoiner {
 
   private void foundCluster() {
     LOGGER.info("Creating a new cluster on the seeds {}", seeds);
+    if (hasWaitingNode) {
+      standaloneRule.recordOtherNodes();
+    }
     finishJoin(founder.createMap());
   }
 

@@ -197,16 +197,20 @@ public final class Replica implements GroupCopy {
 
   /** Returns the nodes of {@link RaftNode#getAwaitedVoters}, or of a {@link DemotedVoterCheck}. */
   public long[] getAwaitedNodeIds() {
+    if (awaitsDemotedVoters() && owner.getSoleVoterCheck().awaitsSeeds(this)) {
+      return new long[] {Outages.SEEDS_NODE_ID};
+    }
     return awaitsDemotedVoters()
         ? owner.demotedVoterCheck.getAwaitedNodeIds(this, absentVoters)
         : Ids.getNodeIds(raft.getAwaitedVoters());
   }
 
   /**
-   * Returns whether the replica has the votes to lead, and waits for a {@link DemotedVoterCheck}.
+   * Returns whether the replica has the votes to lead, and waits for a {@link DemotedVoterCheck},
+   * or as a sole voter for its seeds.
    */
   public boolean awaitsDemotedVoters() {
-    return awaitsDemotedVoters
+    return (awaitsDemotedVoters || owner.getSoleVoterCheck().awaitsSeeds(this))
         && isRecovering()
         && !isHalted()
         && raft.getLeaderId() == 0
@@ -218,6 +222,10 @@ public final class Replica implements GroupCopy {
   public void skipDemotedVoterCheck() {
     isDemotedVoterCheckSkipped = true;
     awaitsDemotedVoters = false;
+  }
+
+  public boolean isDemotedVoterCheckSkipped() {
+    return isDemotedVoterCheckSkipped;
   }
 
   /** Returns the active voters of the latest configuration in the log. */

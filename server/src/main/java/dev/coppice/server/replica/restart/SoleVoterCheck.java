@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * <p>A sole voter commits each change of its group. So another node's placement that is newer than
  * the replica's configuration proves a rollback. The node asks every address that it knows for its
  * map, for as long as it is a sole voter, and listens for members before it leads.
+ *
+ * <p>Silence proves nothing. So unless the node is standalone, or its machine shows that the disk
+ * is intact, it leads only once every seed and another node have answered, or an operator consents.
  */
 public final class SoleVoterCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(SoleVoterCheck.class);
@@ -42,11 +45,17 @@ public final class SoleVoterCheck {
   private final LongSet checkedNodeIds = new LongOpenHashSet();
 
   private final Set<String> checkedAddresses = new HashSet<>();
+
+  /** Includes the addresses of empty nodes, and those that lead to this node. */
+  private final Set<String> answeredAddresses = new HashSet<>();
+
   private final Set<String> pendingAddresses = new HashSet<>();
   private List<String> seeds = List.of();
   private Runnable onOutdated = () -> {};
   private boolean isActive;
   private boolean isOutdated;
+  private boolean needsAnswers = true;
+  private boolean hasOtherNodeAnswered;
   private boolean hasListened;
   private long listenNanos;
   private long listenEndNanos = Long.MAX_VALUE;
@@ -66,7 +75,13 @@ public final class SoleVoterCheck {
    * @param newListenNanos the time within which running members announce themselves
    * @param newOnOutdated must stop the node, set its data aside and start a new node
    */
-  public void start(List<String> newSeeds, long newListenNanos, Runnable newOnOutdated) {
+  public void start(
+      List<String> newSeeds, boolean isStandalone, long newListenNanos, Runnable newOnOutdated) {
+    needsAnswers =
+        !isStandalone
+            && replicas.getAll().stream()
+                .filter(Replica::isRecovering)
+                .noneMatch(replica -> replica.getRaft().getIntactIndex() > 0);
     listenNanos = newListenNanos;
     seeds = newSeeds;
     onOutdated = newOnOutdated;
@@ -104,7 +119,19 @@ public final class SoleVoterCheck {
       return true;
     }
     hasListened |= context.nanoTime() >= listenEndNanos && awaitedCallCount == 0;
-    return hasListened && !isOutdated;
+    return hasListened && !isOutdated && !awaitsSeeds(replica);
+  }
+
+  /** Returns whether only further answers, or an operator, can let the replica lead. */
+  public boolean awaitsSeeds(Replica replica) {
+    return needsAnswers
+        && hasListened
+        && isGuarded(replica)
+        && replica.isRecovering()
+        && !replica.isDemotedVoterCheckSkipped()
+        && !(hasOtherNodeAnswered
+            && seeds.stream()
+                .allMatch(seed -> context.rpc().isLocal(seed) || answeredAddresses.contains(seed)));
   }
 
   /**
@@ -194,7 +221,15 @@ public final class SoleVoterCheck {
   }
 
   private void handleReply(String address, Message reply) {
-    if (!(reply instanceof JoinReply join) || join.map() == null) {
+    if (!(reply instanceof JoinReply join)) {
+      return;
+    }
+    // An evicted node knows nothing of the later history.
+    if (!isEvicted(join.node().nodeId())) {
+      answeredAddresses.add(address);
+      hasOtherNodeAnswered |= join.node().nodeId() != context.nodeId();
+    }
+    if (join.map() == null) {
       return;
     }
     List<Fact> facts = join.map().facts();
