@@ -9,7 +9,7 @@ the collection had 524,288 points.
 (`ShardRepair.listCommittedStores`). Never reading staged rows would lose a committed import whose commit the survivor has not applied.
 
 **A related loss.** After the commit, a rebuilt shard gets only the rows that cells have copied, and only a running importer was told. The plan now reports that
-as data at risk. The rows are still lost: filling the shard from its survivors would need proof that no write has followed the import.
+as data at risk. [A later fix](rebuilt-shard-loses-imported-rows.md) copies the rows from the shard's survivors.
 
 **Cost.** That plan needs `--accept-data-loss`.
 

@@ -132,8 +132,8 @@ final class Rebuild {
             ownership ->
                 haltRestoredCells(ownership)
                     .thenCompose(_ -> replayIntents(ownership))
-                    .thenCompose(_ -> rebuildCells(ownership)))
-        .thenCompose(_ -> rebuildShards())
+                    .thenCompose(_ -> rebuildCells(ownership))
+                    .thenCompose(_ -> rebuildShards(ownership)))
         .thenCompose(_ -> rebuildDirectory())
         .thenCompose(_ -> rebuildRemainingGroups(new long[0], List.of()));
   }
@@ -326,7 +326,7 @@ final class Rebuild {
             });
   }
 
-  private CompletableFuture<Void> rebuildShards() {
+  private CompletableFuture<Void> rebuildShards(Ownership ownership) {
     if (lostShardIds.length == 0) {
       return Futures.createCompleted();
     }
@@ -338,7 +338,10 @@ final class Rebuild {
                 forEachCollectionWithLostShards(
                     (collection, shardIds) ->
                         new ShardRebuild(caller, collection, shardIds)
-                            .run(labels.stream().filter(collection::hasGroup).toList())
+                            .run(
+                                labels.stream().filter(collection::hasGroup).toList(),
+                                ownership,
+                                survey.getPresentNodes())
                             .thenAccept(rowCount::addAndGet)))
         .thenRun(
             () ->

@@ -42,8 +42,7 @@ final class ImportKnownIssuesTest {
             test.expectedById.values().stream().map(ImportCluster::createNeighbor).toList());
     var missingIds = new TreeSet<>(test.expectedById.keySet());
     neighbors.forEach(neighbor -> missingIds.remove(neighbor.id()));
-    assertThat(missingIds).allMatch(id -> test.collection.findShardIndex(id) == shardIndex);
-    expectFailure(() -> assertThat(missingIds).isEmpty());
+    assertThat(missingIds).isEmpty();
   }
 
   @Test
