@@ -69,7 +69,10 @@ public interface RaftHost {
     return false;
   }
 
-  /** Applies a committed entry. {@link RaftNode#getAppliedIndex} already includes it. */
+  /**
+   * Applies a committed entry. {@link RaftNode#getAppliedIndex} already includes it, but no longer
+   * does if the host halts the member instead.
+   */
   void apply(Entry entry);
 
   /** All reads with an id up to {@code readId} may now read the state machine. */

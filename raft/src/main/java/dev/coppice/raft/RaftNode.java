@@ -580,6 +580,9 @@ public final class RaftNode {
       return;
     }
     applyCommittedEntries();
+    if (isHalted()) {
+      return;
+    }
     if (roles.isRemoved()) {
       notifyRemoval();
       return;
@@ -601,6 +604,10 @@ public final class RaftNode {
       replica.appliedIndex++;
       isPassRequired = true;
       host.apply(entry);
+      if (isHalted()) {
+        replica.appliedIndex--;
+        return;
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.idshard.ShardBatch;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -132,6 +133,28 @@ final class DivergedRebuildTest {
             .count();
     assertThat(keptCount).isPositive();
     KnownIssue.expectFailure(() -> assertThat(keptCount).isEqualTo(100));
+  }
+
+  /** Logs of two histories can match in term and index, so Raft passes such an entry on. */
+  @Test
+  void entryOfAnotherHistoryHaltsOnlyItsGroup() {
+    List<Server> servers = foundCluster();
+    long shardId = Ids.getShardGroupId(0);
+    Server leader = ReplicaFinder.findLeader(servers, shardId);
+    Replica replica = ReplicaFinder.findReplica(leader, shardId).orElseThrow();
+    byte[] command = ShardBatch.CODEC.encode(new ShardBatch(0, new long[] {999}, List.of()));
+
+    leader.process.execute(() -> replica.propose(command, _ -> {}));
+    cluster.runSeconds(5);
+    List<Server> restarted = cluster.startCopies(servers, ADDRESSES);
+
+    assertThat(restarted)
+        .flatMap(server -> server.node.getReplicas())
+        .filteredOn(Replica::isHalted)
+        .isNotEmpty()
+        .allMatch(halted -> halted.getGroupId() == shardId);
+    assertThat(cluster.runRepair(ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
+    checkPoints(connectClient(), 0);
   }
 
   /** Returns the stopped node of the lost history. */

@@ -18,6 +18,7 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.schema.Added;
 import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.Watermark;
+import dev.coppice.server.replica.ForeignEntryException;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.write.order.WriteOrder;
@@ -26,6 +27,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -276,6 +279,7 @@ public final class IdShard implements StateMachine {
     if (importStep != null) {
       return applyImportStep(importStep, null);
     }
+    checkBatch(batch);
     storeRecord(batch.record());
     Refill refill = batch.refill();
     if (refill != null) {
@@ -293,11 +297,7 @@ public final class IdShard implements StateMachine {
     sessions.advanceClock(batch.elapsedMillis());
     sessions.applyCountBound(batch.sessionCountBound());
     for (long version : batch.completedVersions()) {
-      Intent intent =
-          requireNonNull(
-              openByVersion.remove(version),
-              "the log completes an intent that is not open, as when voters have started from old"
-                  + " disks");
+      Intent intent = requireNonNull(openByVersion.remove(version));
       openById.remove(intent.id());
       intentBytes -= intent.estimateHeapBytes();
     }
@@ -326,6 +326,32 @@ public final class IdShard implements StateMachine {
     }
     order.recordEffects(index, lastVersion, deletedIds.toLongArray(), unchangedIds.toLongArray());
     return OK;
+  }
+
+  /** Throws unless {@code batch} completes only open intents, and writes only ids without one. */
+  private void checkBatch(ShardBatch batch) {
+    for (long version : batch.completedVersions()) {
+      if (!openByVersion.containsKey(version)) {
+        throw new ForeignEntryException(
+            "it completes version=%d, which is not open".formatted(version));
+      }
+    }
+    LongSet completedVersions = null;
+    for (ShardBatch.AcceptedWrite accepted : batch.writes()) {
+      for (long id : accepted.ids()) {
+        Intent intent = openById.get(id);
+        if (intent == null) {
+          continue;
+        }
+        if (completedVersions == null) {
+          completedVersions = new LongOpenHashSet(batch.completedVersions());
+        }
+        if (!completedVersions.contains(intent.version())) {
+          throw new ForeignEntryException(
+              "it writes id=%s, which has an open intent".formatted(Long.toUnsignedString(id)));
+        }
+      }
+    }
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.coppice.server.message.RecoveryResult.OpenWrite;
 import dev.coppice.server.message.RecoveryResult.RefillConflicts;
 import dev.coppice.server.message.RepairMessage.RecoveryReply;
 import dev.coppice.server.message.Watermark;
+import dev.coppice.server.replica.ForeignEntryException;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,6 +95,8 @@ public final class ShardRepair {
           .forEach(copy.getRows()::insert);
       copy.setIntentListener(intent -> writes.add(createOpenWrite(intent, false)));
       commands.forEach(command -> copy.apply(0, command));
+    } catch (ForeignEntryException _) {
+      // The remaining commands are from another history.
     } finally {
       copy.close();
     }

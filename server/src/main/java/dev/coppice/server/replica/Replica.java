@@ -596,6 +596,9 @@ public final class Replica implements GroupCopy {
   private final class Host implements RaftHost {
     private long leaderNodeId;
 
+    /** The later commands build on that entry, so none of them is applied either. */
+    private boolean hasForeignEntry;
+
     @Override
     public long nanoTime() {
       return context.nanoTime();
@@ -658,13 +661,31 @@ public final class Replica implements GroupCopy {
         publishPlacement(entry.configuration());
         owner.onStructureChanged();
       } else if (entry.command().length > 0) {
+        applyCommand(entry);
+      }
+    }
+
+    private void applyCommand(Entry entry) {
+      if (hasForeignEntry) {
+        return;
+      }
+      try {
         proposals.recordReply(
             entry,
             entry.attachmentId() == 0
                 ? machine.apply(entry.index(), entry.command())
                 : attachments.applyEntry(entry));
-        owner.onStoresChanged(Replica.this);
+      } catch (ForeignEntryException e) {
+        LOGGER.error(
+            "The entry of {} with index={} is from another history, as after a start from old"
+                + " disks: {}",
+            Ids.formatGroup(groupId),
+            entry.index(),
+            e.getMessage());
+        hasForeignEntry = true;
+        halt();
       }
+      owner.onStoresChanged(Replica.this);
     }
 
     @Override
