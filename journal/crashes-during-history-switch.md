@@ -17,7 +17,14 @@ the outcome takes no Raft message and no map from non-members, vouches for none 
 
 A first version fenced only Raft. `RepairCrashTest` then showed the map of a returned node reaching the new history.
 
-**What remains.** A group whose voters are all non-members can serve meanwhile.
+**Groups of non-members alone.** No member takes part in those, so they still acknowledged writes. A member now lists its pending histories in the reply to
+a node's eviction check, and sends the non-members an `OpenSwitchNotice` at each tick. The reply alone did not suffice: the test's member starts after the returning nodes.
+A node that has heard of such a history drops all Raft messages, and asks that member until the outcome is known.
+
+**What remains.** If every member is down or cut off, the returning nodes know nothing of the repair. They see the same as after a power loss from which the members
+do not return, and there a group with all its voters must serve. Waiting for all nodes would stop a whole cluster after each power loss that destroys one machine,
+and a majority of the nodes proves nothing, because `recover` works from a minority. It is the case of [`recover` during a partition](recover-during-partition.md).
+`OpenSwitchTest.groupsOfReturningNodesAcknowledgeNoWriteWhileAllMembersAreDown` is expected to fail.
 
 **Cost.** One more sync per run. After a crash of the coordinator between the two phases, returning nodes wait for it or for an operator.
 A node that has taken part in a repair cannot go back to 0.7.0 while its log has the pending history.

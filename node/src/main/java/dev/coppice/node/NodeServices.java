@@ -409,7 +409,8 @@ final class NodeServices implements GroupFactory {
       case JoinRequest join ->
           request.reply(new JoinReply(self, MapServer.createJoinDelta(context.map())));
       case MapPageRequest page -> request.reply(mapServer.getPage(page));
-      case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
+      case SyncRequest sync ->
+          request.reply(mapServer.getDelta(sync).withPendingHistories(store.getPendingHistories()));
       case AvailabilityInquiry _ -> request.reply(stopGate.answerInquiry());
       case FailureReport report -> {
         health.recordFailures(report);

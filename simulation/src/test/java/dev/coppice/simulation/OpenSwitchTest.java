@@ -90,6 +90,52 @@ final class OpenSwitchTest {
   /** The returning nodes are all voters of the ID shard and the cell, so no member fences them. */
   @Test
   void groupsOfReturningNodesAloneAcknowledgeNoWriteThatIsSetAside() {
+    placeGroupsOnAbsentNodes();
+    crashAt(SwitchHistory.class);
+    boolean isAcknowledged = tryUpsert();
+
+    restartServer(0);
+
+    cluster.waitUntil(() -> servers.get(2).isEvicted && servers.get(3).isEvicted);
+    assertThat(isAcknowledged).isFalse();
+  }
+
+  /** The returning nodes see the same as after a power loss that two other nodes do not survive. */
+  @Test
+  void groupsOfReturningNodesAcknowledgeNoWriteWhileAllMembersAreDown() {
+    placeGroupsOnAbsentNodes();
+    crashMembersAt(SwitchHistory.class);
+
+    boolean isAcknowledged = tryUpsert();
+
+    restartServer(0);
+    cluster.waitUntil(() -> servers.get(2).isEvicted && servers.get(3).isEvicted);
+    KnownIssue.expectFailure(() -> assertThat(isAcknowledged).isFalse());
+  }
+
+  @Test
+  void groupsOfReturningNodesAloneServeOnceTheSwitchIsAborted() {
+    placeGroupsOnAbsentNodes();
+    crashAt(PrepareHistory.class);
+
+    restartServer(0);
+
+    assertThat(tryUpsert()).isTrue();
+  }
+
+  @Test
+  void groupsOfReturningNodesAloneServeOnceTheCoordinatorIsEvicted() {
+    placeGroupsOnAbsentNodes();
+    crashAt(SwitchHistory.class);
+
+    RecoveryReport report = cluster.runRepair(ADDRESSES.subList(1, 4));
+
+    assertThat(report.error()).isEmpty();
+    assertThat(report.evictedNodes()).containsExactly(COORDINATOR);
+    assertThat(tryUpsert()).isTrue();
+  }
+
+  private void placeGroupsOnAbsentNodes() {
     servers.add(cluster.start("a4:1", ADDRESSES, new InMemoryDisk()));
     cluster.runSeconds(20);
     cluster.network.addRule(
@@ -98,17 +144,15 @@ final class OpenSwitchTest {
         SECONDS.toNanos(1000));
     GroupPlacer.placeGroup(cluster, servers, Ids.FIRST_LABEL, 2, 3, 4);
     GroupPlacer.placeGroup(cluster, servers, Ids.getShardGroupId(0), 2, 3, 4);
-    crashAt(SwitchHistory.class);
-    boolean isAcknowledged = tryUpsert();
-
-    restartServer(0);
-
-    cluster.waitUntil(() -> servers.get(2).isEvicted && servers.get(3).isEvicted);
-    KnownIssue.expectFailure(() -> assertThat(isAcknowledged).isFalse());
   }
 
   /** The other present node stores a {@link PrepareHistory}, but gets no {@link SwitchHistory}. */
   private void crashAt(Class<?> callType) {
+    crashMembersAt(callType);
+    restartServer(1);
+  }
+
+  private void crashMembersAt(Class<?> callType) {
     servers.subList(2, servers.size()).forEach(Server::kill);
     cluster.network.setSendListener(
         (_, _, envelope) ->
@@ -130,7 +174,6 @@ final class OpenSwitchTest {
     isCoordinatorCutOff = false;
     cluster.network.setSendListener((_, _, _) -> {});
     IntStream.range(2, servers.size()).forEach(this::restartServer);
-    restartServer(1);
   }
 
   private void restartServer(int index) {

@@ -34,7 +34,17 @@ public sealed interface MapMessage extends ClientMessage {
    */
   record SyncRequest(long sinceVersion, MapCursor cursor) implements MapMessage {}
 
-  record SyncReply(MapDelta delta, MapCursor cursor) implements MapMessage {
+  record SyncReply(MapDelta delta, MapCursor cursor, @Added List<ClusterHistory> pendingHistories)
+      implements MapMessage {
+    public SyncReply(MapDelta delta, MapCursor cursor) {
+      this(delta, cursor, List.of());
+    }
+
+    /** Adds the sender's pending histories, from which the recipient may be excluded. */
+    public SyncReply withPendingHistories(List<ClusterHistory> histories) {
+      return new SyncReply(delta, cursor, histories);
+    }
+
     @Override
     public boolean allowsFragments() {
       return true;

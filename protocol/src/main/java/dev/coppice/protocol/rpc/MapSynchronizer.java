@@ -115,7 +115,7 @@ public final class MapSynchronizer {
       sendRequest(address);
       return;
     }
-    if (reply instanceof SyncReply(MapDelta delta, MapCursor cursor) && map.canMerge(delta)) {
+    if (reply instanceof SyncReply(MapDelta delta, MapCursor cursor, _) && map.canMerge(delta)) {
       cursorsByAddress.put(address, cursor);
       syncCount++;
       // A refusal claims no version.

@@ -8,18 +8,23 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.MapMessage.MapCursor;
 import dev.coppice.protocol.message.MapMessage.SyncReply;
 import dev.coppice.protocol.message.MapMessage.SyncRequest;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.RepairMessage.OpenSwitchNotice;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
  * Holds a node's requests while it asks other nodes whether a repair has evicted it. It does so at
  * the start and after a long pause, because the returning voters of a rebuilt cell could otherwise
  * form a majority and answer from their old points.
+ *
+ * <p>If one of those nodes does not know yet whether a repair has evicted this one, the check keeps
+ * asking it.
  */
 public final class EvictionCheck {
   /** Shorter than the time for which a repair waits for a node before it evicts it. */
@@ -34,6 +39,10 @@ public final class EvictionCheck {
   private final NodeContext context;
   private final Consumer<Request> dispatcher;
   private final List<Request> heldRequests = new ArrayList<>();
+
+  /** The nodes whose last answers had a pending history that may evict this node. */
+  private final Set<String> undecidedAddresses = new TreeSet<>();
+
   private long lastTickNanos;
   private int generation;
   private int pendingCallCount;
@@ -51,6 +60,18 @@ public final class EvictionCheck {
     startAfterPause();
     lastTickNanos = context.nanoTime();
     releaseIfEnded();
+    List.copyOf(undecidedAddresses).forEach(address -> askPeer(address, () -> {}));
+  }
+
+  void handleNotice(OpenSwitchNotice notice) {
+    if (undecidedAddresses.size() < PEER_COUNT) {
+      askPeer(notice.senderAddress(), () -> {});
+    }
+  }
+
+  /** Returns whether a repair may have evicted this node, and only its coordinator knows. */
+  boolean isEvictionUndecided() {
+    return !undecidedAddresses.isEmpty();
   }
 
   /** Returns whether no check is running or due. Thread-safe. */
@@ -76,18 +97,33 @@ public final class EvictionCheck {
     List<String> addresses = choosePeers();
     pendingCallCount = addresses.size();
     int startGeneration = ++generation;
-    var request = new SyncRequest(context.map().getVersion(), MapCursor.NONE);
-    for (String address : addresses) {
-      context
-          .rpc()
-          .call(
-              address,
-              request,
-              TIMEOUT_NANOS,
-              FAILURE_COUNT,
-              reply -> handleReply(reply, startGeneration));
-    }
+    addresses.forEach(address -> askPeer(address, () -> countReply(startGeneration)));
     releaseIfEnded();
+  }
+
+  private void askPeer(String address, Runnable onDone) {
+    context
+        .rpc()
+        .call(
+            address,
+            new SyncRequest(context.map().getVersion(), MapCursor.NONE),
+            TIMEOUT_NANOS,
+            FAILURE_COUNT,
+            reply -> {
+              if (reply instanceof SyncReply sync && context.map().canMerge(sync.delta())) {
+                mergeReply(address, sync);
+              }
+              onDone.run();
+            });
+  }
+
+  private void mergeReply(String address, SyncReply reply) {
+    if (reply.pendingHistories().stream().anyMatch(history -> history.mayEvict(context.nodeId()))) {
+      undecidedAddresses.add(address);
+    } else {
+      undecidedAddresses.remove(address);
+    }
+    context.map().merge(reply.delta());
   }
 
   private List<String> choosePeers() {
@@ -101,10 +137,7 @@ public final class EvictionCheck {
     return addresses.subList(0, Math.min(PEER_COUNT, addresses.size()));
   }
 
-  private void handleReply(Message reply, int startGeneration) {
-    if (reply instanceof SyncReply sync && context.map().canMerge(sync.delta())) {
-      context.map().merge(sync.delta());
-    }
+  private void countReply(int startGeneration) {
     // The calls of a check that a pause has interrupted time out without proving anything.
     startAfterPause();
     if (generation == startGeneration) {
@@ -114,7 +147,8 @@ public final class EvictionCheck {
   }
 
   /** Call it after a change of the history, whose nodes may not have sent the held requests. */
-  void refuseHeldRequests() {
+  void recordHistoryChange() {
+    undecidedAddresses.clear();
     heldRequests.forEach(request -> request.reply(new RedirectReply(0, null)));
     heldRequests.clear();
   }

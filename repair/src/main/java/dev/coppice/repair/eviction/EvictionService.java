@@ -10,6 +10,8 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.membership.RejoinCondition;
 import dev.coppice.server.message.MembershipMessage.EvictionNotice;
 import dev.coppice.server.message.MembershipMessage.NodeReport;
+import dev.coppice.server.message.RepairMessage.OpenSwitchNotice;
+import dev.coppice.server.message.ReplicationMessage.RaftBatch;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
@@ -74,7 +76,15 @@ public final class EvictionService {
       evictionNotifier.handleNotice(notice);
       return true;
     }
+    if (request.getMessage() instanceof OpenSwitchNotice notice) {
+      evictionCheck.handleNotice(notice);
+      return true;
+    }
     if (isEvicted || evictionCheck.tryHold(request)) {
+      return true;
+    }
+    // A group whose voters have all returned would commit entries that the switch sets aside.
+    if (request.getMessage() instanceof RaftBatch && evictionCheck.isEvictionUndecided()) {
       return true;
     }
     Message refusal = repairFence.findRefusal(request.getMessage(), request.getCollectionId());
@@ -155,7 +165,7 @@ public final class EvictionService {
   }
 
   private void onHistoryChange() {
-    evictionCheck.refuseHeldRequests();
+    evictionCheck.recordHistoryChange();
     checkEviction();
   }
 

@@ -1,14 +1,17 @@
 package dev.coppice.repair.eviction;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.ClusterHistory.OpenSwitch;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.message.MembershipMessage.NodeReport;
 import dev.coppice.server.message.RecoveryCall.ResolveHistory;
 import dev.coppice.server.message.RecoveryResult.Applied;
+import dev.coppice.server.message.RepairMessage.OpenSwitchNotice;
 import dev.coppice.server.message.RepairMessage.RecoveryReply;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.server.message.ReplicationMessage.RaftBatch;
@@ -99,8 +102,17 @@ public final class SwitchResolver {
       OpenSwitch open = history.openSwitch();
       if (open != null) {
         askCoordinator(history, open.coordinatorNodeId());
+        notifyNonMembers(history);
       }
     }
+  }
+
+  /** They may have started while no member was running. */
+  private void notifyNonMembers(ClusterHistory history) {
+    var notice = new OpenSwitchNotice(requireNonNull(context.rpc().getLocalAddress()));
+    context.map().getNodes().stream()
+        .filter(node -> node.state() != NodeState.REPLACED && history.mayEvict(node.nodeId()))
+        .forEach(node -> context.rpc().send(node.address(), notice));
   }
 
   /** A reply from the new history makes {@link HistoryTracker} switch before it gets here. */

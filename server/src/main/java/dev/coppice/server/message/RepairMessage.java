@@ -1,6 +1,7 @@
 package dev.coppice.server.message;
 
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.schema.Added;
 
 /** The steps of {@code coppice recover}, which its coordinator sends to the other nodes. */
 public sealed interface RepairMessage extends NodeMessage {
@@ -15,4 +16,8 @@ public sealed interface RepairMessage extends NodeMessage {
 
   /** The reply to a {@link RecoveryRequest}. */
   record RecoveryReply(RecoveryResult result) implements RepairMessage {}
+
+  /** Tells a node that the sender has a pending history that may evict it. It has no reply. */
+  @Added
+  record OpenSwitchNotice(String senderAddress) implements RepairMessage {}
 }
