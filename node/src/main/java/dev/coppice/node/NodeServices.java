@@ -93,6 +93,7 @@ import dev.coppice.server.message.ReplicationMessage.RecoveryNotice;
 import dev.coppice.server.message.ReplicationMessage.RelayedFounderRequest;
 import dev.coppice.server.message.ReplicationMessage.ReplacementNotice;
 import dev.coppice.server.message.ReplicationMessage.StopNotice;
+import dev.coppice.server.message.ReplicationMessage.WitnessInquiry;
 import dev.coppice.server.message.ScanMessage.ReadProbe;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.message.SnapshotMessage.AttachmentNotice;
@@ -204,7 +205,7 @@ final class NodeServices implements GroupFactory {
             context.map(),
             context.caller(),
             context.caches().recentWrites());
-    cellWriter = new CellWriter(context, replicas.getContacts());
+    cellWriter = new CellWriter(context, replicas.getContacts(), replicas.getCommitWitness());
     writeRelay = new WriteRelay(context);
     batchDispatcher = new BatchDispatcher(context.scheduler(), this::dispatchRequest);
     shardBatchExecutor = new SlicedExecutor(context.scheduler());
@@ -248,6 +249,7 @@ final class NodeServices implements GroupFactory {
               for (Fact fact : facts) {
                 if (fact instanceof Placement placement) {
                   replicas.onPlacementChanged(placement);
+                  replicas.getCommitWitness().recordPlacement(placement);
                 } else if (fact instanceof Fact.Recovery) {
                   tokenIssuer.recordAllNames();
                 } else if (fact instanceof CollectionRecord record) {
@@ -373,6 +375,8 @@ final class NodeServices implements GroupFactory {
         replicas.getErasureRule().recordSender(notice);
         replicas.getContacts().recordReplacement(notice);
       }
+      case WitnessInquiry inquiry ->
+          request.reply(replicas.getCommitWitness().answerInquiry(inquiry));
       case StopNotice notice -> replicas.getStoppedNodes().recordStop(notice.nodeId());
       case LinkInquiry inquiry -> replicas.getLinks().handleInquiry(inquiry, request);
       case DiskStallNotice notice ->

@@ -78,6 +78,25 @@ final class Ballot {
         && !replica.lacksEarlierCommit();
   }
 
+  /**
+   * Also consults {@link RaftHost#findWitnessedCommit}, which the election itself need not repeat.
+   */
+  boolean hasPreVoteQuorum() {
+    return hasQuorum()
+        && (hasRecoveredHalf()
+            || (replica.learnWitnessedCommit() && !replica.lacksEarlierCommit()));
+  }
+
+  /** Such voters meet every earlier majority, whatever has happened to the disks of the others. */
+  private boolean hasRecoveredHalf() {
+    long[] voterIds = replica.getQuorumVoters();
+    long recoveredCount =
+        Arrays.stream(voterIds)
+            .filter(id -> findGrantedState(id) == RecoveryState.RECOVERED)
+            .count();
+    return 2 * recoveredCount >= voterIds.length;
+  }
+
   /** Returns the {@linkplain RaftHost#isErased erased} voters if the quorum depends on them. */
   long[] getRequiredErasedVoters() {
     return Quorum.isReached(replica, this::findGrantedState)

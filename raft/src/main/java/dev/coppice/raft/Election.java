@@ -196,7 +196,7 @@ final class Election {
         && grant.candidateBootId() == replica.getStatus().bootId()) {
 
       ballot.addGrant(voterId, grant.status(), grant.isPreVote());
-      if (grant.isPreVote() && ballot.hasQuorum()) {
+      if (grant.isPreVote() && ballot.hasPreVoteQuorum()) {
         startElection(nowNanos);
       }
     }
@@ -224,7 +224,7 @@ final class Election {
     }
     replica.leaderId = 0;
     requestVotes(Phase.PRE_VOTING, nowNanos);
-    if (ballot.hasQuorum()) {
+    if (ballot.hasPreVoteQuorum()) {
       startElection(nowNanos);
     }
   }

@@ -2,7 +2,9 @@ package dev.coppice.raft;
 
 import dev.coppice.raft.state.Entry;
 import dev.coppice.raft.state.HardState;
+import dev.coppice.raft.state.LogPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clock, network, storage and state machine of one {@link RaftNode}.
@@ -59,6 +61,15 @@ public interface RaftHost {
    */
   default boolean mayLead(boolean areAllRecovering, long[] absentVoters) {
     return true;
+  }
+
+  /**
+   * Returns an entry that is known outside the group to be committed, or null while the host is
+   * finding out. A candidate asks in each pre-vote if fewer than half of the voters have recovered
+   * and granted. It then treats the entry as in {@link RaftNode#restoreCommitPosition}.
+   */
+  default @Nullable LogPosition findWitnessedCommit() {
+    return LogPosition.NONE;
   }
 
   /**

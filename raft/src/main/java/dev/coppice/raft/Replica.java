@@ -147,6 +147,15 @@ final class Replica {
     return host.isErased(otherId);
   }
 
+  /** Raises {@link #earlierCommit} to the host's entry. Returns false if it has none yet. */
+  boolean learnWitnessedCommit() {
+    LogPosition position = host.findWitnessedCommit();
+    if (position != null && position.isAfter(earlierCommit.term(), earlierCommit.index())) {
+      earlierCommit = position;
+    }
+    return position != null;
+  }
+
   boolean mayLead(boolean areAllRecovering, long[] absentVoters) {
     return host.mayLead(areAllRecovering, absentVoters);
   }

@@ -462,7 +462,7 @@ public final class Cell implements StateMachine {
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);
     return new CellWriteReply(
-        unownedLeafIds.toLongArray(), new long[0], new long[0], false, new long[0]);
+        unownedLeafIds.toLongArray(), new long[0], new long[0], false, new long[0], null);
   }
 
   long[] getReadOnlyLeafIds() {

@@ -162,6 +162,7 @@ final class WriteProposer {
         fencedIds,
         cell.getReadOnlyLeafIds(),
         replica.isRestricted(WriteRestriction.UPSERTS),
-        relayChooser.getRelayNodeIds());
+        relayChooser.getRelayNodeIds(),
+        replica.getRaft().getLastCommittedPosition());
   }
 }

@@ -4,6 +4,7 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.schema.Added;
+import dev.coppice.raft.state.LogPosition;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +53,15 @@ public sealed interface CellWriteMessage extends NodeMessage {
    * @param refusesUpserts no majority of the cell has the disk space for new upserts
    * @param relayNodeIds the nodes through which a hot cell wants small calls, as {@link
    *     MergeableCall}s
+   * @param commit a committed entry at or after that of the changes; null from 0.7.0
    */
   record CellWriteReply(
       long[] unownedLeafIds,
       @Added long[] fencedIds,
       @Added long[] readOnlyLeafIds,
       @Added boolean refusesUpserts,
-      @Added long[] relayNodeIds)
+      @Added long[] relayNodeIds,
+      @Added @Nullable LogPosition commit)
       implements CellWriteMessage {}
 
   /**

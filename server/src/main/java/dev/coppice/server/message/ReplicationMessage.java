@@ -4,6 +4,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.schema.Added;
 import dev.coppice.raft.RaftMessage;
+import dev.coppice.raft.state.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,17 @@ public sealed interface ReplicationMessage extends NodeMessage {
   /** The reply to an {@link AvailabilityInquiry}. */
   @Added
   record AvailabilityReply(long nodeId, boolean isAvailable) implements ReplicationMessage {}
+
+  /** Asks for the last commits that these cells have reported to the recipient. */
+  @Added
+  record WitnessInquiry(long[] labels) implements ReplicationMessage {}
+
+  /** The reply to a {@link WitnessInquiry}. It omits the cells that have reported none. */
+  @Added
+  record WitnessReply(List<WitnessedCommit> commits) implements ReplicationMessage {}
+
+  /** An entry that the cell has committed. */
+  record WitnessedCommit(long label, LogPosition position) {}
 
   /** One Raft message between two members. */
   record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}

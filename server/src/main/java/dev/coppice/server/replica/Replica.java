@@ -20,6 +20,7 @@ import dev.coppice.raft.RecoveryState;
 import dev.coppice.raft.state.Configuration;
 import dev.coppice.raft.state.Entry;
 import dev.coppice.raft.state.HardState;
+import dev.coppice.raft.state.LogPosition;
 import dev.coppice.raft.state.PersistentState;
 import dev.coppice.raft.state.SnapshotMetadata;
 import dev.coppice.server.message.ReplicationMessage.RaftPacket;
@@ -624,6 +625,11 @@ public final class Replica implements GroupCopy {
     }
 
     @Override
+    public @Nullable LogPosition findWitnessedCommit() {
+      return owner.getCommitWitness().findWitnessedCommit(groupId);
+    }
+
+    @Override
     public boolean prefersToFollow() {
       return owner.getCondition().isSlow();
     }
@@ -706,6 +712,9 @@ public final class Replica implements GroupCopy {
       leadership.closeIfOutdated();
       if (leaderId == 0 && leaderNodeId != 0) {
         owner.leaderMonitor.onLeaderLost(leaderNodeId);
+      }
+      if (leaderId != 0) {
+        owner.getCommitWitness().recordLeader(groupId);
       }
       leaderNodeId = Ids.getNodeId(leaderId);
     }

@@ -36,6 +36,7 @@ import dev.coppice.server.replica.maintenance.LogTruncator;
 import dev.coppice.server.replica.maintenance.RowPrefetcher;
 import dev.coppice.server.replica.maintenance.Scrubber;
 import dev.coppice.server.replica.maintenance.StoreMaintainer;
+import dev.coppice.server.replica.restart.CommitWitness;
 import dev.coppice.server.replica.restart.DemotedVoterCheck;
 import dev.coppice.server.replica.restart.ErasureRule;
 import dev.coppice.server.replica.restart.GroupFounder;
@@ -107,6 +108,7 @@ public final class ReplicaSet {
   private final ProbeStates probeStates;
   private final CacheRegistry cacheRegistry;
   private final SoleVoterCheck soleVoterCheck;
+  private final CommitWitness commitWitness;
   private final ErasureRule erasureRule;
   private final MembershipLease membershipLease;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
@@ -159,6 +161,7 @@ public final class ReplicaSet {
     stoppedNodes = new StoppedNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
+    commitWitness = new CommitWitness(this);
     membershipLease = new MembershipLease(context.scheduler(), store);
     demotedVoterCheck = new DemotedVoterCheck(context, membershipLease);
     erasureRule = new ErasureRule(this);
@@ -363,6 +366,10 @@ public final class ReplicaSet {
 
   public ErasureRule getErasureRule() {
     return erasureRule;
+  }
+
+  public CommitWitness getCommitWitness() {
+    return commitWitness;
   }
 
   public SoleVoterCheck getSoleVoterCheck() {

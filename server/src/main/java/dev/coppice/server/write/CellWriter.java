@@ -12,6 +12,7 @@ import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.PeerContacts;
+import dev.coppice.server.replica.restart.CommitWitness;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.write.intent.CellMonitor;
@@ -69,6 +70,7 @@ public final class CellWriter {
 
   private final NodeContext context;
   private final CellCaller caller;
+  private final CommitWitness witness;
   private final CellMonitor monitor;
   private final RejectedLeaves rejectedLeaves;
   private final ReadOnlyLeaves readOnlyLeaves;
@@ -80,8 +82,9 @@ public final class CellWriter {
   /** The removals for cells with full disks, which must not wait behind refused insertions. */
   private final Long2ObjectMap<Destination> removalDestinations = new Long2ObjectOpenHashMap<>(0);
 
-  public CellWriter(NodeContext context, PeerContacts contacts) {
+  public CellWriter(NodeContext context, PeerContacts contacts, CommitWitness witness) {
     this.context = context;
+    this.witness = witness;
     caller = new CellCaller(context);
     monitor = new CellMonitor(context.scheduler(), new LeaderProber(contacts));
     rejectedLeaves = new RejectedLeaves(context.scheduler());
@@ -209,6 +212,9 @@ public final class CellWriter {
     var failedTasksByDelay = new TreeMap<Long, List<IntentTask>>();
     if (outcome.reply() instanceof CellWriteReply reply) {
       readOnlyLeaves.recordAnswer(label, outcome.address(), sentNanos, reply.readOnlyLeafIds());
+      if (reply.commit() != null) {
+        witness.recordCommit(label, reply.commit());
+      }
       monitor.recordWriteAnswered(label, sentNanos);
       monitor.setRefusesUpserts(label, reply.refusesUpserts());
       var unownedLeafIds = new LongOpenHashSet(reply.unownedLeafIds());
