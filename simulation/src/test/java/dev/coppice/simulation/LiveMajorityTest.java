@@ -10,6 +10,8 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
 import dev.coppice.protocol.message.AdminMessage.RecoverReply;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
+import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
+import dev.coppice.protocol.message.CollectionOptions;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
@@ -24,6 +26,7 @@ import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -189,13 +192,7 @@ final class LiveMajorityTest {
   @Test
   void recoveryFromARunningActiveVoterRebuildsWaitingGroupsToo() {
     ClientCore client = cluster.connect(List.of(first.address));
-    ClusterMap map = first.node.getContext().map();
-    cluster.network.addRule(
-        (_, destination, type) ->
-            destination.equals(third.address) && type.equals("RaftBatch") ? Rule.DROP : 0,
-        SECONDS.toNanos(10));
-    cluster.await(() -> client.delete(new long[] {999}, null));
-    cluster.waitUntil(() -> map.getPlacement(Ids.getShardGroupId(0)).demotedNodeIds().length > 0);
+    demoteThirdInBusyGroups(client);
     second.kill();
     third.disk.eraseCommitPositions();
     Server returned = restartServer(third);
@@ -208,6 +205,33 @@ final class LiveMajorityTest {
     assertThat(report.groups()).anyMatch(UnavailableGroup::isWaiting);
     assertThat(report.state()).isEqualTo(State.SUCCEEDED);
     assertThat(cluster.await(() -> client.get(1))).isPresent();
+  }
+
+  /** The plan is that of the previous test, but here the directory has lost a collection. */
+  @Test
+  void runningActiveVoterCannotRuleOutAChangeOfTheCatalog() {
+    demoteThirdInBusyGroups(cluster.connect(List.of(first.address)));
+    InMemoryDisk oldDisk = third.disk.copy();
+    var isFirstCutOff = new AtomicBoolean(true);
+    cluster.network.addRule(
+        (source, destination, _) ->
+            isFirstCutOff.get() && source.equals(first.address) != destination.equals(first.address)
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(600));
+    ClientCore client = cluster.connect(List.of(second.address, third.address));
+    cluster.await(
+        () -> client.changeCatalog(new CreateCollection("lost", CollectionOptions.create(1))));
+    List.of(second, third).forEach(Server::kill);
+    isFirstCutOff.set(false);
+    Server returned = cluster.start(third.address, SEEDS, oldDisk);
+    cluster.runSeconds(20);
+
+    RecoveryReport report = runRecovery(returned, /* acceptsDataLoss= */ true);
+
+    assertThat(report.dataRisks()).containsExactly(DataRisk.CATALOG);
+    assertThat(report.state()).isEqualTo(State.SUCCEEDED);
+    assertThat(first.node.getContext().map().getCollections().resolveName("lost")).isNull();
   }
 
   /** A copy of the first node's disk may have run with the second, unknown to the third. */
@@ -605,6 +629,16 @@ final class LiveMajorityTest {
     second.kill();
     cluster.runSeconds(10);
     return restartServer(third);
+  }
+
+  private void demoteThirdInBusyGroups(ClientCore client) {
+    ClusterMap map = first.node.getContext().map();
+    cluster.network.addRule(
+        (_, destination, type) ->
+            destination.equals(third.address) && type.equals("RaftBatch") ? Rule.DROP : 0,
+        SECONDS.toNanos(10));
+    cluster.await(() -> client.delete(new long[] {999}, null));
+    cluster.waitUntil(() -> map.getPlacement(Ids.getShardGroupId(0)).demotedNodeIds().length > 0);
   }
 
   private static InMemoryDisk copyMachine(Server server) {
