@@ -35,3 +35,18 @@ cells from the latest ID shard, drops the returned node's points where they are 
 terms do not order histories. It now tells the sides apart by which nodes were absent during the restore. With the setting `--trust-disks`,
 the returned node can also win an election after all have restarted, and then silently replaces the later writes. That is open, predates this
 change, and has no test of its own; no fix was tried.
+
+## After history ids
+
+Trusted disks now start a [new history](history-ids.md), which keeps the returned node out. Two histories still share an id if the restored voters serve without an eviction: all of them take part,
+or `recover` only resumes them. The returned node then gives the others the cell that the lost history has split off. They start empty replicas of it, which it fills. That cell keeps its
+leaves in the next repair, and the kept history's points in those leaves are lost. `DivergedRebuildTest.newWritesSurviveASplitOfALostHistoryWithoutAnEviction` is expected to fail.
+
+| Attempt | Result |
+|---|---|
+| A resumption evicts the absent nodes | Built, in one line, and reverted. It failed 8 of the 48 cases of `DivergedRebuildTest` and `LiveMajorityTest`. Four of those are the same runs with current disks, whose absent node must return with its data, or must evict the others. It also leaves the voters that serve without an operator. |
+| Two voters that have never seen a cell do not complete its quorum | By reading: the same state follows from one old disk and one voter that restarted before the cell reached it, which must serve |
+| A repair discards a live cell whose leaves a current halted cell owns | By reading: it covers a split, but not a merge, whose retired cell is deleted, nor two histories that have used the same label. Not built. |
+
+A complete fix needs the restored voters to start a new history, so to know that they are restored. That is the limit of [two old disks](two-old-disks-lose-writes.md).
+[Witnesses](cell-forgets-witnessed-commit.md) make it rarer.

@@ -8,8 +8,8 @@ process the same state and input, where one run requires service and the other a
 |---|---|---|
 | A Java caller stops waiting on [a wrapper](derived-future-timeout.md) such as `allOf` | The caller still waits on it. The JDK tells the wrapped future nothing in either run. | Holds for another client's write. The client's own later writes are now always protected. |
 | [`recover` runs while the absent nodes are cut off](recover-during-partition.md) | For the majority, a plain partition. For the minority, a destroyed majority. | Holds. History ids keep the sides apart when they meet, but cross no partition. |
-| [A copy of a sole voter](old-sole-voter-rolls-back-cluster.md) starts after a reboot, and reaches no member | A cluster of one node reboots | Holds. Nothing that the cluster does later can change the copy. |
-| [Two voters start from old disks](two-old-disks-lose-writes.md) after reboots | A power loss at the time of the copies | Holds. Other nodes or clients may remember more, but that run must not wait for them. |
+| [A copy of a sole voter](old-sole-voter-rolls-back-cluster.md) starts after a reboot, and reaches no member | A cluster of one node reboots | Holds only with the same `--seeds` in both runs. Since 0.8.0 a single node needs another seed to grow, which ends the case unless the command line is restored too. |
+| [Two voters start from old disks](two-old-disks-lose-writes.md) after reboots | A power loss at the time of the copies | Holds. Other nodes or clients may remember more, but that run must not wait for them. Since 0.8.0 a cell [asks those that it reaches](cell-forgets-witnessed-commit.md). |
 | [A stopped node's memory snapshot](memory-snapshot-restores-sync-position.md) is resumed beside a voter that has missed its later run | The node restarts while the third voter is absent | Holds. The original of a trusted copy is now in another history, and is a case of the second row. |
 | A running node is cloned or resumed, and no reachable peer remembers its later messages | The node pauses, and the third voter fails | Holds only for a peer that has received nothing since the snapshot; see below. |
 | [A CSV header of ordinary numbers](csv-header-of-decimal-numbers.md) | The same bytes from `numpy.savetxt` | Holds, as long as a file without a header must import without an option. |
@@ -17,8 +17,8 @@ process the same state and input, where one run requires service and the other a
 ## Where an argument covers less than its limit
 
 - **A resumed node** is also missed if its peer has restarted, or if the node has sent as many batches again. Stored counts and random values could detect both. That is not built.
-- **Two old disks** can give two entries the same term and index. If a node of the lost history returns, Raft then takes the logs as equal, and an ID shard stopped its node
-  on a foreign entry in 3 of 8 seeds. That loses nothing more, and now has a message. Halting only that group was not built: the entry is partly applied by then, and `recover` would apply it again.
+- **Two old disks** can give two entries the same term and index. If a node of the lost history returns, Raft then takes the logs as equal. An ID shard
+  [halts on such an entry](foreign-entry-stops-node.md) unless it happens to fit.
 - **The CSV argument** says that no reader is right about both files. It does not forbid asking. Removing the check for an evenly spaced first row therefore turned a refusal of 0.6.0 into a stored header.
 
 ## What still depends on a clock

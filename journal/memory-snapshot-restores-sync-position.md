@@ -29,7 +29,7 @@ The remedy is a reboot before the node starts. The same holds for the original o
 That is `LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed`, an expected failure.
 
 Checked by a model that did not write it: the argument holds. B cannot tell C of the later run, because A and B must commit while C is absent.
-In a larger cluster other nodes may remember that run, but they can be on A's side of the cut, and run 1 must not wait for them. The only conversion to an
+In a larger cluster other nodes may remember that run, but they can be on A's side of the cut, and run 1 must not wait for them. A cell now [asks those that it reaches](cell-forgets-witnessed-commit.md). The only other conversion to an
 error is the rule of 0.5.0, which stops a live majority after each restart beside an absent voter.
 
 ## A snapshot or clone of a running node

@@ -16,6 +16,9 @@ A and B receive the same messages in runs 1 and 3, and C the same in runs 2 and 
 up run 1, and a majority rule for `recover` gives up run 2. Replaying the writes afterwards is unsound too: the two histories have no
 common order, so a replay could undo a later write or delete.
 
+The command therefore does not guess. It refuses while an absent node accepts connections, and unless `--evict` names each one as stopped. The loss now needs that statement to be false.
+Refusing whenever a connection times out would give up run 2, because a destroyed machine is silent too.
+
 **Change.** An evicted node whose ID shard had a majority of evicted voters renames its store to `store.diverged-N`, and so does an
 [outdated sole voter](old-sole-voter-rolls-back-cluster.md). Nothing deletes it. The node logs an error, and the status has the problem
 `DIVERGED_DATA` until the operator has removed it. The node does not store its own eviction, so that a node can start on that store, and

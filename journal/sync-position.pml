@@ -1,7 +1,12 @@
 /* Three voters whose disks can be restored; see live-majority-waits.md.
  * An election, its commit and the recovery of its participants are one atomic round.
  * spin -a [-DFLOOR] [-DTRUST [-DRUN_IDS]] [-DCOPY] [-DUNBOUNDED] [-DNO_REBOOT] sync-position.pml
+ * -DWITNESS adds a node outside the group; see cell-forgets-witnessed-commit.md.
  * cc -O2 -DSAFETY -o pan pan.c && ./pan -m1000000 -E
+ *
+ * check: pass -DFLOOR -DTRUST -DWITNESS
+ * check: pass -DFLOOR -DTRUST -DWITNESS -DUNBOUNDED
+ * check: fail -DFLOOR -DTRUST -DUNBOUNDED
  */
 #define MAX_VERSION 4
 #define MAX_RUN 3
@@ -19,6 +24,7 @@ hidden byte i, best, bestRun, count, recoveredCount, maxFloor;
 
 #define MACHINE(n) (n == 0 -> machine0 : n)
 #define IS_IN(n) (members & (1 << n))
+#define IS_RECOVERED(n) (IS_IN(n) && state[n] == RECOVERED -> 1 : 0)
 #ifdef UNBOUNDED
 #define MAY_LOSE(n) true
 #else
@@ -50,6 +56,16 @@ inline runRound(members) {
     :: else
     fi
   }
+#ifdef WITNESS
+  if
+  :: IS_RECOVERED(0) + IS_RECOVERED(1) + IS_RECOVERED(2) < 2 -> maxFloor = latest
+  :: else
+  fi;
+#ifndef UNBOUNDED
+  /* Within the fault bound, the witness stops no quorum. */
+  assert(!(recoveredCount >= 2 || count == 3) || best >= maxFloor);
+#endif
+#endif
   if
   :: (recoveredCount >= 2 || count == 3) && best >= maxFloor ->
     assert(best == latest);

@@ -21,7 +21,7 @@ stored in a file named after the node's address. The sync position stays with th
 The node id alone would be the wrong key: a copy that is started on other ports for an inspection would stop its original.
 
 **What remains.** A reboot, a new container, or a change of both the path and the address loses the position. If that happens to the leader
-of the lost writes, the nodes can have the same state as after a power loss at the time of the copies, when they must serve.
+of the lost writes, the nodes can have the same state as after a power loss at the time of the copies, when they must serve. A cell first asks the [witnesses](cell-forgets-witnessed-commit.md) outside its group.
 
 **Tests.** `RestartRuleTest.twoOldDisksStopTheirGroupsUntilTheyAreTrusted`, `RecoveryTest.twoOldDisksWithCommitPositionsElectNoLeader`,
 `CommitPositionFileTest`, and the [model](live-majority-waits.md). A simulated power loss erases the positions.
