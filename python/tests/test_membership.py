@@ -17,7 +17,14 @@ import pytest
 
 import coppice
 import rolling_change
-from local_cluster import LAUNCHER, LocalCluster, create_java_command, find_base_port, run_command
+from local_cluster import (
+    LAUNCHER,
+    LocalCluster,
+    create_java_command,
+    delete_commit_positions,
+    find_base_port,
+    run_command,
+)
 from rolling_cluster import Cluster, wait_until
 
 
@@ -66,6 +73,20 @@ def test_only_seed_waits_for_init_and_others_reach_it_by_name(nodes: Nodes) -> N
     seed.wait()
     nodes.start_node("seed", port, f"{seeds},127.0.0.1:{port + 2}")
     nodes.wait_for_log("second", f"The cluster has id {cluster_id}")
+
+
+def test_cluster_start_grows_a_single_node(tmp_path: Path) -> None:
+    cluster = LocalCluster(tmp_path)
+    try:
+        cluster.start_nodes("--nodes=1", "--base-port", find_base_port(4), "--dimension=1", "--id-shards=1")
+        coppice.Client(cluster.get_url()).upsert(1, [1])
+
+        cluster.start_nodes("--nodes=2")
+
+        assert list(coppice.Client(cluster.get_url(1), discover=False).search([0], k=1).ids) == [1]
+    finally:
+        cluster.stop_nodes()
+        delete_commit_positions(tmp_path)
 
 
 def run_init(*options: object) -> subprocess.CompletedProcess[str]:

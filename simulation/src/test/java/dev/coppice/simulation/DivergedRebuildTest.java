@@ -120,6 +120,8 @@ final class DivergedRebuildTest {
   @Test
   void newWritesSurviveASplitOfALostHistoryWithoutAnEviction() {
     Server lostServer = divergeWithoutEviction(/* lostCount= */ 300, /* newCount= */ 100);
+    // Otherwise the terms decide whether Raft halts a group, or replaces the kept history.
+    cluster.haltGroups(RESTORED_ADDRESSES, Ids.getShardGroupId(0), Ids.FIRST_LABEL);
     Server returned = cluster.startCopies(List.of(lostServer), ADDRESSES).getFirst();
     cluster.haltGroups(ADDRESSES, Ids.getShardGroupId(0), Ids.FIRST_LABEL);
     returned.kill();
