@@ -51,5 +51,5 @@ a second seed, and no copy of the disk can take that away. Any other sole voter 
 after `recover` needs the command again after each reboot, until it has grown or is made standalone.
 
 **What remains.** The command line is the evidence. A copy that starts with its old `--seeds`, as in a snapshot of the whole machine, is the standalone node of that time in every
-respect, and no rule can separate them. The same holds for a cluster that grew from one seed before 0.8.0, until that node gets a second one.
+respect, and no rule can separate them (`SoleVoterTest.copyWithItsOldSeedsAnswersNothingInIsolation`, an expected failure). The same holds for a cluster that grew from one seed before 0.8.0, until that node gets a second one.
 An empty node at a seed's address counts as an answer, so replaced disks on all other seeds release the copy too. That is beyond the fault bound.

@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -130,6 +131,19 @@ final class SoleVoterTest {
     assertThat(restored.isEvicted).isTrue();
     assertThat(restored.node.mayHaveDivergedWrites()).isTrue();
     checkRejoin(restored, seeds);
+  }
+
+  /** Its disk, its options and its messages are those of the standalone node after a reboot. */
+  @Test
+  void copyWithItsOldSeedsAnswersNothingInIsolation() {
+    restoreInIsolation();
+    ClientCore client = cluster.connect(List.of(FIRST_ADDRESS));
+
+    boolean isReportedAbsent =
+        cluster.await(
+            () -> client.get(LATE_POINT_ID).thenApply(Optional::isEmpty).exceptionally(_ -> false));
+
+    KnownIssue.expectFailure(() -> assertThat(isReportedAbsent).isFalse());
   }
 
   @Test
