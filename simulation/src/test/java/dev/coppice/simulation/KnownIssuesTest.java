@@ -59,6 +59,7 @@ final class KnownIssuesTest {
       copy.adoptCommitPositions(first.disk);
     }
     cluster.start(first.address, ADDRESSES, copy);
+    cluster.runSeconds(20); // Outlasts its calls to the seeds.
     ClientCore reader = cluster.connect(FIRST_SEED);
     return cluster.await(
         () -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false));
