@@ -30,6 +30,11 @@ final class Election {
 
   private static final int MAX_BACKOFF_FACTOR = 15;
 
+  /** An election and its repetition after a split vote have the plain timeout. */
+  private static final int PLAIN_TERM_COUNT = 2;
+
+  private static final int MAX_DOUBLING_COUNT = 4;
+
   /** The timeouts for which a member that {@link RaftHost#prefersToFollow} does not campaign. */
   private static final int MAX_SKIPPED_ROUND_COUNT = 10;
 
@@ -65,6 +70,9 @@ final class Election {
 
   /** The timeouts that the next such term adds. It doubles with each, until there is a leader. */
   private int backoffFactor;
+
+  /** The terms that other members have begun since the last contact with a leader. */
+  private int leaderlessTermCount;
 
   /** The timeouts since the last contact with a leader at which this member has not campaigned. */
   private int skippedRoundCount;
@@ -135,8 +143,14 @@ final class Election {
     lastContactNanos = nowNanos;
     isProbing = false;
     backoffFactor = 0;
+    leaderlessTermCount = 0;
     skippedRoundCount = 0;
     stopTimer();
+  }
+
+  /** Records a term that another member has begun. */
+  void countTerm() {
+    leaderlessTermCount++;
   }
 
   void onTermAdvanced() {
@@ -275,7 +289,11 @@ final class Election {
     if (nowNanos >= timeoutDeadlineNanos || (isSoleVoter && phase == Phase.FOLLOWING)) {
       onTimeout(nowNanos);
     }
-    replica.scheduleTick(timeoutDeadlineNanos);
+    // A tick cannot be cancelled, so a long timeout runs in steps, and ends with the election.
+    replica.scheduleTick(
+        leaderlessTermCount > PLAIN_TERM_COUNT
+            ? Math.min(timeoutDeadlineNanos, nowNanos + replica.options.maxElectionTimeoutNanos())
+            : timeoutDeadlineNanos);
     if (phase == Phase.FOLLOWING) {
       if (nowNanos >= pingDeadlineNanos) {
         sendPing(nowNanos);
@@ -383,11 +401,18 @@ final class Election {
     return Math.max(nowNanos, lastPingNanos + replica.getRequestIntervalNanos());
   }
 
+  /**
+   * A term begins only with a quorum of pre-votes. So if terms pass without a leader, the votes of
+   * that quorum take longer than the timeout.
+   */
   private long drawTimeoutNanos() {
+    int doublingCount = Math.clamp(leaderlessTermCount - PLAIN_TERM_COUNT, 0, MAX_DOUBLING_COUNT);
     long extraNanos = 2 * (replica.getRequestIntervalNanos() - replica.getRetryIntervalNanos());
     return extraNanos
-        + random.nextLong(
-            replica.options.minElectionTimeoutNanos(), replica.options.maxElectionTimeoutNanos());
+        + (random.nextLong(
+                replica.options.minElectionTimeoutNanos(),
+                replica.options.maxElectionTimeoutNanos())
+            << doublingCount);
   }
 
   private void restartTimer(long nowNanos) {

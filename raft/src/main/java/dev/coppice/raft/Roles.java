@@ -91,6 +91,7 @@ final class Roles {
         stepDown();
       }
       replica.advanceTerm(term);
+      election.countTerm();
       election.onTermAdvanced();
     }
   }
