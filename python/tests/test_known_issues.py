@@ -2,7 +2,6 @@
 
 import os
 import signal
-import subprocess
 import time
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -14,7 +13,7 @@ import pytest
 import urllib3
 
 import coppice
-from local_cluster import LAUNCHER, LocalCluster, run_cluster, run_command
+from local_cluster import LocalCluster, run_cluster, run_command
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
 
@@ -62,26 +61,6 @@ def test_purge_erases_a_location_that_all_points_of_a_cluster_had(tmp_path: Path
         run_command("purge", "--seeds", cluster.get_nodes()[0]["address"])
     paths = [path for pattern in ("wal-*", "segment-*") for path in tmp_path.rglob(pattern)]
     assert [path.name for path in paths if coordinate in path.read_bytes()] == []
-
-
-def test_purge_does_not_succeed_while_a_diverged_store_has_a_deleted_vector(tmp_path: Path) -> None:
-    vectors = np.random.default_rng(1).random((1, 8), np.float32)
-    # An evicted node keeps its former store under this name.
-    diverged_wal = tmp_path / "node-0/store.diverged-1/wal-000000000000000001.log"
-    diverged_wal.parent.mkdir(parents=True)
-    diverged_wal.write_bytes(vectors.tobytes())
-    run_command("init", "--data-dir", tmp_path / "node-0")
-    with run_cluster(tmp_path, 1, "--dimension", 8, "--id-shards", 1) as cluster:
-        wait_until(lambda: "DIVERGED_DATA" in str(get_summary(cluster.get_url())))
-        with coppice.Client(cluster.get_url()) as client:
-            client.upsert([1], vectors)
-            client.delete([1])
-        command = [str(LAUNCHER), "purge", "--seeds", cluster.get_nodes()[0]["address"]]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=120)
-
-    if result.returncode != 0 and "diverged" not in result.stderr:
-        pytest.fail(f"purge exited with {result.returncode}: {result.stderr}")
-    assert result.returncode != 0 or not diverged_wal.exists()
 
 
 def test_redirect_that_a_proxy_follows_after_the_timeout_does_not_undo_a_later_delete(cluster: LocalCluster) -> None:

@@ -9,6 +9,7 @@ import dev.coppice.client.CoppiceClient;
 import dev.coppice.formats.Json;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
@@ -16,8 +17,10 @@ import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.GroupState;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,7 +36,8 @@ import picocli.CommandLine.Spec;
     name = "drain",
     description = {
       "Move all replicas off a node, and wait until it is safe to remove.",
-      "The drain continues if this command is interrupted."
+      "The drain continues if this command is interrupted. The command then purges the node's"
+          + " files."
     },
     footer = {"  coppice drain db4:7400 --seeds db1:7400", "  coppice drain db4:7400 --cancel"})
 final class DrainCommand implements Callable<Integer> {
@@ -41,6 +45,8 @@ final class DrainCommand implements Callable<Integer> {
 
   /** A draining node is shown as UP until its next report, also after it was down. */
   private static final int MAX_UP_POLL_COUNT = 20;
+
+  private static final int MAX_PURGE_POLL_COUNT = 60;
 
   private record Report(String address, boolean drained) {}
 
@@ -70,6 +76,15 @@ final class DrainCommand implements Callable<Integer> {
         checkDrainCanFinish(firstStatus);
         client.setDraining(address, true);
         waitUntilEmpty(client, firstStatus.nodes());
+        tryPurgeNode(client)
+            .ifPresent(
+                reason ->
+                    spec.commandLine()
+                        .getErr()
+                        .printf(
+                            "The files of %s may still have points, which no later purge reaches,"
+                                + " so erase its disk: %s%n",
+                            address, reason));
       }
     }
     String summary = isCancel ? " takes replicas again." : " has no replicas and can be stopped.";
@@ -141,6 +156,34 @@ final class DrainCommand implements Callable<Integer> {
         previousProgress = progress;
       }
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Erases the points that the empty node's log still has, or returns why it has not. */
+  private Optional<String> tryPurgeNode(CoppiceClient client) throws InterruptedException {
+    long purgeId = new SecureRandom().nextLong();
+    try {
+      if (client.getStatusSummary().nodes().stream()
+          .noneMatch(
+              node -> node.address().equals(address) && node.state() == NodeState.DRAINING)) {
+        return Optional.of("it is down");
+      }
+      for (int pollCount = 1; ; pollCount++) {
+        PurgeReply reply =
+            client.purgeNode(
+                address, purgeId, /* allowsTransfers= */ true, /* keepsDamagedFiles= */ true);
+        if (reply.isDone()) {
+          return reply.hasDivergedData()
+              ? Optional.of("it has a directory store.diverged-*")
+              : Optional.empty();
+        }
+        if (pollCount == MAX_PURGE_POLL_COUNT) {
+          return Optional.of("its purge is still at " + reply.pendingStep());
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    } catch (CoppiceException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
     }
   }
 

@@ -69,6 +69,15 @@ final class PurgeIT {
       assertThat(client.get(0)).isEmpty();
       assertThat(client.search(getVector(REMOVED_COUNT), 1).getFirst().id())
           .isEqualTo(REMOVED_COUNT);
+
+      cluster.start("--nodes", 4);
+      // These writes are in the log, which outlives the node's replicas.
+      for (int id = 0; id < REMOVED_COUNT; id++) {
+        client.upsert(id, getVector(id));
+      }
+      assertThat(findStoredIds(directory.resolve("node-0"), this::encodeVector)).isNotEmpty();
+      cluster.run("drain", cluster.readNodes().get(0).get("address").asString()).checkSuccess();
+      assertThat(findStoredIds(directory.resolve("node-0"), this::encodeVector)).isEmpty();
     } finally {
       cluster.destroy();
     }
@@ -76,8 +85,13 @@ final class PurgeIT {
 
   /** Returns the removed ids, and as many others, whose first vector or payload is in some file. */
   private Set<Integer> findStoredIds(IntFunction<String> encodeContent) throws IOException {
+    return findStoredIds(directory, encodeContent);
+  }
+
+  private static Set<Integer> findStoredIds(Path root, IntFunction<String> encodeContent)
+      throws IOException {
     var ids = new HashSet<Integer>();
-    try (Stream<Path> paths = Files.walk(directory)) {
+    try (Stream<Path> paths = Files.walk(root)) {
       for (Path path : paths.filter(Files::isRegularFile).toList()) {
         String contents = readIfPresent(path);
         IntStream.range(0, 2 * REMOVED_COUNT)

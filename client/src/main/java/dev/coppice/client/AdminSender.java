@@ -7,10 +7,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.client.collection.CollectionRouter;
 import dev.coppice.client.ingest.ImportSession;
 import dev.coppice.client.rpc.Replies;
+import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.AdminMessage.DrainRequest;
@@ -24,6 +27,7 @@ import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage.CursorAction;
 import dev.coppice.protocol.message.LookupMessage.ExportReply;
@@ -41,10 +45,13 @@ import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the requests of operators and tools. */
@@ -115,15 +122,46 @@ final class AdminSender {
     return future;
   }
 
-  CompletableFuture<PurgeReply> purgeNode(String address, long purgeId) {
+  CompletableFuture<PurgeReply> purgeNode(
+      String address, long purgeId, boolean allowsTransfers, boolean keepsDamagedFiles) {
+    if (keepsDamagedFiles && map.getFeatureLevel() < FeatureLevel.VERSIONED_CATALOG) {
+      return CompletableFuture.failedFuture(
+          new CoppiceException(
+              ErrorCode.UNAVAILABLE, "the upgrade to release 0.8.0 is not in effect"));
+    }
     var future = new CompletableFuture<PurgeReply>();
     rpc.call(
         address,
-        new PurgeRequest(purgeId, map.getCollections().getLastDeletionVersion()),
+        new PurgeRequest(
+            purgeId,
+            map.getCollections().getLastDeletionVersion(),
+            allowsTransfers,
+            keepsDamagedFiles),
         timeoutNanos,
         2,
         reply -> Replies.complete(future, reply, PurgeReply.class, progress -> progress));
     return future;
+  }
+
+  CompletableFuture<Map<String, List<float[]>>> findCopiedVectors() {
+    return syncMap()
+        .thenApply(
+            _ ->
+                map.getCollections()
+                    .streamRecords()
+                    .filter(record -> record.state() == CollectionRecord.State.ACTIVE)
+                    .collect(
+                        Collectors.toMap(
+                            CollectionRecord::name,
+                            record ->
+                                map.getTree(record.getId()).getNodes().stream()
+                                    .flatMap(
+                                        node ->
+                                            node.division() instanceof Division.Balls balls
+                                                ? balls.streamPointCenters()
+                                                : Stream.empty())
+                                    .flatMap(center -> record.spec().findVector(center).stream())
+                                    .toList())));
   }
 
   CompletableFuture<@Nullable Void> setDraining(String address, boolean isDraining) {

@@ -20,6 +20,7 @@ import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.NameBinding;
 import dev.coppice.protocol.codec.MessageCodec;
+import dev.coppice.protocol.message.AdminMessage;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.ClientMessage;
@@ -38,6 +39,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -686,7 +688,25 @@ public final class CoppiceClient implements AutoCloseable {
    * Repeat the call with the same {@code purgeId} until it is done.
    */
   public PurgeReply purgeNode(String address, long purgeId) {
-    return callBlocking(() -> submitAdmin(admin -> admin.purgeNode(address, purgeId)));
+    return purgeNode(
+        address, purgeId, /* allowsTransfers= */ false, /* keepsDamagedFiles= */ false);
+  }
+
+  /** Like the other form. {@link AdminMessage.PurgeRequest} describes the parameters. */
+  public PurgeReply purgeNode(
+      String address, long purgeId, boolean allowsTransfers, boolean keepsDamagedFiles) {
+    return callBlocking(
+        () ->
+            submitAdmin(
+                admin -> admin.purgeNode(address, purgeId, allowsTransfers, keepsDamagedFiles)));
+  }
+
+  /**
+   * Returns, by collection, the vectors of which a center of the routing tree is known to be a
+   * copy. No purge erases those centers.
+   */
+  public Map<String, List<float[]>> findCopiedVectors() {
+    return callBlocking(() -> submitAdmin(AdminSender::findCopiedVectors));
   }
 
   /** Starts or cancels moving all replicas off a node. {@link #getStatus} shows the progress. */

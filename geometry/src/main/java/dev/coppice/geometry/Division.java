@@ -1,6 +1,8 @@
 package dev.coppice.geometry;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,15 @@ public sealed interface Division {
     public float[] copyCenter(int ball) {
       int dimension = centers.length / radii.length;
       return Arrays.copyOfRange(centers, ball * dimension, (ball + 1) * dimension);
+    }
+
+    /**
+     * Returns the centers of the balls of radius 0, each of which is a copy of a sampled vector.
+     */
+    public Stream<float[]> streamPointCenters() {
+      return IntStream.range(0, radii.length)
+          .filter(ball -> radii[ball] == 0)
+          .mapToObj(this::copyCenter);
     }
 
     @Override

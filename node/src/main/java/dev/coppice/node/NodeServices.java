@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.backup.upload.BackupService;
 import dev.coppice.index.PointStore;
-import dev.coppice.planner.message.Operation;
 import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.cluster.CollectionSpec;
@@ -227,7 +226,12 @@ final class NodeServices implements GroupFactory {
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     imports = new ImportService(context, replicas);
     backups = new BackupService(context, replicas, shardReader, config.backupOpener());
-    purger = new Purger(replicas);
+    purger =
+        new Purger(
+            replicas,
+            () -> shardReader.hasOpenExport() || backups.hasRunningUpload(),
+            health::hasDivergedData);
+    health.setOverduePurgeCheck(purger::isOverdue);
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
@@ -393,9 +397,7 @@ final class NodeServices implements GroupFactory {
       case FillPull pull -> imports.handlePull(pull, request);
       case FillRequest fill -> imports.handleFill(fill, request);
       // The planner repeats an order that has had no effect.
-      case OperationOrder order
-          when !(order.operation() instanceof Operation.Reconfigure)
-              && purger.defersHandoffs() -> {}
+      case OperationOrder order when purger.defersOperation(order.operation()) -> {}
       case CellWrite write when !writeBudget.tryAdmitCellWrite(write) ->
           request.replyError(
               ErrorCode.OVERLOADED,
@@ -422,8 +424,7 @@ final class NodeServices implements GroupFactory {
       }
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));
       case StatusRequest status -> getStatus(status, request);
-      case PurgeRequest purge ->
-          request.reply(purger.handleRequest(purge.purgeId(), purge.minMapVersion()));
+      case PurgeRequest purge -> request.reply(purger.handleRequest(purge));
       case CatalogRequest catalog ->
           callDirectory(catalog, DIRECTORY_TIMEOUT_NANOS, request::reply);
       case ImportControl control -> callDirectory(control, DIRECTORY_TIMEOUT_NANOS, request::reply);

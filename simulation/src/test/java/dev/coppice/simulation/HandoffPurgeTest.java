@@ -13,6 +13,10 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
+import dev.coppice.protocol.message.AdminMessage.StatusReply;
+import dev.coppice.protocol.message.AdminMessage.StatusRequest;
+import dev.coppice.protocol.rpc.StatusReplies;
+import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.nio.ByteBuffer;
@@ -90,6 +94,46 @@ final class HandoffPurgeTest {
     assertThat(hasOverwrittenVector(restarted)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusShowsAPurgeThatADamagedFileOrAHaltedCellKeepsIncomplete(boolean isHalted) {
+    cluster.settings = new ClusterSettings(2, 1, 250, /* isBalancerEnabled= */ false);
+    Server server = cluster.foundCluster(List.of("a"), 1).getFirst();
+    purgeNodes(List.of(server));
+    server.kill();
+    server.disk.storePurgeTime(
+        server.disk.findPurgeTimeMillis().orElseThrow() - TimeUnit.HOURS.toMillis(49));
+    Server restarted = cluster.start("a", List.of("a"), server.disk);
+    cluster.waitUntilRecovered(List.of(restarted));
+    if (isHalted) {
+      cluster.haltGroups(List.of("a"), Ids.FIRST_LABEL);
+    } else {
+      server.disk.create("segment-1.dropped").close();
+    }
+    var _ =
+        cluster.call(
+            "a",
+            new PurgeRequest(2, 0, /* allowsTransfers= */ true, /* keepsDamagedFiles= */ true));
+    cluster.runSeconds(60);
+    assertThat(isPurgeOverdue()).isFalse();
+
+    cluster.runSeconds(600);
+
+    assertThat(isPurgeOverdue()).isTrue();
+    if (!isHalted) {
+      purgeNodes(List.of(restarted));
+      cluster.runSeconds(10);
+      assertThat(isPurgeOverdue()).isFalse();
+    }
+  }
+
+  private boolean isPurgeOverdue() {
+    var reply =
+        (StatusReply)
+            cluster.await(() -> cluster.call("a", new StatusRequest(/* isSummary= */ true)));
+    return StatusReplies.decode(reply).health().hasProblem(Kind.PURGE_OVERDUE);
+  }
+
   /** Each handoff makes its nodes purge again, so a purge must suspend splits in order to end. */
   @Test
   void purgeEndsWhileCellsKeepSplitting() {
@@ -152,7 +196,13 @@ final class HandoffPurgeTest {
 
     assertThat(servers).noneMatch(HandoffPurgeTest::hasOverwrittenVector);
     assertThat(cluster.await(() -> cluster.call("a", request)))
-        .isEqualTo(new PurgeReply(false, Ids.formatGroup(DONOR_LABEL), /* isBlocked= */ true));
+        .isEqualTo(
+            new PurgeReply(
+                false,
+                Ids.formatGroup(DONOR_LABEL),
+                /* isBlocked= */ true,
+                /* hasOwnWork= */ true,
+                /* hasDivergedData= */ false));
   }
 
   private void upsertPoint(ClientCore client, long id, float[] vector) {

@@ -10,8 +10,10 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.simulation.ManualCluster.Server;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -37,10 +39,29 @@ final class MovingReplicaPurgeTest {
 
   @Test
   void purgeEndsWhileReplicasKeepMoving() {
-    boolean hasEnded = runPurge(this::moveNextReplica);
+    assertThat(runPurge(this::moveNextReplica)).isTrue();
+  }
 
-    assertThat(runPurge(() -> {})).as("the purge ends after the last move").isTrue();
-    KnownIssue.expectFailure(() -> assertThat(hasEnded).isTrue());
+  @Test
+  void replicasMoveOnlyWhileTheRequesterAllowsIt() {
+    assertThat(runPurge(() -> {})).isTrue();
+    long groupId = Ids.getShardGroupId(0);
+    ClusterMap map = servers.getFirst().node.getContext().map();
+    long[] voterIds = requireNonNull(map.getPlacement(groupId)).voterNodeIds();
+
+    for (boolean allowsTransfers : new boolean[] {false, true}) {
+      for (int pollCount = 0; pollCount < MAX_POLL_COUNT; pollCount++) {
+        var request = new PurgeRequest(1, 0, allowsTransfers, /* keepsDamagedFiles= */ false);
+        ADDRESSES.forEach(address -> cluster.await(() -> cluster.call(address, request)));
+        if (pollCount == MAX_POLL_COUNT / 8) {
+          nextShardIndex = 0;
+          moveNextReplica();
+        }
+        cluster.events.runFor(MILLISECONDS.toNanos(250));
+      }
+      assertThat(Arrays.equals(requireNonNull(map.getPlacement(groupId)).voterNodeIds(), voterIds))
+          .isEqualTo(!allowsTransfers);
+    }
   }
 
   /** Polls as the command does, and returns whether all nodes were done twice in a row. */

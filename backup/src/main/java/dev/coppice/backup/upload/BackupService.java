@@ -83,6 +83,10 @@ public final class BackupService {
     }
   }
 
+  public boolean hasRunningUpload() {
+    return runningJobCount > 0;
+  }
+
   /** Call it about twice a second. */
   public void tick() {
     while (!queuedRequests.isEmpty()) {

@@ -176,6 +176,33 @@ class StatusBuilderTest {
   }
 
   @Test
+  void reportsAnOverduePurge() {
+    createObservation(
+        2,
+        new NodeHealth(
+            FREE_BYTES,
+            0,
+            1000,
+            1000,
+            0,
+            0,
+            0,
+            List.of(),
+            false,
+            false,
+            List.of(),
+            List.of(),
+            false,
+            false,
+            /* isPurgeOverdue= */ true));
+
+    assertThat(StatusReplies.decode(StatusReplies.encode(buildStatus(true))).health().problems())
+        .singleElement()
+        .matches(problem -> problem.kind() == Kind.PURGE_OVERDUE)
+        .matches(problem -> problem.message().contains("db2"));
+  }
+
+  @Test
   void reportsDivergedData() {
     createObservation(
         2,
@@ -192,6 +219,7 @@ class StatusBuilderTest {
             true,
             List.of(),
             List.of(),
+            false,
             false,
             false));
 
@@ -232,6 +260,7 @@ class StatusBuilderTest {
             false,
             List.of("db9"),
             List.of(),
+            false,
             false,
             false));
 

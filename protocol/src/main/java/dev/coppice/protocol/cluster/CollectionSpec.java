@@ -3,6 +3,7 @@ package dev.coppice.protocol.cluster;
 import dev.coppice.payload.Field;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,14 @@ public record CollectionSpec(
     return partitionKey == null
         ? vector
         : RoutingSpace.createVector(RoutingSpace.locateKey(partitionKey, payload), vector);
+  }
+
+  /** Returns the vector of a point with {@code routingVector}, if that determines it. */
+  public Optional<float[]> findVector(float[] routingVector) {
+    float[] vector =
+        Arrays.copyOfRange(routingVector, routingVector.length - dimension, routingVector.length);
+    return Optional.of(vector)
+        .filter(_ -> partitionKey == null || RoutingSpace.preservesDistances(vector));
   }
 
   /** Returns the cluster-wide index of the ID shard that orders the writes of {@code pointId}. */

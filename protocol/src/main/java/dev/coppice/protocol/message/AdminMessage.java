@@ -63,10 +63,18 @@ public sealed interface AdminMessage extends ClientMessage {
    * Makes the receiver purge its files. A repeated {@code purgeId} only asks for the progress.
    *
    * @param minMapVersion that of the last deletion of a collection, which the receiver must know
+   * @param allowsTransfers if false, a receiver without {@link PurgeReply#hasOwnWork} starts no
+   *     handoff and adds no replica for a few seconds
+   * @param keepsDamagedFiles whether the files that were set aside as damaged must stay
    */
-  record PurgeRequest(long purgeId, @Added long minMapVersion) implements AdminMessage {
+  record PurgeRequest(
+      long purgeId,
+      @Added long minMapVersion,
+      @Added boolean allowsTransfers,
+      @Added boolean keepsDamagedFiles)
+      implements AdminMessage {
     public PurgeRequest(long purgeId) {
-      this(purgeId, 0);
+      this(purgeId, 0, false, false);
     }
   }
 
@@ -75,8 +83,16 @@ public sealed interface AdminMessage extends ClientMessage {
    *
    * @param isBlocked whether only replicas that keep failing are left; {@code pendingStep} names
    *     them
+   * @param hasOwnWork whether it waits for an export, a backup, or a replica that it had at the
+   *     beginning, and not only for what has been transferred to it since
+   * @param hasDivergedData whether the node has a diverged store, which no purge erases
    */
-  record PurgeReply(boolean isDone, String pendingStep, @Added boolean isBlocked)
+  record PurgeReply(
+      boolean isDone,
+      String pendingStep,
+      @Added boolean isBlocked,
+      @Added boolean hasOwnWork,
+      @Added boolean hasDivergedData)
       implements AdminMessage {}
 
   /** Starts or cancels moving all replicas off the node at {@code address}. */

@@ -31,7 +31,8 @@ public record ClusterHealth(List<Problem> problems, boolean isComplete) {
     SHARDS_READ_ONLY(Level.DEGRADED),
     DIVERGED_DATA(Level.DEGRADED),
     SPLIT_HISTORY(Level.DEGRADED),
-    NODES_SLOW(Level.DEGRADED);
+    NODES_SLOW(Level.DEGRADED),
+    PURGE_OVERDUE(Level.DEGRADED);
 
     private final Level level;
 

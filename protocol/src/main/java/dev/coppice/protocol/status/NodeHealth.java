@@ -19,6 +19,7 @@ import java.util.List;
  * @param failures what clients have reported to the node in the last five minutes
  * @param isSlow the node answers late although it is not busy
  * @param isAvoided it is slow, or does not take its full load yet after a start or a pause
+ * @param isPurgeOverdue its files may hold vectors that were removed over 48 hours ago
  */
 public record NodeHealth(
     long freeDiskBytes,
@@ -34,7 +35,8 @@ public record NodeHealth(
     @Added List<String> siblingAddresses,
     @Added List<FailureCount> failures,
     @Added boolean isSlow,
-    @Added boolean isAvoided) {
+    @Added boolean isAvoided,
+    @Added boolean isPurgeOverdue) {
   /** Describes a node with none of the added conditions. */
   public NodeHealth(
       long freeDiskBytes,
@@ -59,6 +61,7 @@ public record NodeHealth(
         List.of(),
         List.of(),
         false,
+        false,
         false);
   }
 
@@ -77,6 +80,7 @@ public record NodeHealth(
         hasDivergedData,
         List.of(),
         List.of(),
+        false,
         false,
         false);
   }

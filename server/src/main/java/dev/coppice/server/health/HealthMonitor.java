@@ -24,6 +24,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,7 @@ public final class HealthMonitor {
   private volatile ClusterHealth clusterHealth;
   private volatile boolean isIsolated;
   private Supplier<List<String>> siblingAddressSupplier = List::of;
+  private BooleanSupplier isPurgeOverdue = () -> false;
 
   public HealthMonitor(
       NodeContext context,
@@ -75,6 +77,15 @@ public final class HealthMonitor {
   /** See {@link NodeHealth#siblingAddresses}. */
   public void setSiblingAddressSupplier(Supplier<List<String>> siblingAddressSupplier) {
     this.siblingAddressSupplier = siblingAddressSupplier;
+  }
+
+  /** See {@link NodeHealth#isPurgeOverdue}. */
+  public void setOverduePurgeCheck(BooleanSupplier check) {
+    isPurgeOverdue = check;
+  }
+
+  public boolean hasDivergedData() {
+    return process.hasDivergedData.getAsBoolean();
   }
 
   /** Call it when the node begins to report. */
@@ -196,10 +207,11 @@ public final class HealthMonitor {
         (last.httpFailed() - first.httpFailed()) / seconds,
         recoveryMonitor.describeOutages(),
         replicas.isDiskStalled(),
-        process.hasDivergedData.getAsBoolean(),
+        hasDivergedData(),
         siblingAddressSupplier.get(),
         failureHistory.listCounts(context.scheduler().currentTimeMillis()),
         replicas.getCondition().isSlow(),
-        replicas.getCondition().getAvoidedShare() > 0);
+        replicas.getCondition().getAvoidedShare() > 0,
+        isPurgeOverdue.getAsBoolean());
   }
 }

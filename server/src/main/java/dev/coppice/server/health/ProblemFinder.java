@@ -109,6 +109,11 @@ final class ProblemFinder {
         Kind.NODES_SLOW,
         "stalling or losing packets",
         selectNodes(nodes, (_, health) -> health.isSlow()));
+    addNodeProblem(
+        problems,
+        Kind.PURGE_OVERDUE,
+        "not fully purged for over 48 hours",
+        selectNodes(nodes, (_, health) -> health.isPurgeOverdue()));
     return problems;
   }
 

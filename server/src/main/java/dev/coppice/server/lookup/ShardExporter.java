@@ -85,6 +85,10 @@ final class ShardExporter {
     }
   }
 
+  boolean hasOpenExport() {
+    return !exports.isEmpty() || openPageCount > 0;
+  }
+
   void expireCursors() {
     for (long cursorId : exports.keySet().toLongArray()) {
       if (context.nanoTime() - exports.get(cursorId).lastUseNanos() > CURSOR_TIMEOUT_NANOS) {

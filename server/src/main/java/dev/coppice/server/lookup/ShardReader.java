@@ -67,6 +67,10 @@ public final class ShardReader {
         });
   }
 
+  public boolean hasOpenExport() {
+    return exporter.hasOpenExport();
+  }
+
   public void expireCursors() {
     exporter.expireCursors();
     scroller.expireFilters();

@@ -117,6 +117,10 @@ public interface Disk {
   /** Deletes the files that {@link #quarantine} has moved aside. */
   void deleteQuarantine();
 
+  default boolean hasQuarantine() {
+    return false;
+  }
+
   /** Marks the quarantined files as unneeded, until they are replaced. */
   default void markQuarantineObsolete() {}
 

@@ -105,6 +105,11 @@ public final class DiskSegmentStorage implements SegmentStorage {
     disk.syncDirectory();
   }
 
+  /** Returns whether files that were set aside as damaged exist. */
+  public boolean hasDamagedFiles() {
+    return disk.hasQuarantine() || disk.list().stream().anyMatch(name -> name.endsWith(".dropped"));
+  }
+
   /** See {@link Disk#findPurgeTimeMillis}. */
   public OptionalLong findPurgeTimeMillis() {
     return disk.findPurgeTimeMillis();

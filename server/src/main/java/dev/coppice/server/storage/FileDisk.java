@@ -289,8 +289,13 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public boolean hasQuarantine() {
+    return Files.exists(getQuarantineDirectory());
+  }
+
+  @Override
   public void deleteQuarantine() {
-    if (Files.exists(getQuarantineDirectory())) {
+    if (hasQuarantine()) {
       // The marker goes last, so that the next purge finishes an interrupted deletion.
       listDirectory(getQuarantineDirectory()).stream()
           .sorted(Comparator.comparing(path -> path.endsWith(OBSOLETE_MARKER)))

@@ -3,13 +3,17 @@ package dev.coppice.server.replica.maintenance;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.partitioningBy;
 
 import dev.coppice.index.PointStore;
+import dev.coppice.planner.message.Operation;
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.PurgeReply;
+import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
@@ -19,11 +23,15 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +54,6 @@ public final class Purger {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final long STALLED_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(1000);
-  private static final long QUIET_PERIOD_MILLIS = 20_000;
   private static final long REQUESTER_TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
   private static final int MAX_REMEMBERED_ID_COUNT = 64;
   private static final int MAX_NAMED_GROUP_COUNT = 10;
@@ -60,7 +67,15 @@ public final class Purger {
   /** After a replica has failed for this long, a requester stops waiting. */
   private static final long FAILURE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
+  /** The promised time within which a removed vector leaves the files. */
+  private static final long MAX_RETENTION_MILLIS = HOURS.toMillis(48);
+
+  /** A node that has been down needs this long to make up for a missed purge. */
+  private static final long OVERDUE_DELAY_NANOS = MINUTES.toNanos(10);
+
   private final ReplicaSet replicas;
+  private final BooleanSupplier hasOpenExport;
+  private final BooleanSupplier hasDivergedData;
   private final NodeContext context;
   private final LongLinkedOpenHashSet purgeIds = new LongLinkedOpenHashSet();
 
@@ -69,6 +84,9 @@ public final class Purger {
    * new machine, or a handoff may come from a node that is not purged yet.
    */
   private final Map<StateMachine, Long> purgedMachines = new WeakHashMap<>();
+
+  /** The machines that the node had when the purge began, and has not purged yet. */
+  private final Set<StateMachine> initialMachines = Collections.newSetFromMap(new WeakHashMap<>());
 
   /** The segment files that no store used when the last replica had been purged. */
   private final LongSet obsoleteFileIds = new LongOpenHashSet();
@@ -88,28 +106,39 @@ public final class Purger {
   private boolean deletesQuarantine;
   private boolean isRunning;
   private long retryNanos;
-  private long lastRequestNanos;
+  private OptionalLong lastDeferralNanos = OptionalLong.empty();
+
+  /** When the first purge since {@link #lastPurgeMillis} began in this run. */
+  private OptionalLong firstAttemptNanos = OptionalLong.empty();
+
+  /** When the last purge began that has left no file with a removed vector. */
+  private long lastPurgeMillis;
+
   private int purgeCount;
   private long purgeTimeMillis;
   private String pendingStep = "";
 
-  public Purger(ReplicaSet replicas) {
+  /** {@code hasOpenExport} also covers the uploads of backups. */
+  public Purger(
+      ReplicaSet replicas, BooleanSupplier hasOpenExport, BooleanSupplier hasDivergedData) {
     this.replicas = replicas;
+    this.hasOpenExport = hasOpenExport;
+    this.hasDivergedData = hasDivergedData;
     context = replicas.context;
     long nodeId = context.nodeId();
     long nowMillis = context.scheduler().currentTimeMillis();
     context
         .scheduler()
         .schedule(computeFirstDelayNanos(nodeId, nowMillis), this::purgePeriodically);
-    long lastPurgeMillis = replicas.store.getSegments().findPurgeTimeMillis().orElse(nowMillis);
+    lastPurgeMillis = replicas.store.getSegments().findPurgeTimeMillis().orElse(nowMillis);
     findOverdueDelayNanos(nodeId, nowMillis, lastPurgeMillis)
         .ifPresent(delayNanos -> context.scheduler().schedule(delayNanos, this::beginPurge));
   }
 
-  /** Begins a purge if {@code purgeId} is new, and returns the progress. */
-  public PurgeReply handleRequest(long purgeId, long minMapVersion) {
+  /** Begins a purge if its id is new, and returns the progress. */
+  public PurgeReply handleRequest(PurgeRequest request) {
     // The rows of a deleted collection's replica would count as live, and stay in the log.
-    if (context.map().getVersion() < minMapVersion
+    if (context.map().getVersion() < request.minMapVersion()
         || replicas.getAll().stream()
             .anyMatch(
                 replica ->
@@ -118,32 +147,71 @@ public final class Purger {
                             .map()
                             .getCollections()
                             .isDeleted(Ids.getCollectionId(replica.getGroupId())))) {
-      return new PurgeReply(false, "the removal of a deleted collection", /* isBlocked= */ false);
+      return new PurgeReply(
+          false,
+          "the removal of a deleted collection",
+          /* isBlocked= */ false,
+          /* hasOwnWork= */ true,
+          hasDivergedData.getAsBoolean());
     }
-    lastRequestNanos = context.nanoTime();
-    if (purgeIds.add(purgeId)) {
+    if (purgeIds.add(request.purgeId())) {
       if (purgeIds.size() > MAX_REMEMBERED_ID_COUNT) {
         purgeIds.removeFirstLong();
       }
-      deletesQuarantine = true;
+      deletesQuarantine |= !request.keepsDamagedFiles();
       beginPurge();
     } else if (!findUnpurgedReplicas().isEmpty()) {
       startPolling();
     }
-    return blockedGroups.isEmpty()
-        ? new PurgeReply(!isRunning, isRunning ? pendingStep : "", /* isBlocked= */ false)
-        : new PurgeReply(false, blockedGroups, /* isBlocked= */ true);
+    boolean hasOwnWork = hasOwnWork();
+    if (!hasOwnWork && !request.allowsTransfers()) {
+      lastDeferralNanos = OptionalLong.of(context.nanoTime());
+    }
+    boolean isBlocked = !blockedGroups.isEmpty();
+    return new PurgeReply(
+        !isRunning && !isBlocked,
+        isBlocked ? blockedGroups : isRunning ? pendingStep : "",
+        isBlocked,
+        hasOwnWork,
+        hasDivergedData.getAsBoolean());
   }
 
   /**
-   * Returns whether the node's cells should start no handoff now. Each handoff makes its recipients
-   * purge again, and a requester needs all nodes to be done at once. While it waits, all nodes
-   * therefore leave out every second period of the wall clock.
+   * See {@link PurgeReply#hasOwnWork}. It can last for hours, so it must not defer any transfer.
    */
-  public boolean defersHandoffs() {
-    return !purgeIds.isEmpty()
-        && context.nanoTime() - lastRequestNanos < REQUESTER_TIMEOUT_NANOS
-        && context.scheduler().currentTimeMillis() / QUIET_PERIOD_MILLIS % 2 == 0;
+  private boolean hasOwnWork() {
+    return replicas.getAll().stream()
+            .anyMatch(replica -> initialMachines.contains(replica.getMachine()))
+        || (hasOpenExport.getAsBoolean()
+            && obsoleteFileIds.longStream().anyMatch(replicas.store.getSegments()::contains));
+  }
+
+  /**
+   * Returns whether a leader on this node should not start {@code operation} now. Each handoff and
+   * each new replica makes a node purge again, and a requester needs all nodes to be done at once.
+   */
+  public boolean defersOperation(Operation operation) {
+    if (!isElapsedBelow(lastDeferralNanos, REQUESTER_TIMEOUT_NANOS)) {
+      return false;
+    }
+    Placement placement = context.map().getPlacement(operation.groupId());
+    return !(operation instanceof Operation.Reconfigure target)
+        || (placement != null
+            && operation.groupId() != Ids.DIRECTORY
+            && !LongStream.concat(
+                    LongStream.of(target.voterNodeIds()), LongStream.of(target.learnerNodeIds()))
+                .allMatch(placement::hasNode));
+  }
+
+  /** Returns whether files may hold vectors that were removed too long ago, despite a purge. */
+  public boolean isOverdue() {
+    return firstAttemptNanos.isPresent()
+        && !isElapsedBelow(firstAttemptNanos, OVERDUE_DELAY_NANOS)
+        && context.scheduler().currentTimeMillis() - lastPurgeMillis > MAX_RETENTION_MILLIS;
+  }
+
+  private boolean isElapsedBelow(OptionalLong startNanos, long limitNanos) {
+    return startNanos.isPresent() && context.nanoTime() - startNanos.getAsLong() < limitNanos;
   }
 
   /**
@@ -183,7 +251,10 @@ public final class Purger {
     purgeCount++;
     replicas.getCacheRegistry().dropAll();
     purgeTimeMillis = context.scheduler().currentTimeMillis();
+    firstAttemptNanos = OptionalLong.of(firstAttemptNanos.orElse(context.nanoTime()));
     purgedMachines.clear();
+    initialMachines.clear();
+    findUnpurgedReplicas().forEach(replica -> initialMachines.add(replica.getMachine()));
     replicaPurges.clear();
     firstFailureNanos.clear();
     blockedGroups = "";
@@ -228,6 +299,7 @@ public final class Purger {
       if (progress == ReplicaPurge.Progress.DONE) {
         replicaPurges.remove(machine);
         purgedMachines.put(machine, purge.getTransferCount());
+        initialMachines.remove(machine);
         firstFailureNanos.remove(machine);
         logBoundary = 0;
       } else if (progress == ReplicaPurge.Progress.FAILED) {
@@ -350,10 +422,18 @@ public final class Purger {
             Workers.Lane.LOG,
             () -> {
               replicas.store.getSegments().completeDeletions(isQuarantineDeleted);
-              replicas.store.getSegments().storePurgeTime(finishedPurgeMillis);
-              return true;
+              boolean isComplete = !replicas.store.getSegments().hasDamagedFiles();
+              if (isComplete) {
+                replicas.store.getSegments().storePurgeTime(finishedPurgeMillis);
+              }
+              return isComplete;
             },
-            _ -> {
+            isComplete -> {
+              if (isComplete) {
+                lastPurgeMillis = finishedPurgeMillis;
+                firstAttemptNanos =
+                    purgeCount == finishedPurgeCount ? OptionalLong.empty() : firstAttemptNanos;
+              }
               isRunning = false;
               if (purgeCount != finishedPurgeCount) {
                 startPolling();
