@@ -41,15 +41,16 @@ a second seed, and no copy of the disk can take that away. Any other sole voter 
 | Every sole voter waits after a reboot | A single node needs an operator after each reboot |
 | Every node with one seed refuses joins | No cluster with one seed could be created, or get its evicted nodes back |
 | The same, unless other nodes wait at the founding, or its map already has some | Chosen. The file that records it precedes the first map, so every copy has it. |
+| Only nodes that wait at the founding count | Failed once on loaded cores: three nodes started together after `init --data-dir`, and their cluster never formed. The founder's run now admits nodes for 30 s. |
 | A majority of the seeds suffices | Those can be empty or lag behind, while the growth went to the others |
 
 **Model.** [sole-voter.pml](sole-voter.pml), with `models/check`. The rule passes, and fails without the refusal, the file or the wait.
 
 **Tests.** `KnownIssuesTest.isolatedOldSoleVoterAnswersNothing`, and three in `SoleVoterTest`. The tests that grow a single node now restart it first.
 
-**Cost.** Growing a single node takes one restart; `cluster start` does it. A cluster with one seed needs a second node running before `init`. The last node
+**Cost.** Growing a single node takes one restart; `cluster start` does it. A cluster with one seed needs a second node within 30 s of `init`. The last node
 after `recover` needs the command again after each reboot, until it has grown or is made standalone.
 
 **What remains.** The command line is the evidence. A copy that starts with its old `--seeds`, as in a snapshot of the whole machine, is the standalone node of that time in every
-respect, and no rule can separate them (`SoleVoterTest.copyWithItsOldSeedsAnswersNothingInIsolation`, an expected failure). The same holds for a cluster that grew from one seed before 0.8.0, until that node gets a second one.
+respect, and no rule can separate them (`SoleVoterTest.copyWithItsOldSeedsAnswersNothingInIsolation`, an expected failure). The same holds for a cluster that grew from one seed before 0.8.0, until that node gets a second one, and for a snapshot of a running founder from those 30 s, which the model leaves out.
 An empty node at a seed's address counts as an answer, so replaced disks on all other seeds release the copy too. That is beyond the fault bound.

@@ -67,11 +67,10 @@ def test_only_seed_waits_for_init_and_others_reach_it_by_name(nodes: Nodes) -> N
 
     assert nodes.start_node("conflict", port + 2, seeds, f"--advertise=127.0.0.1:{port}").wait(60) == 2
     nodes.wait_for_log("conflict", f"already advertises 127.0.0.1:{port}")
-    nodes.start_node("second", port + 2, f"--seeds=seed.test:{port}")
-    nodes.wait_for_log("second", "it is a standalone node")
     seed.terminate()
     seed.wait()
     nodes.start_node("seed", port, f"{seeds},127.0.0.1:{port + 2}")
+    nodes.start_node("second", port + 2, f"--seeds=seed.test:{port}")
     nodes.wait_for_log("second", f"The cluster has id {cluster_id}")
 
 

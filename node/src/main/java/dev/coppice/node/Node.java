@@ -375,7 +375,9 @@ public final class Node {
     }
     switch (message) {
       case JoinRequest join
-          when !join.isProbe() && context != null && standaloneRule.isStandalone() ->
+          when !join.isProbe()
+              && context != null
+              && !standaloneRule.tryAdmitNode(context.nanoTime()) ->
           request.replyError(
               ErrorCode.CONFLICT,
               "it is a standalone node. To add nodes, restart it with their addresses in --seeds");

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three nodes is restored to a copy from when it was the sole voter of every group. */
@@ -51,6 +52,19 @@ final class SoleVoterTest {
 
     assertThat(rebooted.node.isRecovered()).isTrue();
     assertThat(second.node.getClusterId()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "15, false"})
+  void onlySeedAdmitsANodeOnlyShortlyAfterTheFounding(int delaySeconds, boolean isAdmitted) {
+    List<String> seeds = List.of(FIRST_ADDRESS);
+    cluster.foundCluster(seeds, 1);
+    cluster.runSeconds(delaySeconds);
+
+    Server second = cluster.start(ADDRESSES.get(1), seeds, new InMemoryDisk());
+    cluster.runSeconds(20);
+
+    assertThat(second.node.isRecovered()).isEqualTo(isAdmitted);
   }
 
   @Test

@@ -260,6 +260,7 @@ public final class ClusterJoiner {
 
   private void foundCluster() {
     LOGGER.info("Creating a new cluster on the seeds {}", seeds);
+    standaloneRule.recordFounding(rpc.getScheduler().nanoTime());
     if (hasWaitingNode) {
       standaloneRule.recordOtherNodes();
     }
