@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 
 from coppice import _binary
 from coppice._arguments import parse_ids
+from coppice._collections import format_collection_path
 from coppice._errors import CoppiceError, NotFoundError
 from coppice._json import encode_json
 from coppice._tasks import StopFlag, run_tasks
@@ -46,23 +48,13 @@ def create_projection(with_vector: bool, with_payload: bool | str | Sequence[str
 
 
 def get_points(transport: Transport, ids: NDArray[np.uint64], options: Mapping[str, Any]) -> Points:
-    """Returns the points in the order in which their ids first occur."""
+    """Returns the points of one collection, in the order in which their ids first occur."""
     distinct_ids = ids[np.sort(np.unique(ids, return_index=True)[1])]
-
-    def get_batch(batch_ids: NDArray[np.uint64], stop: StopFlag) -> list[Points]:
-        if stop.is_set():
-            return []
-        try:
-            return [read_points(transport, "/v1/points/get", {"ids": batch_ids.tolist(), **options})]
-        except CoppiceError as error:
-            # Only the node knows the size of the payloads.
-            if error.code != "TOO_LARGE" or len(batch_ids) < 2:
-                raise
-        return [points for half in np.array_split(batch_ids, 2) for points in get_batch(half, stop)]
-
-    starts = range(0, max(1, len(distinct_ids)), _MAX_IDS_PER_GET)
-    tasks = [partial(get_batch, distinct_ids[start : start + _MAX_IDS_PER_GET]) for start in starts]
-    parts = [points for result in run_tasks(tasks, transport.concurrency) for points in result]
+    responses = _get_from_one_collection(transport, distinct_ids, options)
+    parts = []
+    while responses:
+        # Removing a response frees its body before the next one is decoded.
+        parts.append(_decode_points(responses.pop(0), options))
     vectors = [part.vectors for part in parts if part.vectors is not None and len(part.ids)]
     return Points(
         np.concatenate([part.ids for part in parts]),
@@ -72,20 +64,66 @@ def get_points(transport: Transport, ids: NDArray[np.uint64], options: Mapping[s
     )
 
 
+def _get_from_one_collection(
+    transport: Transport, ids: NDArray[np.uint64], options: Mapping[str, Any]
+) -> list[Response]:
+    """Repeats a get that has overlapped a switch. It then uses a collection's own name, which no switch affects."""
+    while True:
+        responses = _get_batches(transport, "/v1/points/get", ids, options)
+        names_by_id = _list_collections(responses)
+        if len(names_by_id) <= 1:
+            return responses
+        responses.clear()
+        collection_id, name = names_by_id.popitem()
+        # If that collection has been deleted, the call's own name stands for another one by now.
+        with suppress(NotFoundError):
+            responses = _get_batches(transport, format_collection_path(name) + "/points/get", ids, options)
+            if _list_collections(responses).keys() <= {collection_id}:
+                return responses
+
+
+def _list_collections(responses: Iterable[Response]) -> dict[str, str]:
+    """Returns the names by id. A node of release 0.7.0 reports neither."""
+    return {response.collection_id: response.collection_name for response in responses if response.collection_id}
+
+
+def _get_batches(
+    transport: Transport, path: str, ids: NDArray[np.uint64], options: Mapping[str, Any]
+) -> list[Response]:
+    def get_batch(batch_ids: NDArray[np.uint64], stop: StopFlag) -> list[Response]:
+        if stop.is_set():
+            return []
+        try:
+            return [_send_read(transport, path, {"ids": batch_ids.tolist(), **options})]
+        except CoppiceError as error:
+            # Only the node knows the size of the payloads.
+            if error.code != "TOO_LARGE" or len(batch_ids) < 2:
+                raise
+        return [response for half in np.array_split(batch_ids, 2) for response in get_batch(half, stop)]
+
+    starts = range(0, max(1, len(ids)), _MAX_IDS_PER_GET)
+    tasks = [partial(get_batch, ids[start : start + _MAX_IDS_PER_GET]) for start in starts]
+    return [response for result in run_tasks(tasks, transport.concurrency) for response in result]
+
+
 def read_points(transport: Transport, path: str, fields: Mapping[str, Any]) -> Points:
-    ids, vectors, details = _binary.decode_points(_send_read(transport, path, fields))
+    return _decode_points(_send_read(transport, path, fields), fields)
+
+
+def _decode_points(response: Response, projection: Mapping[str, Any]) -> Points:
+    ids, vectors, details = _binary.decode_points(response.body)
     missing_ids = parse_ids(details.get("missing_ids", []))
-    requested_vectors = vectors if fields["with_vector"] else None
+    requested_vectors = vectors if projection["with_vector"] else None
     return Points(ids, requested_vectors, details.get("payloads"), missing_ids, details.get("next_cursor"))
 
 
 def count_points(transport: Transport, fields: Mapping[str, Any]) -> int:
-    return int(json.loads(_send_read(transport, "/v1/points/count", fields))["count"])
+    return int(json.loads(_send_read(transport, "/v1/points/count", fields).body)["count"])
 
 
-def _send_read(transport: Transport, path: str, fields: Mapping[str, Any]) -> bytes:
+def _send_read(transport: Transport, path: str, fields: Mapping[str, Any]) -> Response:
     body = encode_json("the request", fields)
-    return transport.read_response("POST", path, lambda _: body, is_long=True).body
+    return transport.read_response("POST", path, lambda _: body, is_long=True)
 
 
 def delete_points(transport: Transport, fields: Mapping[str, Any]) -> int:

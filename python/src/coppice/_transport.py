@@ -31,9 +31,13 @@ _MAX_BACKOFF_S = 1.0
 _NODE_PENALTY_S = 30.0
 _FOREIGN_NODE_PENALTY_S = 600.0
 _MIN_LIVENESS_INTERVAL_S = 0.5
+_COLLECTION_HEADER = "Coppice-Collection"
 _COLLECTION_ID_HEADER = "Coppice-Collection-Id"
 _CLUSTER_ID_HEADER = "Coppice-Cluster-Id"
 _WRITE_TOKEN_HEADER = "Coppice-Write-Token"
+# Without it, the first change of a name has no token by which a retry could recognize its effect.
+_REQUIRE_TOKEN_HEADER = "Coppice-Require-Token"
+_CATALOG_CHANGE_METHODS = ("PUT", "DELETE")
 # No node has issued this token, so a write with it is refused with a valid one.
 INITIAL_WRITE_TOKEN = "0" * 48
 _REDIRECT_STATUS = 307
@@ -43,11 +47,17 @@ _BINARY_PROTOCOL_MAGIC = "CPPC"
 
 @dataclass(frozen=True)
 class Response:
-    """The body of a successful response, the node that sent it, and the collection that a write has reached."""
+    """The body of a successful response, and the node that sent it.
+
+    Attributes:
+        collection_id: The collection that a write or a batch get has reached.
+        collection_name: After a batch get, that collection's own name.
+    """
 
     url: str
     body: bytes
     collection_id: str = ""
+    collection_name: str = ""
 
 
 @dataclass(frozen=True)
@@ -295,6 +305,8 @@ class Transport:
         }
         if write_token:
             headers[_WRITE_TOKEN_HEADER] = write_token
+        if method in _CATALOG_CHANGE_METHODS:
+            headers[_REQUIRE_TOKEN_HEADER] = "true"
         if collection_id:
             headers[_COLLECTION_ID_HEADER] = collection_id
         if self.cluster_id is not None:
@@ -333,7 +345,7 @@ class Transport:
         reached_id = response.headers.get(_COLLECTION_ID_HEADER, "")
         if response.status == 200:
             self.cluster_id = self.cluster_id or _get_cluster_id(response)
-            return Response(url, response.data, reached_id)
+            return Response(url, response.data, reached_id, response.headers.get(_COLLECTION_HEADER, ""))
         failure = replace(_parse_failure(url, response), collection_id=reached_id)
         if response.status == _REDIRECT_STATUS:
             return replace(failure, location=response.headers.get("Location", ""))

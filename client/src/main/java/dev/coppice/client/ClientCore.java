@@ -632,7 +632,10 @@ public final class ClientCore {
     return router
         .route(
             createDeadline(),
-            route -> createLookups(route, lookupCaller).getPoints(ids, projection))
+            route -> {
+              lookupCaller.recordCollection(route.record());
+              return createLookups(route, lookupCaller).getPoints(ids, projection);
+            })
         .thenApply(PointBatch::create);
   }
 

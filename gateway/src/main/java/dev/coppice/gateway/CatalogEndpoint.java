@@ -35,9 +35,9 @@ final class CatalogEndpoint {
   CompletableFuture<Response> changeCatalog(Request request, CatalogOperation operation) {
     WriteRedirect redirect = request.getRedirect();
     CatalogCaller caller =
-        redirect == null
-            ? CatalogCaller.UNPROVEN
-            : CatalogCaller.createEchoed(parseToken(redirect));
+        redirect != null
+            ? CatalogCaller.createEchoed(parseToken(redirect))
+            : request.isTokenRequired() ? CatalogCaller.ECHO_REQUIRED : CatalogCaller.UNPROVEN;
     return connector
         .connectCluster()
         .<@Nullable Void>thenCompose(cluster -> cluster.changeCatalog(operation, caller))

@@ -1,5 +1,8 @@
 package dev.coppice.gateway;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.util.AsciiString;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
@@ -14,7 +17,6 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Projection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Gets, counts and scrolls. */
@@ -29,6 +31,10 @@ final class LookupEndpoint {
   /** The id in the sets of the lookup, and in the list of missing ids. */
   private static final int BYTES_PER_REQUESTED_ID = 64;
 
+  private static final AsciiString COLLECTION_HEADER = AsciiString.cached("Coppice-Collection");
+  private static final AsciiString COLLECTION_ID_HEADER =
+      AsciiString.cached(Request.COLLECTION_ID_HEADER);
+
   private final class HttpLookupCaller implements LookupCaller {
     private final Request request;
     private final long baseBytes;
@@ -41,6 +47,8 @@ final class LookupEndpoint {
     /** The retries of a refused lookup would keep the nodes too busy for the admitted ones. */
     private boolean isRefused;
 
+    private @Nullable CollectionRecord collection;
+
     /** {@code baseBytes} is the memory that the lookup holds apart from its points. */
     HttpLookupCaller(Request request, long baseBytes) {
       this.request = request;
@@ -52,6 +60,20 @@ final class LookupEndpoint {
     @Override
     public boolean isAbandoned() {
       return isRefused || request.isCancelled();
+    }
+
+    @Override
+    public void recordCollection(CollectionRecord collection) {
+      this.collection = collection;
+    }
+
+    /** Names the collection, so that a caller can keep several gets in one. */
+    Response addCollectionHeaders(Response response) {
+      return collection == null
+          ? response
+          : response
+              .withHeader(COLLECTION_HEADER, collection.name())
+              .withHeader(COLLECTION_ID_HEADER, Integer.toString(collection.getId()));
     }
 
     @Override
@@ -103,17 +125,15 @@ final class LookupEndpoint {
   CompletableFuture<Response> getPoints(Request request, PointJson.Get get) {
     long idBytes = (long) get.ids().length * BYTES_PER_REQUESTED_ID;
     request.reserveMemory(idBytes);
-    return runLookup(
-            request,
-            idBytes,
-            (cluster, caller) -> cluster.getPoints(get.ids(), get.projection(), caller))
+    var caller = new HttpLookupCaller(request, idBytes);
+    return runLookup(caller, cluster -> cluster.getPoints(get.ids(), get.projection(), caller))
         .thenApplyAsync(
             points ->
-                createResponse(
+                caller.addCollectionHeaders(createResponse(
                     request,
                     points,
                     get.projection(),
-                    PointJson.describeMissingIds(points.findMissingIds(get.ids()))),
+                    PointJson.describeMissingIds(points.findMissingIds(get.ids())))),
             workers);
   }
 
@@ -128,10 +148,10 @@ final class LookupEndpoint {
   }
 
   CompletableFuture<Response> scrollPoints(Request request, Scroll scroll) {
+    var caller = new HttpLookupCaller(request, /* baseBytes= */ 0);
     return runLookup(
-            request,
-            /* baseBytes= */ 0,
-            (cluster, caller) -> {
+            caller,
+            cluster -> {
               cluster.prepareFilter(scroll.filter());
               return cluster.scrollPoints(scroll, caller);
             })
@@ -145,13 +165,10 @@ final class LookupEndpoint {
             workers);
   }
 
-  /** Runs {@code lookup}, and again after its admission if {@link #replyQueue} has queued it. */
+  /** Runs {@code call}, and again after its admission if {@link #replyQueue} has queued it. */
   private <T> CompletableFuture<T> runLookup(
-      Request request,
-      long baseBytes,
-      BiFunction<Cluster, LookupCaller, CompletableFuture<T>> lookup) {
-    var caller = new HttpLookupCaller(request, baseBytes);
-    Function<Cluster, CompletableFuture<T>> call = cluster -> lookup.apply(cluster, caller);
+      HttpLookupCaller caller, Function<Cluster, CompletableFuture<T>> call) {
+    Request request = caller.request;
     return callCollection(request, call)
         .exceptionallyCompose(
             failure -> {

@@ -19,6 +19,12 @@ public record CatalogCaller(long startVersion, long provenVersion, BooleanSuppli
   public static final CatalogCaller UNPROVEN =
       new CatalogCaller(0, CollectionRecord.IMPLICIT_VERSION, () -> false);
 
+  /**
+   * The same, but even the first change of a name needs an echo. So a request whose response is
+   * lost has either had no effect, or has a start version by which its repetition recognizes that.
+   */
+  public static final CatalogCaller ECHO_REQUIRED = new CatalogCaller(0, -1, () -> false);
+
   /** Returns a remote caller that has echoed {@link StaleChangeException#getCurrentVersion}. */
   public static CatalogCaller createEchoed(long version) {
     return version == 0 ? UNPROVEN : new CatalogCaller(version, version, () -> false);

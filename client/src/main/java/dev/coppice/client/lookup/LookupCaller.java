@@ -1,5 +1,7 @@
 package dev.coppice.client.lookup;
 
+import dev.coppice.protocol.cluster.CollectionRecord;
+
 /** The party that waits for a lookup. The methods run on the client's I/O thread. */
 public interface LookupCaller {
   LookupCaller WAITING = new LookupCaller() {};
@@ -17,6 +19,9 @@ public interface LookupCaller {
   default int reserveReplies(long replyBytes, int maxCount) {
     return maxCount;
   }
+
+  /** Receives the collection of each attempt of a get. The result is from the last one. */
+  default void recordCollection(CollectionRecord collection) {}
 
   /** Receives the size of the points that the lookup holds. An exception fails the lookup. */
   default void reserveMemory(long byteCount) {}

@@ -22,12 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
   public static final String COLLECTION_ID_HEADER = "Coppice-Collection-Id";
 
+  private static final String REQUIRE_TOKEN_HEADER = "Coppice-Require-Token";
   private static final int MIN_BLOCK_BYTES = 16 << 10;
   private static final int MAX_BLOCK_BYTES = 1 << 20;
 
   private final Route route;
   private final RequestTarget target;
   private final boolean isBinary;
+  private final boolean isTokenRequired;
   private final String acceptHeader;
   private final long maxBodyBytes;
   private final @Nullable String headerToken;
@@ -50,6 +52,7 @@ public final class Request {
     this.reservation = reservation;
     isBinary =
         AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(head), BinaryFormat.MEDIA_TYPE);
+    isTokenRequired = head.headers().contains(REQUIRE_TOKEN_HEADER, "true", /* ignoreCase= */ true);
     acceptHeader = head.headers().get(HttpHeaderNames.ACCEPT, "");
     maxBodyBytes = HttpUtil.getContentLength(head, Long.MAX_VALUE);
     headerToken = head.headers().get(WriteTokens.HEADER);
@@ -77,6 +80,11 @@ public final class Request {
   /** Returns the id of the only collection that a write may reach, if the caller has sent one. */
   public @Nullable String getCollectionId() {
     return collectionId;
+  }
+
+  /** Returns whether even the first change of a name must be redirected before its effect. */
+  public boolean isTokenRequired() {
+    return isTokenRequired;
   }
 
   public boolean isBinary() {

@@ -1,5 +1,6 @@
 package dev.coppice.server.collection;
 
+import org.jspecify.annotations.Nullable;
 import dev.coppice.payload.Field;
 import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.CollectionRecord;
@@ -149,6 +150,12 @@ final class CatalogRules {
   }
 
   private Step declareField(NameBinding binding, Field field) {
+    CollectionRecord former = hasChanged(binding) ? findDeclaringTarget(binding, field) : null;
+    if (former != null) {
+      return field.equals(former.fields().pending()) || former.hasUnsettledFields()
+          ? new Wait()
+          : new Finish();
+    }
     if (!binding.isBound()) {
       return refuseAsAbsent("collection or alias", binding.name());
     }
@@ -188,6 +195,20 @@ final class CatalogRules {
     return fields.pending() == null
         ? new Commit(List.of(record.withFields(nextVersion, fields.withPending(field))))
         : new Wait();
+  }
+
+  /**
+   * Returns a collection that the name has left since the start, and that has {@code field}. The
+   * declaration may have begun there, so it must not reach the name's next collection too.
+   */
+  private @Nullable CollectionRecord findDeclaringTarget(NameBinding binding, Field field) {
+    return collections
+        .streamRecords()
+        .filter(record -> record.state() == CollectionRecord.State.ACTIVE)
+        .filter(record -> record.fields().getEnforced().list().contains(field))
+        .filter(record -> hasDeparture(record, binding.name(), startVersion))
+        .findFirst()
+        .orElse(null);
   }
 
   private Step setAlias(NameBinding binding, String targetName) {
@@ -245,17 +266,18 @@ final class CatalogRules {
         collections
             .streamRecords()
             .filter(CollectionRecord::hasUnsettledFence)
-            .noneMatch(record -> hasUnsettledDeparture(record, binding.name()));
+            .noneMatch(record -> hasDeparture(record, binding.name(), record.settledVersion()));
     return isSettled ? next : new Wait();
   }
 
-  private static boolean hasUnsettledDeparture(CollectionRecord record, String name) {
+  /** Returns whether {@code name} has left {@code record} after {@code version}. */
+  private static boolean hasDeparture(CollectionRecord record, String name, long version) {
     return record.names().stream()
         .anyMatch(
             binding ->
                 binding.name().equals(name)
                     && binding.collectionId() != record.getId()
-                    && binding.version() > record.settledVersion());
+                    && binding.version() > version);
   }
 
   private boolean hasChanged(NameBinding binding) {
