@@ -59,7 +59,7 @@ final class LookupEndpoint {
 
     @Override
     public boolean isAbandoned() {
-      return isRefused || request.isCancelled();
+      return isRefused || request.isCancelled() || connector.isIsolated();
     }
 
     @Override

@@ -190,8 +190,9 @@ final class WriteEndpoint {
     CollectionRecord aliasTarget =
         record.name().equals(request.getCollectionName()) ? null : record;
     // A close looks like a half-close, after which only a write of bounded duration may go on.
-    BooleanSupplier isAbandoned =
+    BooleanSupplier isDisconnected =
         write instanceof Write.FilteredDelete ? request::hasInputEnded : request::isCancelled;
+    BooleanSupplier isAbandoned = () -> isDisconnected.getAsBoolean() || connector.isIsolated();
     return tokens
         .write(cluster, target, write, requireNonNull(request.getWriteToken()), isAbandoned)
         .thenApply(_ -> Response.createJson(WriteJson.encodeResult(write, aliasTarget)))

@@ -1,5 +1,9 @@
 package dev.coppice.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import dev.coppice.client.lookup.LookupCaller;
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
 import static dev.coppice.gateway.TestConnection.formatHead;
 import static dev.coppice.gateway.TestConnection.formatRequest;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -268,5 +272,36 @@ final class WriteEndpointTest {
 
   private static String getBody(String target) {
     return target.equals(DELETE) ? IDS : POINTS;
+  }
+
+  @Test
+  void openWriteAndLookupStopRetryingOnceTheNodeIsIsolated() throws Exception {
+    var writeStart = new CompletableFuture<Void>();
+    var writeCompletion = new CompletableFuture<Void>();
+    cluster.writeHandler =
+        _ -> {
+          writeStart.complete(null);
+          return writeCompletion;
+        };
+    var lookupCaller = new CompletableFuture<LookupCaller>();
+    cluster.scrollHandler =
+        caller -> {
+          lookupCaller.complete(caller);
+          return writeCompletion.thenApply(_ -> new PointPage(new PointBatch(NO_IDS, new float[0]), null));
+        };
+    try (var reader = new TestConnection(server)) {
+      connection.send(TestConnection.formatRequest(DELETE, IDS, connection.fetchTokenHeader()));
+      reader.send(TestConnection.formatRequest("POST /v1/points/scroll", "{}"));
+      writeStart.get();
+      assertThat(cluster.lastCaller.isAbandoned()).isFalse();
+      assertThat(lookupCaller.get().isAbandoned()).isFalse();
+
+      cluster.isIsolated = true;
+
+      assertThat(cluster.lastCaller.isAbandoned()).isTrue();
+      assertThat(lookupCaller.get().isAbandoned()).isTrue();
+    } finally {
+      writeCompletion.complete(null);
+    }
   }
 }

@@ -31,6 +31,11 @@ public final class ClusterConnector implements AutoCloseable {
         ErrorCode.UNAVAILABLE, "the node reaches no majority of any of its groups");
   }
 
+  /** Returns whether the open calls of {@link #callShards} must start no further attempt. */
+  public boolean isIsolated() {
+    return node.isIsolated();
+  }
+
   /**
    * As {@link #callCollection}, for a call that needs ID shards. A node that is cut off refuses it,
    * so that the caller has its time for another node.

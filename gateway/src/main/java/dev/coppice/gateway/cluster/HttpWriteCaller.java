@@ -19,7 +19,7 @@ record HttpWriteCaller(
     Map<Integer, WriteToken> tokensByShard,
     long turnKey,
     FirstAttempt firstAttempt,
-    BooleanSupplier isDisconnected)
+    BooleanSupplier shouldStop)
     implements WriteCaller {
   @Override
   public WriteToken getFinalToken(int shardIndex) {
@@ -49,7 +49,7 @@ record HttpWriteCaller(
 
   @Override
   public boolean isAbandoned() {
-    return isDisconnected.getAsBoolean();
+    return shouldStop.getAsBoolean();
   }
 
   /** A worker has done that, whereas a write may start on the node's owner thread. */
