@@ -1,8 +1,5 @@
 package dev.coppice.gateway;
 
-import org.jspecify.annotations.Nullable;
-import io.netty.util.AsciiString;
-import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
@@ -13,11 +10,14 @@ import dev.coppice.gateway.message.BinaryFormat;
 import dev.coppice.gateway.message.PointJson;
 import dev.coppice.gateway.message.Request;
 import dev.coppice.gateway.message.Response;
+import dev.coppice.protocol.cluster.CollectionRecord;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Projection;
+import io.netty.util.AsciiString;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Gets, counts and scrolls. */
 final class LookupEndpoint {
@@ -129,11 +129,12 @@ final class LookupEndpoint {
     return runLookup(caller, cluster -> cluster.getPoints(get.ids(), get.projection(), caller))
         .thenApplyAsync(
             points ->
-                caller.addCollectionHeaders(createResponse(
-                    request,
-                    points,
-                    get.projection(),
-                    PointJson.describeMissingIds(points.findMissingIds(get.ids())))),
+                caller.addCollectionHeaders(
+                    createResponse(
+                        request,
+                        points,
+                        get.projection(),
+                        PointJson.describeMissingIds(points.findMissingIds(get.ids())))),
             workers);
   }
 

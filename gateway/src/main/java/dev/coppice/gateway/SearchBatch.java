@@ -1,7 +1,7 @@
 package dev.coppice.gateway;
 
 import dev.coppice.client.SearchResult;
-import dev.coppice.client.rpc.SearchWindow;
+import dev.coppice.client.search.SearchWindow;
 import dev.coppice.gateway.cluster.Search;
 import dev.coppice.gateway.message.ApiError;
 import dev.coppice.gateway.message.SearchOutcome;
@@ -126,6 +126,9 @@ final class SearchBatch {
 
   private void recordOutcome(int index, SearchOutcome outcome, long searchStartNanos) {
     outcomes[index] = outcome;
+    if (outcome instanceof SearchOutcome.Success(SearchResult result)) {
+      window.recordResult(result);
+    }
     if (countOutcome(index, isUnavailable(outcome), clock.getAsLong() - searchStartNanos)
         == searches.size()) {
       var result = new ArrayList<>(List.of(outcomes));

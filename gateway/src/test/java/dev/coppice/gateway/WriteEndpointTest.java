@@ -1,16 +1,15 @@
 package dev.coppice.gateway;
 
-import java.util.concurrent.CompletableFuture;
-import dev.coppice.client.lookup.LookupCaller;
-import dev.coppice.client.PointBatch;
-import dev.coppice.client.PointPage;
 import static dev.coppice.gateway.TestConnection.formatHead;
 import static dev.coppice.gateway.TestConnection.formatRequest;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.PointBatch;
+import dev.coppice.client.PointPage;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.gateway.TestConnection.Reply;
 import dev.coppice.gateway.cluster.WriteTokens;
 import dev.coppice.gateway.message.HttpLimits;
@@ -21,6 +20,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -287,7 +287,8 @@ final class WriteEndpointTest {
     cluster.scrollHandler =
         caller -> {
           lookupCaller.complete(caller);
-          return writeCompletion.thenApply(_ -> new PointPage(new PointBatch(NO_IDS, new float[0]), null));
+          return writeCompletion.thenApply(
+              _ -> new PointPage(new PointBatch(NO_IDS, new float[0]), null));
         };
     try (var reader = new TestConnection(server)) {
       connection.send(TestConnection.formatRequest(DELETE, IDS, connection.fetchTokenHeader()));

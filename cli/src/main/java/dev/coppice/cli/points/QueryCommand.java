@@ -7,7 +7,7 @@ import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
 import dev.coppice.client.QueryOptions;
 import dev.coppice.client.SearchResult;
-import dev.coppice.client.rpc.SearchWindow;
+import dev.coppice.client.search.SearchWindow;
 import dev.coppice.formats.Table;
 import dev.coppice.formats.input.TextValues;
 import dev.coppice.formats.reader.PointReader;
@@ -138,8 +138,12 @@ public final class QueryCommand implements Callable<Integer> {
                   client
                       .searchAsync(createQuery(vector))
                       .whenComplete(
-                          (_, _) ->
-                              window.recordAnswer(searchNumber, System.nanoTime() - startNanos)));
+                          (result, failure) -> {
+                            if (failure == null) {
+                              window.recordResult(result);
+                            }
+                            window.recordAnswer(searchNumber, System.nanoTime() - startNanos);
+                          }));
             }
           });
     }

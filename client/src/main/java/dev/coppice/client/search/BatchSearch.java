@@ -2,7 +2,6 @@ package dev.coppice.client.search;
 
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
-import dev.coppice.client.rpc.SearchWindow;
 import dev.coppice.payload.Filter;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -96,6 +95,7 @@ public final class BatchSearch {
               openCount--;
               openFilterBytes -= filterBytes;
               if (failure == null) {
+                window.recordResult(result);
                 window.recordAnswer(searchNumber, clock.getAsLong() - startNanos);
                 results[index] = result;
               } else if (!isAlone && isOverload(failure)) {

@@ -49,6 +49,29 @@ class BatchSearchTest {
   }
 
   @Test
+  void boundsTheBytesOfResultsInFlight() {
+    var neighbors =
+        new NeighborList(List.of(), List.of("x".repeat(1 << 20)), List.of(), false, null);
+    var largeResult = new SearchResult.Exact(neighbors, new SearchResult.Stats(1, 1, 1));
+    var openSearches = new ArrayDeque<CompletableFuture<SearchResult>>();
+    var batch =
+        createBatch(
+            QUERIES,
+            _ -> {
+              openSearches.add(new CompletableFuture<>());
+              return openSearches.getLast();
+            });
+    var results = batch.start();
+    int maxOpenCount = 0;
+    while (!openSearches.isEmpty()) {
+      maxOpenCount = Math.max(maxOpenCount, openSearches.size());
+      openSearches.remove().complete(largeResult);
+    }
+    assertThat(maxOpenCount).isEqualTo(16);
+    assertThat(results.resultNow()).hasSameSizeAs(QUERIES);
+  }
+
+  @Test
   void acceptsImmediateResultsAndNoQueries() {
     assertThat(createBatch(QUERIES, BatchSearchTest::searchImmediately).start())
         .isCompletedWithValue(RESULTS);

@@ -32,7 +32,8 @@ public sealed interface CollectionMessage extends ClientMessage {
    * @param startVersion from the previous reply. The first request has 0, and changes nothing. A
    *     later one changes no name that has changed since, so a late request does no harm.
    * @param provenVersion unless 0, the sender cannot tell that its caller has waited beyond this
-   *     earlier version. A negative one permits no effect. It counts from {@code FeatureLevel.VERSIONED_CATALOG} on.
+   *     earlier version. A negative one permits no effect. It counts from {@code
+   *     FeatureLevel.VERSIONED_CATALOG} on.
    */
   @Added
   record CatalogRequest(CatalogOperation operation, long startVersion, @Added long provenVersion)

@@ -6,7 +6,12 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.Fragment;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.LookupMessage.GetPointsReply;
+import dev.coppice.protocol.message.LookupMessage.GetReply;
+import dev.coppice.protocol.message.LookupMessage.ScrollReply;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.BusyReply;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Role;
@@ -41,6 +46,9 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   /** Far below the time after which a silent peer counts as unresponsive. */
   private static final long PROGRESS_REPORT_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** Replies may exceed the limit of the send queue by this fraction of it. */
+  private static final int OVERFLOW_DIVISOR = 8;
+
   private enum State {
     HANDSHAKING,
     OPEN,
@@ -68,6 +76,9 @@ abstract class Session extends ChannelInboundHandlerAdapter {
 
   /** The capacity of the next {@code output}, which follows the previous one to avoid copies. */
   private int nextOutputBytes = MIN_OUTPUT_BYTES;
+
+  /** The size of the replies that were encoded since the send queue was last below its limit. */
+  private long overflowBytes;
 
   private @Nullable Timer stallTimer;
   private long progressBytes;
@@ -168,11 +179,39 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   /** Encodes {@code envelope} into the output of this turn. */
   final void enqueueEnvelope(Envelope envelope) {
     loop.checkOwnerThread();
-    if (isEnded()
-        || (outputAccount != null && outputAccount.isClosed())
-        || getQueuedBytes() >= transport.getLimits().maxQueuedBytes()) {
+    if (isEnded() || (outputAccount != null && outputAccount.isClosed())) {
       return;
     }
+    int maxQueuedBytes = transport.getLimits().maxQueuedBytes();
+    if (getQueuedBytes() < maxQueuedBytes) {
+      overflowBytes = 0;
+      encodeEnvelope(envelope);
+    } else if (envelope.isReply() && overflowBytes < maxQueuedBytes / OVERFLOW_DIVISOR) {
+      // The peer would wait for a dropped reply until its deadline.
+      overflowBytes += encodeEnvelope(replaceReadResult(envelope));
+    }
+  }
+
+  /** Replaces a result, which can be large, by the refusal after which its caller retries. */
+  private static Envelope replaceReadResult(Envelope reply) {
+    Message message =
+        switch (reply.message()) {
+          case SearchReply _, GetReply _, GetPointsReply _ -> new BusyReply(/* pauseMicros= */ 0);
+          case ScrollReply _ ->
+              new ErrorReply(ErrorCode.OVERLOADED, "the connection has too many unsent replies");
+          default -> reply.message();
+        };
+    return new Envelope(
+        reply.requestId(),
+        /* isReply= */ true,
+        reply.clusterId(),
+        reply.load(),
+        reply.historyIdOrMillis(),
+        message);
+  }
+
+  /** Returns the length of the frame. */
+  private int encodeEnvelope(Envelope envelope) {
     if (output == null) {
       output = ByteBufAllocator.DEFAULT.directBuffer(nextOutputBytes);
       loop.flushLater(flushTask);
@@ -200,6 +239,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
         failOversized(envelope, length);
       }
     }
+    return length;
   }
 
   private long getQueuedBytes() {

@@ -6,8 +6,8 @@ import java.time.Duration;
 /**
  * The bounds on what a peer can make a transport hold.
  *
- * @param maxQueuedBytes the size of a connection's send queue at which further envelopes are
- *     dropped
+ * @param maxQueuedBytes the size of a connection's send queue at which further requests are
+ *     dropped, and reads are refused instead of answered
  * @param partialFrameBytes the memory for incomplete frames: once for all nodes, once for all
  *     clients
  * @param maxHandshakeCount the unauthenticated connections beyond which the oldest is closed

@@ -12,6 +12,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.LookupMessage.GetReply;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.BusyReply;
 import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.runtime.Connection;
@@ -71,6 +72,28 @@ final class TransportBudgetsTest {
     assertThat(sockets.getFirst().getInputStream().readNBytes(14 << 20).length)
         .isLessThan(14 << 20);
     assertThat(events.poll(30, SECONDS)).isSameAs(first.connection());
+  }
+
+  @Test
+  void fullSendQueueRefusesReadsAndKeepsOtherReplies() throws Exception {
+    Socket socket = connect();
+    Delivery delivery = deliverRequest(socket, new OkReply());
+    var result = new GetReply(new float[1 << 20]);
+
+    // In one turn, so that the first 16 results fill the queue of 64 MiB.
+    loop.execute(
+        () -> {
+          for (int count = 0; count < 17; count++) {
+            sendReply(delivery, result);
+          }
+          sendReply(delivery, new OkReply());
+        });
+
+    for (int count = 0; count < 16; count++) {
+      assertThat(readMessage(socket)).isInstanceOf(GetReply.class);
+    }
+    assertThat(readMessage(socket)).isInstanceOf(BusyReply.class);
+    assertThat(readMessage(socket)).isEqualTo(new OkReply());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.coppice.server.collection;
 
-import org.jspecify.annotations.Nullable;
 import dev.coppice.payload.Field;
 import dev.coppice.payload.Fields;
 import dev.coppice.protocol.cluster.CollectionRecord;
@@ -21,6 +20,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the next step of an operation from the directory's records alone, so any leader can

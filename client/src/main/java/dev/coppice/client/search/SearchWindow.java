@@ -1,16 +1,27 @@
-package dev.coppice.client.rpc;
+package dev.coppice.client.search;
 
+import dev.coppice.client.SearchResult;
 import java.time.Duration;
 
 /**
  * The number of searches of one batch that may be in flight. It grows with each answer within the
- * target latency, and halves after a slower one. Thread-safe.
+ * target latency, and halves after a slower one. The size of recent results bounds it too.
+ * Thread-safe.
  */
 public final class SearchWindow {
   /** The filters of the searches in flight, which event loops may encode in one turn. */
   public static final long MAX_FILTER_BYTES = 8 << 20;
 
   private static final int MAX_SIZE = 256;
+
+  /** The results in flight: a quarter of what a node queues for one connection. */
+  private static final long MAX_RESULT_BYTES = 16 << 20;
+
+  private static final int BYTES_PER_NEIGHBOR = Long.BYTES + Double.BYTES;
+  private static final int BYTES_PER_PROFILED_SCAN = 64;
+
+  /** A large result counts for half after eleven smaller ones. */
+  private static final int RESULT_DECAY_DIVISOR = 16;
 
   /**
    * A search fails after waiting for half of its timeout, and a growing window doubles the wait.
@@ -21,6 +32,9 @@ public final class SearchWindow {
   private final long targetLatencyNanos;
   private int size;
   private long startedCount;
+
+  /** A decaying maximum of the sizes of the results. */
+  private long resultBytes;
 
   /** Earlier searches started before the window last shrank, and do not shrink it again. */
   private long firstNumberOfSize;
@@ -38,7 +52,20 @@ public final class SearchWindow {
   }
 
   public synchronized int getSize() {
-    return size;
+    return Math.clamp(MAX_RESULT_BYTES / Math.max(1, resultBytes), 1, size);
+  }
+
+  /** Call it for each result, before {@link #recordAnswer}. */
+  public void recordResult(SearchResult result) {
+    long byteCount =
+        (long) BYTES_PER_NEIGHBOR * result.neighbors().size()
+            + (long) BYTES_PER_PROFILED_SCAN * result.profile().size();
+    for (String payload : result.payloads()) {
+      byteCount += payload.length();
+    }
+    synchronized (this) {
+      resultBytes = Math.max(byteCount, resultBytes - resultBytes / RESULT_DECAY_DIVISOR);
+    }
   }
 
   /** Returns the number of a new search, for {@link #recordAnswer}. */
@@ -56,7 +83,7 @@ public final class SearchWindow {
 
   public synchronized void recordOverload(long searchNumber) {
     if (searchNumber >= firstNumberOfSize) {
-      size = Math.max(minSize, size / 2);
+      size = Math.max(minSize, getSize() / 2);
       firstNumberOfSize = startedCount;
     }
   }
