@@ -44,7 +44,7 @@ The median is within that page's limit of two to four round trips. The p99 is 2.
 
 | Check | Result |
 |---|---|
-| Writes of the hotspot test | None lost |
+| The hotspot test | No write lost; 0 of 8,640 answers wrong by brute force |
 | The recorder's searches after an acknowledgment | 0 of 1.8 million answered ones wrong |
 | Gets and searches of 1,415,861 ids after the power loss: 1,776,071 acknowledged, 191,698 refused and 122,385 unknown writes | No violation |
 

@@ -44,8 +44,11 @@ import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -181,8 +184,10 @@ final class AdminSender {
       RecoveryOptions options, Consumer<RecoveryReport> onProgress) {
     var readyAddress = new CompletableFuture<String>();
     findReadySeed(0, readyAddress);
-    return readyAddress.thenCompose(
-        address -> new RepairPoller(rpc, address, timeoutNanos, onProgress).start(options));
+    return readyAddress
+        .thenCompose(address -> chooseCoordinator(address))
+        .thenCompose(
+            address -> new RepairPoller(rpc, address, timeoutNanos, onProgress).start(options));
   }
 
   /** Brings the cached map up to date with some node. */
@@ -428,6 +433,50 @@ final class AdminSender {
                 .schedule(MILLISECONDS.toNanos(50), () -> findReadyNode(deadlineNanos, future));
           }
         });
+  }
+
+  /**
+   * Yields {@code readyAddress}, unless it runs an earlier release and an upgraded node answers.
+   * Upgraded nodes refuse an earlier coordinator.
+   */
+  private CompletableFuture<String> chooseCoordinator(String readyAddress) {
+    var upgradedAddress = new CompletableFuture<Optional<String>>();
+    synchronizer.sync(readyAddress, () -> findUpgradedNode(readyAddress, upgradedAddress));
+    return upgradedAddress.thenApply(address -> address.orElse(readyAddress));
+  }
+
+  private void findUpgradedNode(String readyAddress, CompletableFuture<Optional<String>> future) {
+    Set<String> addresses =
+        map.getNodes().stream()
+            .filter(node -> node.state() != NodeState.REPLACED)
+            // One that is down but answers may be cut off from the seed, which it would evict.
+            .filter(node -> node.state() != NodeState.DOWN || node.address().equals(readyAddress))
+            .filter(node -> node.featureLevel() >= FeatureLevel.CURRENT)
+            .map(NodeRecord::address)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    // A seed's address can be an alias, which no record has.
+    if (addresses.contains(readyAddress)
+        || FeatureLevel.getClusterLevel(map.getNodes()) >= FeatureLevel.CURRENT) {
+      future.complete(Optional.of(readyAddress));
+      return;
+    }
+    if (addresses.isEmpty()) {
+      future.complete(Optional.empty());
+    }
+    for (String address : List.copyOf(addresses)) {
+      rpc.call(
+          address,
+          new StatsRequest(),
+          timeoutNanos,
+          2,
+          reply -> {
+            if (reply instanceof StatsReply) {
+              future.complete(Optional.of(address));
+            } else if (addresses.remove(address) && addresses.isEmpty()) {
+              future.complete(Optional.empty());
+            }
+          });
+    }
   }
 
   private long createDeadline() {
