@@ -59,8 +59,8 @@ class Client:
         urls: The HTTP address of one node, or of several. One reachable node is enough.
         token: The token for a cluster with credentials. It is only ever sent over HTTPS.
         ca_certificate: The cluster's `ca.pem`. The default is the system's certificates.
-        timeout_s: How long one request is retried in a call without its own `timeout_s`. The last
-            attempt may take 12 s more, and a large call makes many requests.
+        timeout_s: How long one request is retried without progress, in a call without its own `timeout_s`.
+            The last attempt may take 12 s more, and a large call makes many requests.
         concurrency: How many requests one call has in flight.
         discover: Whether to also use the nodes that the cluster lists. Turn it off if they can
             only be reached through a proxy.
@@ -138,7 +138,8 @@ class Client:
     ) -> None:
         """Inserts or replaces points, and returns when all are durable.
 
-        All arguments are checked before anything is sent. If an id repeats, its last row wins.
+        All arguments are checked before anything is sent, except that the nodes check the types of
+        declared fields. If an id repeats, its last row wins.
 
         Args:
             ids: One id or a sequence of ids, from 0 to 2**64 - 1.

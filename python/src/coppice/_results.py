@@ -44,12 +44,12 @@ class SearchResult:
 
     Attributes:
         ids: The ids of the neighbors.
-        distances: Their Euclidean distances.
+        distances: Their distances in the collection's metric: Euclidean, or 1 minus the cosine similarity.
         partial: The queries whose result is partial, by row index. It is empty if all are exact.
         has_more: False only if no further point qualifies. With `max_distance`, true means that `k` has cut
             the result off, or that it is partial. For a matrix of queries it has one element per row.
         payloads: With `with_payload`, a list with each neighbor's payload. For a matrix, one such list per row.
-        next_cursor: The `cursor` of the next page; None at the end, and for a partial result.
+        next_cursor: The `cursor` of the next page; None if `has_more` is false, and for a partial result.
             For a matrix, a list with one per row. While another row has a next page, a row that has ended
             has "", which yields no neighbors, and a partial one has "partial", which is refused.
         profile: With `profile`, a list with the time and rows of each cell's scan. For a matrix, one list per row.

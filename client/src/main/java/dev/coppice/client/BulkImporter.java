@@ -146,9 +146,10 @@ public final class BulkImporter implements AutoCloseable {
    * upserts, but needs an empty collection, more points than fit one cell, and release 0.7.0 on
    * every node. In any case it first waits for the end of an import with another key.
    *
-   * <p>The collection then refuses writes, and shows no added row, until {@link #finish}. A failure
-   * or {@link #close} before that stores nothing. The rows wait in files that take up to 40% of the
-   * free space in {@code java.io.tmpdir}.
+   * <p>The collection then refuses writes until {@link #finish} returns. Searches see the added
+   * rows appear during that call, and none before it. A failure or {@link #close} before that call
+   * stores nothing. The rows wait in files that take up to 40% of the free space in {@code
+   * java.io.tmpdir}.
    *
    * @param totalCount the number of rows of all importers
    */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param vector not copied: leave it unchanged until the search completes
  * @param allowPartial whether an unavailable cell gives a partial result instead of an error
  * @param timeout overrides the client's timeout
- * @param maxDistance the greatest Euclidean distance of a neighbor, or infinity
+ * @param maxDistance the greatest distance of a neighbor in the collection's metric, or infinity
  */
 public record Query(
     float[] vector,
