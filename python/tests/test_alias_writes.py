@@ -3,6 +3,7 @@
 import itertools
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
 
@@ -180,6 +181,37 @@ def test_batches_of_one_call_reach_one_collection(
     blue, green = targets
     assert green.count_points() == (POINT_COUNT if is_old_target_deleted else 0)
     assert is_old_target_deleted or blue.count_points() == POINT_COUNT
+
+
+def test_each_call_reaches_one_collection_while_the_alias_keeps_switching(
+    client: Client, targets: tuple[Client, Client], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("coppice._client._MAX_POINTS_PER_BATCH", 5)
+    alias = client.get_collection("live")
+    row_count = 40
+    first_ids = itertools.count(0, row_count)
+    stop_event = threading.Event()
+
+    def send_calls() -> None:
+        while not stop_event.is_set():
+            alias.upsert(next(first_ids) + np.arange(row_count), np.zeros((row_count, 1)))
+
+    with ThreadPoolExecutor() as executor:
+        writers = [executor.submit(send_calls) for _ in range(4)]
+        try:
+            for name in ["green", "blue"] * 10:
+                client.set_alias("live", name)
+                alias.upsert(next(first_ids) + np.arange(row_count), np.zeros((row_count, 1)))
+        finally:
+            stop_event.set()
+    for writer in writers:
+        writer.result()
+
+    ids = np.arange(next(first_ids))
+    blue_counts, green_counts = (
+        np.isin(ids, target.get_points(ids).ids).reshape(-1, row_count).sum(axis=1).tolist() for target in targets
+    )
+    assert set(zip(blue_counts, green_counts, strict=True)) == {(row_count, 0), (0, row_count)}
 
 
 def replace_blue(client: Client) -> Client:

@@ -1,4 +1,4 @@
-"""Input that `coppice import` refuses or misreads; see the README's known issues."""
+"""Input that `coppice import` misreads; see the README's known issues."""
 
 import subprocess
 from collections.abc import Iterator

@@ -22,14 +22,29 @@ final class BusyClusterTest {
       cluster.setHotspot(step * HOT_CELL_COUNT, HOT_CELL_COUNT, 0.3);
       cluster.runFor(22);
       assertThat(cluster.findMaxUtilization()).isLessThan(1);
-      int hotCacheCount =
-          cluster.getCells().stream()
-              .filter(cell -> cell.hotspotPopularity > 0)
-              .mapToInt(cell -> cell.caches.size())
-              .sum();
-      neededCount = Math.max(neededCount, hotCacheCount);
+      neededCount = Math.max(neededCount, countHotCaches(cluster));
       assertThat(cluster.countCaches()).isLessThanOrEqualTo(3 * neededCount);
     }
+  }
+
+  /** An expected failure: the planner cannot estimate how long a hotspot will last. */
+  @Test
+  void quicklyMovingHotspotLeavesABoundedNumberOfIdleCaches() {
+    int hotCellCount = 20;
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 200, 1200);
+    cluster.demandCores = 100;
+    cluster.runFor(20);
+    int neededCount = 0;
+    int maxCacheCount = 0;
+    for (int step = 0; step < 20; step++) {
+      cluster.setHotspot(step * hotCellCount, hotCellCount, 0.3);
+      cluster.runFor(3);
+      neededCount = Math.max(neededCount, countHotCaches(cluster));
+      maxCacheCount = Math.max(maxCacheCount, cluster.countCaches());
+    }
+
+    assertThat(maxCacheCount).isLessThanOrEqualTo(8 * neededCount);
+    assertThat(maxCacheCount).as("the known issue no longer shows").isGreaterThan(3 * neededCount);
   }
 
   /** Each node that gets a copy of the cell slows down, and then has no room for its scans. */
@@ -88,6 +103,13 @@ final class BusyClusterTest {
 
     assertThat(cluster.countEvents(EventKind.TRANSFER_LEADER))
         .isLessThan(cluster.getCells().size() / 20);
+  }
+
+  private static int countHotCaches(SimulatedCluster cluster) {
+    return cluster.getCells().stream()
+        .filter(cell -> cell.hotspotPopularity > 0)
+        .mapToInt(cell -> cell.caches.size())
+        .sum();
   }
 
   private static SimulatedCluster createServing(double utilization) {

@@ -33,8 +33,12 @@ final class LocalityTest {
   @ParameterizedTest
   @ValueSource(ints = {24, 25, 100})
   void stripedImportOfFewCellsPutsAdjacentCellsOnOneNodeAndFillsNodesEvenly(int nodeCount) {
+    assertThat(placeCells(nodeCount, 6 * nodeCount))
+        .hasSize(nodeCount)
+        .allSatisfy(indexes -> assertThat(indexes).hasSizeBetween(17, 18));
     assertThatThrownBy(() -> checkImportOfSixCellsPerNode(nodeCount))
-        .isInstanceOf(AssertionError.class);
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("to match given predicate");
   }
 
   private static void checkImportOfSixCellsPerNode(int nodeCount) {

@@ -3,7 +3,6 @@ package dev.coppice.planner;
 import static dev.coppice.planner.SimulatedCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.coppice.planner.message.Operation.Split;
 import dev.coppice.planner.model.PlannerOptions;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -230,17 +230,19 @@ final class QueryLoadTest {
     assertThat(result.events()).isEmpty();
   }
 
-  /** One node can stay slightly above its capacity. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void nearlyBalancesZipfLoadAt95Percent(long seed) {
-    ZipfResult result = measureZipfLoad(seed, /* meanUtilization= */ 0.95);
-    assertThat(result.maxUtilization()).isLessThan(1.06);
-    // Some seeds meet the right behavior and some miss it, so neither result is a failure.
-    assumeTrue(
-        result.maxUtilization() < 1 && result.events().isEmpty(),
-        "known issue: maxUtilization=%.4f, eventCount=%d"
-            .formatted(result.maxUtilization(), result.events().size()));
+  /** An expected failure: one node can stay slightly above its capacity. */
+  @Test
+  void nearlyBalancesZipfLoadAt95Percent() {
+    List<ZipfResult> results =
+        LongStream.rangeClosed(1, 3)
+            .mapToObj(seed -> measureZipfLoad(seed, /* meanUtilization= */ 0.95))
+            .toList();
+
+    assertThat(results).allMatch(result -> result.maxUtilization() < 1.06);
+    assertThat(results).allMatch(result -> result.events().isEmpty());
+    assertThat(results)
+        .as("the known issue no longer shows")
+        .anyMatch(result -> result.maxUtilization() >= 1);
   }
 
   private record ZipfResult(double maxUtilization, List<SimulatedCluster.Event> events) {}

@@ -191,10 +191,10 @@ final class RebuildPolicyTest {
     cluster.runFor(60);
     drains.clear();
     cluster.runFor(120);
-    assertThatThrownBy(
-            () -> assertThat(drains).hasSizeLessThan(idleCount * 3 / 4),
-            "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
+    assertThat(drains)
+        .as("the known issue no longer shows")
+        .hasSizeGreaterThanOrEqualTo(idleCount * 3 / 4);
+    assertThat(drains).hasSizeLessThanOrEqualTo(idleCount * 3 / 2);
   }
 
   private void startRebuild() {

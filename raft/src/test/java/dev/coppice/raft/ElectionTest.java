@@ -83,6 +83,7 @@ final class ElectionTest {
       group.scheduler.runUntil(() -> !group.getMember(3).hasPendingReads(), 300 * SECOND);
       syncCounts[seed] = (group.scheduler.getNowNanos() - startNanos) / syncNanos;
     }
+    assertThat(LongStream.of(syncCounts)).allMatch(count -> count <= 30);
     assertThatThrownBy(
             () -> assertThat(LongStream.of(syncCounts)).allMatch(count -> count <= 5),
             "the known issue no longer shows")

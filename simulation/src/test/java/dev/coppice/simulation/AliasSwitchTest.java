@@ -70,7 +70,7 @@ final class AliasSwitchTest {
   private int openRequestCount;
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("coppice.seedCount", 2));
+    return LongStream.rangeClosed(1, Long.getLong("coppice.seedCount", 4));
   }
 
   @ParameterizedTest

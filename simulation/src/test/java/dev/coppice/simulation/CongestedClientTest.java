@@ -45,7 +45,8 @@ final class CongestedClientTest {
   void lightClientsDrainTheBacklog() {
     long backlogNanos = runStall(/* clientCount= */ 50, /* stallMillis= */ 500);
 
-    KnownIssue.expectFailure(() -> assertThat(backlogNanos).isLessThan(MAX_BACKLOG_NANOS));
+    KnownIssue.expectExcess(
+        (double) backlogNanos, (double) MAX_BACKLOG_NANOS, /* knownLimit= */ 2e9);
   }
 
   /** Returns the link's backlog after the last query. */

@@ -108,7 +108,8 @@ final class DemotedVoterTest {
     cluster.runSeconds(90);
     // The voters see the same as if the demoted node had evicted them and moved.
     KnownIssue.expectFailure(
-        () -> assertThat(restarted).allMatch(server -> server.node.isRecovered()));
+        () ->
+            assertThat(restarted.stream().allMatch(server -> server.node.isRecovered())).isTrue());
 
     runLosslessRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, true));
     cluster.waitUntilRecovered(restarted);

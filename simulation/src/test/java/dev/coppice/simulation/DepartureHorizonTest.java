@@ -42,6 +42,7 @@ final class DepartureHorizonTest {
     cluster.runSeconds(1);
 
     KnownIssue.expectFailure(
+        "did not answer before the deadline",
         () -> assertThatCode(this::searchAllPoints).doesNotThrowAnyException());
   }
 

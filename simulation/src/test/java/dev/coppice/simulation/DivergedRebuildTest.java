@@ -133,8 +133,7 @@ final class DivergedRebuildTest {
         LongStream.range(FIRST_NEW_ID, FIRST_NEW_ID + 100)
             .filter(id -> cluster.await(() -> client.get(id)).isPresent())
             .count();
-    assertThat(keptCount).isPositive();
-    KnownIssue.expectFailure(() -> assertThat(keptCount).isEqualTo(100));
+    KnownIssue.expectExcess((double) (100 - keptCount), 0, /* knownLimit= */ 75);
   }
 
   /** Logs of two histories can match in term and index, so Raft passes such an entry on. */

@@ -28,12 +28,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Filtered searches and their pages on a whole cluster. */
 final class FilteredQueryTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1");
-  private static final int MAX_CELL_SIZE = 100;
-  private static final int ID_COUNT = 1200;
+  private static final int MAX_CELL_SIZE = 150;
+  private static final int ID_COUNT = 2500;
 
   /** Few distinct values, so that most distances tie, within cells and between them. */
   private static final int VALUE_BOUND = 200;
@@ -47,9 +49,10 @@ final class FilteredQueryTest {
   private SplittableRandom random;
   private RandomFilters generator;
 
-  @Test
-  void pagesEqualTheOracleThroughFlushesSplitsAndRestarts() {
-    startCluster(1);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void pagesEqualTheOracleThroughFlushesSplitsAndRestarts(long seed) {
+    startCluster(seed);
     upsertPoints(100);
     // A second client has connected before the fields existed, and the rows are older too.
     ClientCore declarer = cluster.connect(ADDRESSES);

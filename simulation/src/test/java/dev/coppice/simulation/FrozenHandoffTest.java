@@ -87,7 +87,9 @@ final class FrozenHandoffTest {
     WriteReply reply = upsertPoints(1_000_000, simulation.workload.createVectors(BATCH_SIZE));
 
     assertThat(reply.unknownIds()).isEmpty();
-    KnownIssue.expectFailure(() -> assertThat(reply.refusedIds()).isEmpty());
+    assertThat(reply.refusedIds()).hasSizeLessThan(BATCH_SIZE);
+    KnownIssue.expectFailure(
+        "read-only", () -> assertThat(reply.refusedIds()).as(reply.reason()).isEmpty());
   }
 
   private void dropActivations() {

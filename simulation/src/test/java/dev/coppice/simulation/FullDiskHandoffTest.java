@@ -53,9 +53,13 @@ final class FullDiskHandoffTest {
 
     KnownIssue.expectFailure(
         () ->
-            assertThat(fullServers)
-                .anyMatch(server -> server.disk.getFreeBytes() > DELETE_LIMIT_BYTES));
-    KnownIssue.expectFailure(() -> assertThatCode(this::deletePoint).doesNotThrowAnyException());
+            assertThat(
+                    fullServers.stream()
+                        .anyMatch(server -> server.disk.getFreeBytes() > DELETE_LIMIT_BYTES))
+                .isTrue());
+    KnownIssue.expectFailure(
+        "0 have an unknown outcome: ID shard 0 is unavailable",
+        () -> assertThatCode(this::deletePoint).doesNotThrowAnyException());
   }
 
   private void deletePoint() {

@@ -231,7 +231,9 @@ final class FullDiskTest {
     cluster.start("added1:1", addresses, new InMemoryDisk());
     cluster.runSeconds(100);
 
-    KnownIssue.expectFailure(() -> assertThatCode(this::upsertBatch).doesNotThrowAnyException());
+    KnownIssue.expectFailure(
+        "0 have an unknown outcome: ID shard 0 is unavailable",
+        () -> assertThatCode(this::upsertBatch).doesNotThrowAnyException());
   }
 
   @Test
@@ -246,6 +248,7 @@ final class FullDiskTest {
     cluster.runSeconds(15);
 
     KnownIssue.expectFailure(
+        "is unavailable: no majority",
         () -> assertThatCode(this::assertReadsSucceed).doesNotThrowAnyException());
   }
 
@@ -277,7 +280,7 @@ final class FullDiskTest {
     fillDisksWithSmallReserves(50);
 
     KnownIssue.expectFailure(
-        () -> assertThatCode(this::deleteAbsentIds).doesNotThrowAnyException());
+        "its disk is full", () -> assertThatCode(this::deleteAbsentIds).doesNotThrowAnyException());
     restartServer(0);
     assertReadsSucceed();
   }

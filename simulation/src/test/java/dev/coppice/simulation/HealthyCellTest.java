@@ -47,7 +47,7 @@ final class HealthyCellTest {
 
     assertThat(failure)
         .hasMessageContainingAll(minority.getFirst(), minority.getLast(), "only unreachable");
-    expectFailure(() -> assertThat(failure).isNull());
+    expectFailure("only unreachable", () -> assertThat(failure).isNull());
   }
 
   @Test
@@ -68,7 +68,7 @@ final class HealthyCellTest {
     Throwable failure = searchAndWrite(client);
 
     assertThat(failure).hasMessageContainingAll("ID shard 0", "only unreachable");
-    expectFailure(() -> assertThat(failure).isNull());
+    expectFailure("only unreachable", () -> assertThat(failure).isNull());
   }
 
   private static List<String> createAddresses(int count) {

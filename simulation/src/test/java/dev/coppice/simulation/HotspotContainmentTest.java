@@ -50,7 +50,7 @@ class HotspotContainmentTest {
 
     assertThat(simulation.downNodeIds).isEmpty();
     assertThat(simulation.failures).allMatch(failure -> failure.second() < HOT_SECONDS + 5);
-    KnownIssue.expectFailure(() -> assertThat(simulation.failures.size()).isZero());
+    KnownIssue.expectExcess(simulation.failures.size(), 0, /* knownLimit= */ 35_000);
   }
 
   @Test
@@ -78,7 +78,7 @@ class HotspotContainmentTest {
 
     assertThat(simulation.downNodeIds).isEmpty();
     assertThat(simulation.failures).allMatch(failure -> failure.second() < HOT_SECONDS + 5);
-    KnownIssue.expectFailure(() -> assertThat(simulation.failures.size()).isZero());
+    KnownIssue.expectExcess(simulation.failures.size(), 0, /* knownLimit= */ 5000);
   }
 
   private static MeteredCluster createSmallCluster() {

@@ -64,8 +64,7 @@ final class ImportKnownIssuesTest {
             () ->
                 test.startUpsert(row)
                     .handle((_, failure) -> failure == null ? "" : failure.getMessage()));
-    assertThat(error).matches("|.*takes no writes while an import fills it.*");
-    expectFailure(() -> assertThat(error).isEmpty());
+    expectFailure("takes no writes while an import fills it", () -> assertThat(error).isEmpty());
   }
 
   private long findOwner(Row row) {

@@ -1,16 +1,18 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.planner.model.PlannerOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.server.replica.StateMachine;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The intents of a delete, which are far larger than its request. */
 final class IntentMemoryTest {
@@ -23,8 +25,13 @@ final class IntentMemoryTest {
   private final long[] ids = LongStream.range(0, POINT_COUNT).toArray();
   private long maxIntentBytes;
 
-  @Test
-  void largeDeleteStaysWithinTheWriteMemoryAndSucceeds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeDeleteStaysWithinTheWriteMemoryAndSucceeds(boolean hasChurn) {
+    if (hasChurn) {
+      cluster.plannerOptions =
+          PlannerOptions.createAccelerated().withChurnInterval(MILLISECONDS.toNanos(200));
+    }
     // With few cells, their windows would limit the intents before the memory does.
     cluster.settings = new ClusterSettings(1, 1, 30, true);
     cluster.limitWriteMemory(WRITE_MEMORY_BYTES);
@@ -35,10 +42,8 @@ final class IntentMemoryTest {
       vectors[row] = row;
     }
     cluster.await(() -> gateway.client.upsert(ids, vectors, null));
-    // The splits and the moves of leadership end.
-    cluster.runSeconds(300);
-    Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
-    StateMachine shard = ReplicaFinder.findReplica(leader, SHARD_ID).orElseThrow().getMachine();
+    // Without churn, the splits and the moves of leadership end.
+    cluster.runSeconds(hasChurn ? 10 : 300);
 
     // The probe before the first intent is answered with the same type, and must pass.
     cluster.network.addRule(
@@ -50,7 +55,11 @@ final class IntentMemoryTest {
     CompletableFuture<Integer> delete = gateway.writeWithRedirects(ids, new float[0]);
     cluster.waitUntil(
         () -> {
-          maxIntentBytes = Math.max(maxIntentBytes, shard.getIntentBytes());
+          for (Server server : servers) {
+            ReplicaFinder.findReplica(server, SHARD_ID)
+                .map(replica -> replica.getMachine().getIntentBytes())
+                .ifPresent(intentBytes -> maxIntentBytes = Math.max(maxIntentBytes, intentBytes));
+          }
           return delete.isDone();
         });
 

@@ -14,9 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/**
- * The README's known issues, whose right behavior is expected to fail, and their fixed variants.
- */
+/** Known issues, whose right behavior is expected to fail, and their fixed variants. */
 final class KnownIssuesTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
   private static final List<String> FIRST_SEED = ADDRESSES.subList(0, 1);

@@ -99,7 +99,7 @@ final class KnownWaitTest {
                             Scenario.ABSENT_VOTER, seed, /* hasPayloads= */ false, _ -> {})))
             .findFirst();
 
-    expectFailure(() -> assertThat(waitingSeed).isEmpty());
+    expectFailure(() -> assertThat(waitingSeed.isEmpty()).isTrue());
   }
 
   private List<SimulatedMachine> injectFaultsIntoNewCell() {

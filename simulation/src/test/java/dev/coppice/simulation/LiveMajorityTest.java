@@ -20,9 +20,11 @@ import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.restart.MembershipLease;
+import dev.coppice.server.storage.Disk;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -79,7 +81,8 @@ final class LiveMajorityTest {
     cluster.runSeconds(60);
     assertThat(restarted).allMatch(server -> server.node.isReady());
 
-    Runnable assertion = () -> assertThat(restarted).allMatch(server -> server.node.isRecovered());
+    Runnable assertion =
+        () -> assertThat(restarted.stream().allMatch(server -> server.node.isRecovered())).isTrue();
     if (verificationSeconds < 20) {
       assertion.run();
     } else {
@@ -106,6 +109,43 @@ final class LiveMajorityTest {
     cluster.runSeconds(60);
 
     expectFailure(() -> assertThat(rebooted.node.isRecovered()).isTrue());
+  }
+
+  /** The synced sequence lags a sync by 100 ms, so only the restart rule can detect this loss. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOfTheLastBatchOfALogLosesNoWrite(boolean isRebooted) {
+    third.kill();
+    ClientCore writer = upsertPoint(first, 3);
+    cluster.runSeconds(1);
+    List<String> oldFileNames = second.disk.list();
+    String logName =
+        oldFileNames.stream()
+            .filter(name -> name.matches("wal-\\d+\\.log"))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    byte[] oldLog = second.disk.read(logName);
+    cluster.await(() -> writer.upsert(new long[] {2}, new float[] {2}, null));
+    List.of(first, second).forEach(Server::kill);
+    assertThat(second.disk.list()).as("the synced sequence is unchanged").isEqualTo(oldFileNames);
+    assertThat(second.disk.read(logName)).isNotEqualTo(oldLog);
+    try (Disk.Writer log = second.disk.create(logName)) {
+      log.append(List.of(MemorySegment.ofArray(oldLog)));
+      log.sync();
+    }
+    if (isRebooted) {
+      second.disk.eraseCommitPositions();
+    }
+    List<Server> restarted = Stream.of(second, third).map(this::restartServer).toList();
+    cluster.runSeconds(20);
+    ClientCore client = cluster.connect(List.of(third.address));
+
+    // The get may fail, since only the first node has the write.
+    assertThat(cluster.await(() -> client.get(2).exceptionally(_ -> null)))
+        .isNotEqualTo(Optional.empty());
+    restartServer(first);
+    cluster.waitUntilRecovered(restarted);
+    assertThat(cluster.await(() -> client.get(2)).orElseThrow()).containsExactly(2);
   }
 
   /** The snapshot has the disk and the tmpfs of a stopped node, and no clock shows its age. */
@@ -651,7 +691,8 @@ final class LiveMajorityTest {
     cluster.runSeconds(20);
     ClientCore client = cluster.connect(List.of(third.address));
     var point = cluster.await(() -> client.get(id).exceptionally(_ -> null));
-    expectFailure(() -> assertThat(point).isNotEqualTo(Optional.empty()));
+    expectFailure(
+        () -> assertThat(Optional.empty().equals(point)).as("id=%d is absent", id).isFalse());
   }
 
   /** Reads an id that {@code recovered} lacks from the evicted stores, as an operator does. */

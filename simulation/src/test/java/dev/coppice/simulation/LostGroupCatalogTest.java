@@ -63,8 +63,7 @@ final class LostGroupCatalogTest {
 
   private void expectTimeout(CatalogOperation operation) {
     String error = changeCatalog(operation);
-    assertThat(error).matches("|.*has not finished before the timeout.*");
-    expectFailure(() -> assertThat(error).isEmpty());
+    expectFailure("has not finished before the timeout", () -> assertThat(error).isEmpty());
   }
 
   private void restartLostServers() {

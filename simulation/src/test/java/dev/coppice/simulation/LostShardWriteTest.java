@@ -47,7 +47,8 @@ final class LostShardWriteTest {
     majority.forEach(server -> server.process.pause(SECONDS.toNanos(3600)));
     cluster.runSeconds(8);
 
-    KnownIssue.expectFailure(() -> assertWriteIsRefused(client, 1));
+    KnownIssue.expectFailure(
+        "0 ids were refused and 1 have an unknown outcome", () -> assertWriteIsRefused(client, 1));
   }
 
   private ClientCore connectAndWrite() {
@@ -62,6 +63,7 @@ final class LostShardWriteTest {
         .cause()
         .isInstanceOfSatisfying(
             WriteException.class,
-            failure -> assertThat(failure.getRefusedIds()).containsExactly(id));
+            failure ->
+                assertThat(failure.getRefusedIds()).as(failure.getMessage()).containsExactly(id));
   }
 }

@@ -20,16 +20,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query reads two cells, and a point moves from the second to the first between the scans. */
+@ParameterizedClass
+@ValueSource(floats = {0.5f, -1})
 final class MovingPointTest {
   private static final List<String> ADDRESSES =
       IntStream.range(0, 7).mapToObj(index -> "a" + index + ":1").toList();
   private static final int POINT_COUNT = 40;
-  private static final int MOVING_ID = POINT_COUNT - 1;
-  private static final float HOME_VALUE = 0.5f;
   private static final long SCAN_DELAY_NANOS = MILLISECONDS.toNanos(80);
 
   enum ClockFault {
@@ -43,18 +45,26 @@ final class MovingPointTest {
   private final List<Server> servers;
   private final ClientCore client;
   private final Server coordinator;
+  private final float homeValue;
+  private final int queryValue;
+  private final int movingId;
 
-  MovingPointTest() {
+  /** The points have the values 0 to 39, and the moving point gets {@code homeValue}. */
+  MovingPointTest(float homeValue) {
+    this.homeValue = homeValue;
     cluster.settings = new ClusterSettings(1, 1, POINT_COUNT - 5, false);
     servers = cluster.foundCluster(ADDRESSES, 3);
     client = cluster.connect(ADDRESSES);
     LongStream.range(0, POINT_COUNT).forEach(id -> writePoint(id, (float) id));
     cluster.runSeconds(60);
+    // Either cell may own the space outside the data's range.
+    queryValue =
+        findOwner(servers.getFirst(), homeValue) == findOwner(servers.getFirst(), 0)
+            ? 0
+            : POINT_COUNT - 1;
+    movingId = POINT_COUNT - 1 - queryValue;
     coordinator =
-        servers.stream()
-            .filter(server -> !holdsCellOf(server, MOVING_ID))
-            .findFirst()
-            .orElseThrow();
+        servers.stream().filter(server -> !holdsCellOf(server, movingId)).findFirst().orElseThrow();
   }
 
   @ParameterizedTest
@@ -62,7 +72,7 @@ final class MovingPointTest {
   void queryFindsThePointWhateverTheClocksDo(ClockFault fault) {
     searchAllPoints();
     // Only the scan of the old cell is delayed, which follows that of the home cell.
-    List<Server> oldVoters = servers.stream().filter(node -> holdsCellOf(node, MOVING_ID)).toList();
+    List<Server> oldVoters = servers.stream().filter(node -> holdsCellOf(node, movingId)).toList();
     long homeScanCount = countScans() + 1;
     cluster.network.addRule(
         (_, _, type) ->
@@ -74,7 +84,7 @@ final class MovingPointTest {
     CompletableFuture<Message> reply = startSearch();
     cluster.waitUntil(() -> countScans() == homeScanCount);
 
-    writePoint(MOVING_ID, HOME_VALUE);
+    writePoint(movingId, homeValue);
     assertThat(countScans()).isEqualTo(homeScanCount);
     for (Server voter : oldVoters) {
       SimulatedClock clock = voter.process.getClock();
@@ -85,7 +95,7 @@ final class MovingPointTest {
       }
     }
 
-    assertThat(getIds(reply)).hasSize(POINT_COUNT).contains(MOVING_ID);
+    assertThat(getIds(reply)).hasSize(POINT_COUNT).contains(movingId);
     assertThat(getCount(Counter.DEPARTURES_FOLLOWED)).isPositive();
   }
 
@@ -102,7 +112,7 @@ final class MovingPointTest {
         (_, _, type) -> type.equals("ReportReply") ? Rule.DROP : 0, SECONDS.toNanos(60));
     // The last cursor of the directory then precedes the horizon of the old cell.
     for (int round = 0; round < 8; round++) {
-      writePoint(MOVING_ID, round % 2 == 0 ? HOME_VALUE : MOVING_ID);
+      writePoint(movingId, round % 2 == 0 ? homeValue : movingId);
       cluster.runSeconds(2);
     }
 
@@ -112,8 +122,12 @@ final class MovingPointTest {
 
   private static boolean holdsCellOf(Server server, float value) {
     ClusterMap map = server.node.getContext().map();
-    long label = map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(new float[] {value}).owner();
-    return requireNonNull(map.getPlacement(label)).hasNode(server.getNodeId());
+    return requireNonNull(map.getPlacement(findOwner(server, value))).hasNode(server.getNodeId());
+  }
+
+  private static long findOwner(Server server, float value) {
+    ClusterMap map = server.node.getContext().map();
+    return map.getTree(CollectionSpec.DEFAULT_ID).findLeaf(new float[] {value}).owner();
   }
 
   private long countScans() {
@@ -132,7 +146,8 @@ final class MovingPointTest {
 
   private CompletableFuture<Message> startSearch() {
     return cluster.call(
-        coordinator.address, new SearchRequest(new float[] {0}, 2 * POINT_COUNT, false, 5000));
+        coordinator.address,
+        new SearchRequest(new float[] {queryValue}, 2 * POINT_COUNT, false, 5000));
   }
 
   private long[] getIds(CompletableFuture<Message> reply) {

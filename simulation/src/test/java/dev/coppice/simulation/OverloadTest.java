@@ -1,7 +1,6 @@
 package dev.coppice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.coppice.client.Query;
 import dev.coppice.simulation.MeteredCluster.Second;
@@ -58,16 +57,24 @@ class OverloadTest {
     assertThat(after).allMatch(second -> second.p99Millis() <= 50);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 2, 11000, 15", "true, 1, 6000, 6"})
-  void answersWithin50MillisFromTheStartOfEachOverload(
-      boolean isFar, int costFactor, double capacity, long seed) {
-    double maxP99Millis = measureMaxP99Millis(isFar, costFactor, capacity, seed);
+  @Test
+  void answersWithin50MillisFromTheStartOfEachOverload() {
+    assertThat(
+            measureMaxP99Millis(
+                /* isFar= */ false, /* costFactor= */ 2, /* capacity= */ 11_000, /* seed= */ 15))
+        .isLessThanOrEqualTo(50);
+  }
 
-    assertThat(maxP99Millis).isLessThanOrEqualTo(isFar ? 90 : 50);
-    // Most seeds of the far case miss the bound and some meet it, so neither result is a failure.
-    assumeTrue(
-        maxP99Millis <= 50, "known issue: maxP99Millis=%.1f exceeds 50".formatted(maxP99Millis));
+  /** Most seeds miss the bound, so the test ends at the first that does. */
+  @Test
+  void answersFarQueriesWithin50MillisFromTheStartOfEachOverload() {
+    double maxP99Millis = 0;
+    for (long seed = 6; seed <= 9 && maxP99Millis <= 50; seed++) {
+      maxP99Millis =
+          measureMaxP99Millis(/* isFar= */ true, /* costFactor= */ 1, /* capacity= */ 6000, seed);
+    }
+
+    KnownIssue.expectExcess(maxP99Millis, 50, /* knownLimit= */ 90);
   }
 
   /** One of 24 seeds misses the bound, by less than 1 ms. */
@@ -77,8 +84,7 @@ class OverloadTest {
         measureMaxP99Millis(
             /* isFar= */ false, /* costFactor= */ 2, /* capacity= */ 11_000, /* seed= */ 5);
 
-    assertThat(maxP99Millis).isLessThan(51);
-    KnownIssue.expectFailure(() -> assertThat(maxP99Millis).isLessThanOrEqualTo(50));
+    KnownIssue.expectExcess(maxP99Millis, 50, /* knownLimit= */ 51);
   }
 
   /** Runs three overloads, checks their goodput and recovery, and returns their highest p99. */

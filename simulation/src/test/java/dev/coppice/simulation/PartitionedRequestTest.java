@@ -205,7 +205,8 @@ final class PartitionedRequestTest {
               searchAcrossBridge(0);
             });
 
-    expectFailure(() -> assertThat(violations).isEmpty());
+    assertThat(violations).allMatch(violation -> violation.startsWith("search: "));
+    expectFailure("search: ", () -> assertThat(violations).isEmpty());
   }
 
   private void searchAcrossBridge(long graceNanos) {
@@ -224,7 +225,7 @@ final class PartitionedRequestTest {
   void searchEndsWithinThreeSecondsWhileRandomLinksAreCut() {
     createSeeds().takeWhile(_ -> maxWaitNanos <= MAX_WAIT_NANOS).forEach(this::cutRandomLinks);
 
-    expectFailure(() -> assertThat(maxWaitNanos).isLessThanOrEqualTo(MAX_WAIT_NANOS));
+    KnownIssue.expectExcess((double) maxWaitNanos, (double) MAX_WAIT_NANOS, /* knownLimit= */ 7e9);
   }
 
   @Test
@@ -237,7 +238,8 @@ final class PartitionedRequestTest {
     sendSearch(workload.createQuery(), /* mustBeExact= */ false);
     workload.waitForRequests();
 
-    expectFailure(() -> assertThat(maxWaitNanos).isLessThanOrEqualTo(MAX_WAIT_NANOS));
+    KnownIssue.expectExcess(
+        (double) maxWaitNanos, (double) MAX_WAIT_NANOS, /* knownLimit= */ 10.1e9);
   }
 
   private void cutRandomLinks(long seed) {

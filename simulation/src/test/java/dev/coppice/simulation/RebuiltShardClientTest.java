@@ -48,6 +48,26 @@ final class RebuiltShardClientTest {
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
   }
 
+  /** The shard cannot distinguish this write from a retry that it has forgotten. */
+  @Test
+  void newUndatedCallerWritesOnceTheReadOnlyPeriodHasEnded() {
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    var gateway = new SimulatedGateway(cluster, servers.getFirst());
+    long[] ids = {7};
+    cluster.await(() -> gateway.writeWithRedirects(ids, new float[] {1}));
+    rebuildShard();
+    cluster.runSeconds(130);
+    HttpToken token = cluster.await(() -> gateway.issueFreshToken(ids));
+    var identity = new WriteIdentity("caller", 1);
+
+    Throwable failure =
+        catchThrowable(
+            () -> cluster.await(() -> gateway.write(ids, new float[] {2}, token, identity, 0)));
+
+    KnownIssue.expectFailure("may be the retry of a write", () -> assertThat(failure).isNull());
+    assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(1);
+  }
+
   /** The read-only period has ended, as it would early under a fast clock. */
   @Test
   void retryOfAWriteFromBeforeTheRebuildDoesNotApplyAgain() {

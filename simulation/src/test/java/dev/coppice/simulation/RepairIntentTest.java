@@ -234,7 +234,8 @@ final class RepairIntentTest {
 
     Message reply = call(ReplicaFinder.findLeader(servers, SHARD).address, new GetRequest(IDS[0]));
 
-    KnownIssue.expectFailure(() -> assertThat(reply).isInstanceOf(GetReply.class));
+    KnownIssue.expectFailure(
+        "has an unfinished write", () -> assertThat(reply).isInstanceOf(GetReply.class));
   }
 
   @Test

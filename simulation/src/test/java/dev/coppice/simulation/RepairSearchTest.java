@@ -24,8 +24,8 @@ import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches while {@code recover --accept-data-loss} has filled a cell, but not the ID shard. */
@@ -38,22 +38,21 @@ final class RepairSearchTest {
   /** Fills two cells. Each point's vector is its id. */
   private static final int POINT_COUNT = 1200;
 
-  private static final long MOVED_ID = 7;
-  private static final float OLD_VALUE = MOVED_ID;
-
-  /** Within the data's range, because either cell may own the space outside it. */
-  private static final float NEW_VALUE = POINT_COUNT - OLD_VALUE + 0.5f;
-
   private final ManualCluster cluster;
   private final List<Server> servers;
+  private long movedId = 7;
+  private float newValue;
 
   RepairSearchTest(boolean isMultiCore) {
     cluster = new ManualCluster(1, isMultiCore);
     servers = new ArrayList<>(cluster.foundCluster(ADDRESSES, ADDRESSES.size()));
   }
 
-  @Test
-  void rebuiltCellServesNoRowThatAnotherCellHasSuperseded() {
+  /** The points have the values 0 to 1,199. */
+  @ParameterizedTest
+  @ValueSource(floats = {1193.5f, 2400})
+  void rebuiltCellServesNoRowThatAnotherCellHasSuperseded(float newValue) {
+    this.newValue = newValue;
     loseCellAndShardAfterMove();
     interruptRecovery(/* runId= */ 1);
     checkSearchesDuringRecovery();
@@ -62,8 +61,8 @@ final class RepairSearchTest {
 
     runRecovery(/* runId= */ 3);
     cluster.runSeconds(2);
-    assertThat(((SearchReply) search(OLD_VALUE)).squaredDistances()).containsExactly(1);
-    assertThat(((SearchReply) search(NEW_VALUE)).ids()).containsExactly(MOVED_ID);
+    assertThat(((SearchReply) search((float) movedId)).squaredDistances()).containsExactly(1);
+    assertThat(((SearchReply) search(newValue)).ids()).containsExactly(movedId);
   }
 
   /** Leaves the disks as if only lost replicas of the shard and the old cell had seen a move. */
@@ -76,13 +75,17 @@ final class RepairSearchTest {
     }
     cluster.await(() -> client.upsert(ids, vectors, null));
     cluster.runSeconds(30);
-    long oldLabel = findLeaf(OLD_VALUE).owner();
-    TreeNode newLeaf = findLeaf(NEW_VALUE);
+    TreeNode newLeaf = findLeaf(newValue);
+    // Either cell may own the space outside the data's range.
+    if (findLeaf((float) movedId).owner() == newLeaf.owner()) {
+      movedId = POINT_COUNT - movedId;
+    }
+    long oldLabel = findLeaf((float) movedId).owner();
     assertThat(newLeaf.owner()).isNotEqualTo(oldLabel);
 
     var insertion =
         new Insertion(
-            MOVED_ID, 2 * POINT_COUNT, newLeaf.id(), new float[] {NEW_VALUE}, Row.NO_PAYLOAD);
+            movedId, 2 * POINT_COUNT, newLeaf.id(), new float[] {newValue}, Row.NO_PAYLOAD);
     var changes = new PointChanges(List.of(insertion), List.of());
     callAll(new CellWrite(newLeaf.owner(), List.of(), changes, 0));
     callAll(new RecoveryRequest(0, 0, new UpdateNode(new long[] {oldLabel, SHARD}, List.of())));
@@ -102,8 +105,8 @@ final class RepairSearchTest {
   private void checkSearchesDuringRecovery() {
     assertThat(getMap().getRecovery().isRunning()).isTrue();
     for (int count = 0; count < 3; count++) {
-      assertThat(search(OLD_VALUE)).isInstanceOf(ErrorReply.class);
-      assertThat(((SearchReply) search(NEW_VALUE)).ids()).containsExactly(MOVED_ID);
+      assertThat(search((float) movedId)).isInstanceOf(ErrorReply.class);
+      assertThat(((SearchReply) search(newValue)).ids()).containsExactly(movedId);
     }
   }
 

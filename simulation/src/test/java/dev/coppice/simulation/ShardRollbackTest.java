@@ -29,28 +29,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cell has a watermark of versions that the ID shard's log lacks, as after a rollback. */
 final class ShardRollbackTest {
   private static final List<String> ADDRESSES = List.of("server0:1", "server1:1", "server2:1");
   private static final long LOST_VERSION = 3000;
-  private static final long POINT_ID = 1;
-  private static final float OLD_VALUE = POINT_ID;
 
   /** Fills two cells. Each point's vector is its id. */
   private static final int TWO_CELL_POINT_COUNT = 1200;
 
-  /** Within the data's range, because either cell may own the space outside it. */
-  private static final float OTHER_CELL_VALUE = TWO_CELL_POINT_COUNT - OLD_VALUE + 0.5f;
+  private static final float INNER_VALUE = TWO_CELL_POINT_COUNT - 0.5f;
+  private static final float OUTER_VALUE = 2 * TWO_CELL_POINT_COUNT;
 
   private final ManualCluster cluster = new ManualCluster(1);
   private final List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
   private final ClientCore client = cluster.connect(ADDRESSES);
+  private long pointId = 1;
 
   @Test
   void shardHaltsInsteadOfAcknowledgingAnInsertionThatTheCellIgnores() {
     insertPoints(1);
-    sendLostWatermark(OLD_VALUE);
+    sendLostWatermark((float) pointId);
 
     assertShardHalts(() -> client.upsert(new long[] {2}, new float[] {2}, null));
   }
@@ -58,7 +59,7 @@ final class ShardRollbackTest {
   @Test
   void fencedOverwriteKeepsTheOldRow() {
     insertPoints(1);
-    sendLostWatermark(OLD_VALUE);
+    sendLostWatermark((float) pointId);
 
     assertShardHalts(() -> overwritePoint(2));
 
@@ -68,30 +69,32 @@ final class ShardRollbackTest {
   @Test
   void fencedDeleteKeepsTheRowAlsoWhenItsIntentIsReplayed() {
     insertPoints(1);
-    sendLostWatermark(OLD_VALUE);
+    sendLostWatermark((float) pointId);
 
-    assertShardHalts(() -> client.delete(new long[] {POINT_ID}, null));
+    assertShardHalts(() -> client.delete(new long[] {pointId}, null));
 
     assertPointIsUnchanged();
   }
 
-  @Test
-  void moveWhoseInsertionIsFencedKeepsTheRowInItsOldCell() {
-    fillTwoCells();
-    sendLostWatermark(OTHER_CELL_VALUE);
+  @ParameterizedTest
+  @ValueSource(floats = {INNER_VALUE, OUTER_VALUE})
+  void moveWhoseInsertionIsFencedKeepsTheRowInItsOldCell(float newValue) {
+    fillTwoCells(newValue);
+    sendLostWatermark(newValue);
 
-    assertShardHalts(() -> overwritePoint(OTHER_CELL_VALUE));
+    assertShardHalts(() -> overwritePoint(newValue));
 
     assertPointIsUnchanged();
   }
 
   /** The lost history may have replaced the row that the shard removes, which would then remain. */
-  @Test
-  void moveWhoseRemovalIsFencedIsNotAcknowledged() {
-    fillTwoCells();
-    sendLostWatermark(OLD_VALUE);
+  @ParameterizedTest
+  @ValueSource(floats = {INNER_VALUE, OUTER_VALUE})
+  void moveWhoseRemovalIsFencedIsNotAcknowledged(float newValue) {
+    fillTwoCells(newValue);
+    sendLostWatermark((float) pointId);
 
-    assertShardHalts(() -> overwritePoint(OTHER_CELL_VALUE));
+    assertShardHalts(() -> overwritePoint(newValue));
 
     assertThat(findCellRow()).isNotNull();
     recoverShard();
@@ -99,20 +102,19 @@ final class ShardRollbackTest {
     assertThat(cluster.await(() -> client.search(query)).neighbors())
         .hasSize(TWO_CELL_POINT_COUNT)
         .extracting(Neighbor::id)
-        .containsOnlyOnce(POINT_ID);
+        .containsOnlyOnce(pointId);
   }
 
   @Test
   void watermarkFencesBeforeItsEntryIsApplied() {
     insertPoints(1);
-    TreeNode leaf = findLeaf(OLD_VALUE);
+    TreeNode leaf = findLeaf((float) pointId);
     long oldVersion = findCellRow().version();
     var overwrite =
         new PointChanges(
             List.of(
-                new Insertion(
-                    POINT_ID, oldVersion + 1, leaf.id(), new float[] {2}, Row.NO_PAYLOAD)),
-            List.of(new Removal(POINT_ID, oldVersion, leaf.id(), null)));
+                new Insertion(pointId, oldVersion + 1, leaf.id(), new float[] {2}, Row.NO_PAYLOAD)),
+            List.of(new Removal(pointId, oldVersion, leaf.id(), null)));
     Server leader = ReplicaFinder.findLeader(servers, leaf.owner());
     var reply = new CompletableFuture<Message>();
 
@@ -125,7 +127,7 @@ final class ShardRollbackTest {
           rpc.call(leader.address, write, SECONDS.toNanos(1), reply::complete);
         });
 
-    assertThat(((CellWriteReply) cluster.await(() -> reply)).fencedIds()).containsExactly(POINT_ID);
+    assertThat(((CellWriteReply) cluster.await(() -> reply)).fencedIds()).containsExactly(pointId);
     cluster.runSeconds(1);
     assertThat(findCellRow()).isNotNull().extracting(Row::version).isEqualTo(oldVersion);
   }
@@ -140,13 +142,18 @@ final class ShardRollbackTest {
     cluster.runSeconds(30);
   }
 
-  private void fillTwoCells() {
+  /** Chooses a point whose cell does not own {@code newValue}. */
+  private void fillTwoCells(float newValue) {
     insertPoints(TWO_CELL_POINT_COUNT);
-    assertThat(findLeaf(OLD_VALUE).owner()).isNotEqualTo(findLeaf(OTHER_CELL_VALUE).owner());
+    // Either cell may own the space outside the data's range.
+    if (findLeaf((float) pointId).owner() == findLeaf(newValue).owner()) {
+      pointId = TWO_CELL_POINT_COUNT;
+    }
+    assertThat(findLeaf((float) pointId).owner()).isNotEqualTo(findLeaf(newValue).owner());
   }
 
   private CompletableFuture<Void> overwritePoint(float value) {
-    return client.upsert(new long[] {POINT_ID}, new float[] {value}, null);
+    return client.upsert(new long[] {pointId}, new float[] {value}, null);
   }
 
   private void sendLostWatermark(float valueInCell) {
@@ -170,14 +177,15 @@ final class ShardRollbackTest {
   }
 
   private void assertPointIsUnchanged() {
-    Query query = Query.create(new float[] {OLD_VALUE}, 1);
-    var expected = new Neighbor(POINT_ID, 0);
+    Query query = Query.create(new float[] {(float) pointId}, 1);
+    var expected = new Neighbor(pointId, 0);
     assertThat(cluster.await(() -> client.search(query)).neighbors()).containsExactly(expected);
 
     recoverShard();
 
     assertThat(cluster.await(() -> client.search(query)).neighbors()).containsExactly(expected);
-    assertThat(cluster.await(() -> client.get(POINT_ID)).orElseThrow()).containsExactly(OLD_VALUE);
+    assertThat(cluster.await(() -> client.get(pointId)).orElseThrow())
+        .containsExactly((float) pointId);
   }
 
   private void recoverShard() {
@@ -199,9 +207,9 @@ final class ShardRollbackTest {
 
   /** Returns the point's row in the cell of its old value, or null. */
   private Row findCellRow() {
-    long label = findLeaf(OLD_VALUE).owner();
+    long label = findLeaf((float) pointId).owner();
     Server leader = ReplicaFinder.findLeader(servers, label);
     var cell = (Cell) ReplicaFinder.findReplica(leader, label).orElseThrow().getMachine();
-    return cell.getPoints().find(POINT_ID);
+    return cell.getPoints().find(pointId);
   }
 }

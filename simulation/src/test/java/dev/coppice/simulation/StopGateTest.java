@@ -87,7 +87,7 @@ final class StopGateTest {
     ClusterHealth health = first.node.getClusterHealth();
     assertThat(health.isComplete()).isTrue();
     KnownIssue.expectFailure(
-        () -> assertThat(health.problems()).as("status reports the cut link").isNotEmpty());
+        () -> assertThat(health.problems().isEmpty()).as("status omits the cut link").isFalse());
     assertThat(requestPermits(first).getFirst()).contains("links between these voters are cut");
 
     cluster.runSeconds(30);

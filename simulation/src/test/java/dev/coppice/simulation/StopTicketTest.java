@@ -62,6 +62,19 @@ final class StopTicketTest {
     writePoints(1);
   }
 
+  /** Without a ticket, the machine's memory would prove that the disk is intact. */
+  @Test
+  void cellServesAfterAnOrderlyRestartWhileTheDirectoryLacksItsMajority() {
+    stopOrderly(stopped);
+    lost.kill();
+    servers.stream().filter(server -> !voters.contains(server)).forEach(Server::kill);
+    Server restarted = cluster.start(stopped.address, SEEDS, stopped.disk);
+    cluster.runSeconds(60);
+
+    KnownIssue.expectFailure(() -> assertThat(findCell(restarted).isRecovering()).isFalse());
+    assertThat(findCell(survivor).getAwaitedNodeIds()).contains(lost.getNodeId());
+  }
+
   /** The first run commits with the voter that is then lost, so only it has those writes. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -155,8 +155,9 @@ final class TreeRebuildTest {
 
     assertThat(report.steps()).anyMatch(step -> step.endsWith("forgotten: 2, with the ids 2, 3"));
     long[] foundIds = searchAll();
-    assertThat(foundIds).contains(OUTER_IDS);
-    KnownIssue.expectFailure(() -> assertThat(foundIds).doesNotContain(INNER_IDS));
+    assertThat(foundIds).contains(OUTER_IDS).doesNotHaveDuplicates();
+    KnownIssue.expectFailure(
+        "not to contain", () -> assertThat(foundIds).doesNotContain(INNER_IDS));
   }
 
   /** The remaining replicas of the point's old cell and of its ID shard are equally outdated. */

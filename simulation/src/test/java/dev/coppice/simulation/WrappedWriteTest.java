@@ -365,9 +365,8 @@ final class WrappedWriteTest {
   private void expectStaleWrite(ClientCore writer) {
     var write = startWrite(() -> sendWrappedUpsert(writer, 3, IDS));
     cluster.waitUntil(write::isDone);
-    boolean isStale =
-        write.isCompletedExceptionally() && ((WriteException) write.exceptionNow()).isStale();
-    expectFailure(() -> assertThat(isStale).isFalse());
+    expectFailure(() -> assertThat(write.isCompletedExceptionally()).isFalse());
+    assertThat(((WriteException) write.exceptionNow()).isStale()).isTrue();
   }
 
   /** No thread blocks on this write. */

@@ -98,6 +98,7 @@ final class WriteOverloadTest {
 
     assertThat(failures).isNotEmpty();
     KnownIssue.expectFailure(
+        "1 have an unknown outcome: writes arrive faster",
         () -> assertThat(failures).allMatch(failure -> failure.getUnknownIds().length == 0));
   }
 

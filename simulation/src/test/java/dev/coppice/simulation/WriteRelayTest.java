@@ -28,7 +28,7 @@ class WriteRelayTest {
     Period steady = scenario.runPeriod(1);
     assertHealthy(steady);
     // Eight relays send 667 batches per second. The node also leads some ID shards.
-    assertThat(steady.cellWriteRate()).isLessThan(800);
+    assertThat(steady.cellWriteRate()).isLessThan(700);
 
     scenario.findBusiestRelay().process.pause(SECONDS.toNanos(3));
     Period paused = scenario.runPeriod(1);
