@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.server.message.DepartureWindow;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -174,7 +175,7 @@ final class ReadConfirmationTest {
             /* demandCount= */ 0,
             /* isRetry= */ true,
             /* isLeaseForbidden= */ true,
-            /* window= */ null,
+            new DepartureWindow(null, null),
             null,
             /* leafDigests= */ new long[0]);
     return cluster.call(searchRpc, reader.address, request);

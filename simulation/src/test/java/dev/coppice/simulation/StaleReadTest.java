@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.server.message.DepartureWindow;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,7 +127,7 @@ final class StaleReadTest {
             /* demandCount= */ 1,
             /* isRetry= */ false,
             /* isLeaseForbidden= */ false,
-            /* window= */ null,
+            new DepartureWindow(null, null),
             null,
             /* leafDigests= */ new long[0]);
 
