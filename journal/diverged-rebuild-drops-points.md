@@ -41,7 +41,7 @@ change, and has no test of its own; no fix was tried.
 Trusted disks now start a [new history](history-ids.md), which keeps the returned node out. Two histories still share an id if the restored voters serve without an eviction: all of them take part,
 or `recover` only resumes them. The returned node then gives the others the cell that the lost history has split off. They start empty replicas of it, which it fills. That cell keeps its
 leaves in the next repair, and the kept history's points in those leaves are lost. `DivergedRebuildTest.newWritesSurviveASplitOfALostHistoryWithoutAnEviction` is expected to fail.
-Depending on the terms, the returned node can instead win an election, and replace a group's kept history without a halt. One timing of that test lost all 100 new points so; it now halts the groups first.
+Depending on the terms, the returned node can instead win an election, and replace a group's kept history without a halt. One timing of that test lost all 100 new points so; it now halts the groups first, and `returnedNodeReplacesNoNewWriteWithoutAnError` is the expected failure of this case.
 
 | Attempt | Result |
 |---|---|

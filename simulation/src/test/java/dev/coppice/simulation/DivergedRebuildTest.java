@@ -30,7 +30,8 @@ final class DivergedRebuildTest {
   private static final int FIRST_LOST_ID = 100;
   private static final int FIRST_NEW_ID = 1000;
 
-  private final ManualCluster cluster = new ManualCluster(0);
+  private ManualCluster cluster = new ManualCluster(0);
+  private List<Server> keptServers = List.of();
 
   /** With 300 points, the lost history has split its cell. */
   @ParameterizedTest
@@ -136,6 +137,27 @@ final class DivergedRebuildTest {
     KnownIssue.expectExcess((double) (100 - keptCount), 0, /* knownLimit= */ 75);
   }
 
+  /** Known issue: depending on the terms, the log of the lost history counts as the later one. */
+  @Test
+  void returnedNodeReplacesNoNewWriteWithoutAnError() {
+    boolean isSilentlyLost = LongStream.range(0, 8).anyMatch(this::losesNewWriteAfterReturn);
+
+    KnownIssue.expectFailure(() -> assertThat(isSilentlyLost).isFalse());
+  }
+
+  private boolean losesNewWriteAfterReturn(long seed) {
+    cluster = new ManualCluster(seed);
+    Server lostServer = divergeWithoutEviction(/* lostCount= */ 300, /* newCount= */ 100);
+    cluster.startCopies(List.of(keptServers.get(0), keptServers.get(1), lostServer), ADDRESSES);
+    cluster.runSeconds(30);
+    ClientCore client = connectClient();
+    return cluster.await(
+        () ->
+            client
+                .get(FIRST_NEW_ID)
+                .handle((point, failure) -> failure == null && point.isEmpty()));
+  }
+
   /** Logs of two histories can match in term and index, so Raft passes such an entry on. */
   @Test
   void entryOfAnotherHistoryHaltsOnlyItsGroup() {
@@ -169,7 +191,7 @@ final class DivergedRebuildTest {
       restarted = cluster.startCopies(restarted, ADDRESSES);
     }
     List<Server> lostServers = runLostHistory(restarted, lostCount);
-    cluster.startCopies(founders.subList(0, 2), ADDRESSES);
+    keptServers = cluster.startCopies(founders.subList(0, 2), ADDRESSES);
     assertThat(cluster.runRepair(RESTORED_ADDRESSES).state()).isEqualTo(State.SUCCEEDED);
     upsertPoints(connectClient(), FIRST_NEW_ID, newCount);
     return lostServers.getLast();

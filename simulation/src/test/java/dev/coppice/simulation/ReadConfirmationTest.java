@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import dev.coppice.server.message.DepartureWindow;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.server.message.DepartureWindow;
 import dev.coppice.server.message.ScanMessage.CellOutcome;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;

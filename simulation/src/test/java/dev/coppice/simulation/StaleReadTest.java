@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import dev.coppice.server.message.DepartureWindow;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.message.DepartureWindow;
 import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.message.ScanMessage.ScanReply;
 import dev.coppice.server.message.ScanMessage.ScanRequest;
