@@ -152,6 +152,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 
 - [The speed of 0.8.0 beside 0.7.0](speed-of-0.8.0.md)
 - [Where the time goes on 1,000 nodes](where-the-time-goes.md)
+- [Faults on 1,000 nodes](faults-on-1000-nodes.md)
 - [CI ran its slowest tests last, and in sequence](ci-duration.md)
 - [Baseline](baseline.md)
 - [Independent audit of the guarantees](audit.md)
@@ -210,6 +211,13 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [An election among slow voters can take ten syncs (open)](slow-voters-split-the-vote.md)
 - [A split vote delayed a failover beyond 1 s](split-vote-delays-failover.md)
 - [Two restored disks of three lost acknowledged writes unnoticed](two-old-disks-lose-writes.md)
+- [A cell forgot a write that its ID shard had seen it commit](cell-forgets-witnessed-commit.md)
+- [A node that crashed soon after an orderly restart was demoted late](crash-after-an-orderly-restart.md)
+- [An entry of another history stopped the node](foreign-entry-stops-node.md)
+- [`init` creates a second cluster while the members are down](init-beside-absent-members.md)
+- [One slow voter kept a restarted group from electing a leader](slow-voter-prevents-election.md)
+- [The only link between two voters got a stop permit](stop-permit-and-cut-link.md)
+- [Two nodes with stop permits became the majority of new cells](stop-permit-and-new-groups.md)
 
 ### Export and purge
 
@@ -244,6 +252,16 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A prune of 0.7.0 left a marker that counted as damage](old-prune-leaves-marker.md)
 - [`prune` advised deleting an intact backup](prune-advises-deleting-intact-backup.md)
 - [A dated retry applied to an alias's new target too](dated-retry-reaches-new-target.md)
+- [The backups of a replaced cluster outlived an erasure](former-cluster-backup-is-never-pruned.md)
+- [A concurrent backup kept an erased point](incremental-backup-defeats-erasure.md)
+- [A backup failed beside a cell that was lost during a write](lost-cell-blocks-backup.md)
+- [No backup succeeded in a bucket with Object Lock](object-lock-refuses-backups.md)
+- [`purge` did not end while replicas kept moving](purge-never-ends-beside-moves.md)
+- [`purge` and `status` were silent about vectors that remained](purge-succeeds-despite-remaining-vectors.md)
+- [After a restore, an application's request to create its collection got 409](restore-changes-initial-fields.md)
+- [A restore into an emptied collection got `CONFLICT` during a rebuild](restore-refused-during-rebuild.md)
+- [A center of the routing tree was a copy of a deleted vector](tree-center-equals-a-vector.md)
+- [A prune erased nothing in a bucket with versioning](versioned-bucket-keeps-pruned-objects.md)
 
 ### Full, slow and damaged disks
 
@@ -326,6 +344,15 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [`import` dropped a partition column that all its files shared](shared-partition-column-dropped.md)
 - [`import` stored U+FFFD for bytes that are not UTF-8](text-is-not-utf8.md)
 - [An import waited 160 s after its collection was deleted](import-waits-for-deleted-collection.md)
+- [`import` took the text columns beside a CSV list for components](csv-list-beside-text-refused.md)
+- [`import` refused DuckDB's JSON times and PostgreSQL's booleans](database-times-and-booleans-refused.md)
+- [`import` refused an empty CSV or Parquet export](empty-export-refused.md)
+- [`import` refused an HDF5 file with an opaque attribute](hdf5-opaque-attribute-refused.md)
+- [The warning about an HDF5 file's distance ignored the collection's metric](hdf5-warning-ignores-metric.md)
+- [An import with one of three nodes down put all rows in one cell](import-with-a-node-down.md)
+- [`import` refused a Parquet column chunk of over 2 GiB](parquet-large-column-chunk.md)
+- [`import` refused a Parquet list without a `LIST` annotation](parquet-repeated-field-refused.md)
+- [`status` did not show why a collection refused writes](status-of-an-import.md)
 
 ### Java client
 
@@ -343,6 +370,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A fixed client declared a field on another collection](fixed-client-uses-name.md)
 - [Reconnecting clients prolonged an outage without end](reconnect-storm.md)
 - [Java: a wrapped write replaced another client's later one](wrapped-future-renews-token.md)
+- [An earlier `Async` write followed an alias, and a later one stayed](async-writes-across-switch.md)
+- [A cold Java client's asynchronous writes were refused for 100 s](cold-client-lacks-tokens.md)
 
 ### Joining, addresses and draining
 
@@ -393,6 +422,10 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Concurrent gets ended a node](replies-of-gets-fill-heap.md)
 - [Batches with one large filter ended a node during an outage](shared-filter-bound-per-search.md)
 - [A slow filter made cheap filtered searches time out](slow-filter-fails-cheap-filters.md)
+- [Large text inside Parquet lists, maps or structs exhausted the heap of `import`](parquet-nested-text-exhausts-heap.md)
+- [`coppice query FILE --with-payload` ran out of heap](query-file-exhausts-heap.md)
+- [The responses of two kinds of search exhausted the heap](search-responses-exhaust-heap.md)
+- [Empty collections of a high dimension ended the nodes](wide-collections-exhaust-heap.md)
 
 ### Python client
 
@@ -434,6 +467,13 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A Python delete by filter deleted in both targets of an alias](python-delete-by-filter-reaches-two-collections.md)
 - [A Python handle divided a call between two collections after its name became an alias](python-handle-misses-new-alias.md)
 - [A Python retry got 400 after a switch to another dimension](python-retry-fails-after-switch.md)
+- [A node that was cut off held the requests of its first seconds](cut-off-node-holds-first-requests.md)
+- [A Python call by a collection's own name stored rows in two collections](python-direct-call-enters-recreated-collection.md)
+- [A Python delete by filter failed if its response was lost and its alias switched](python-filtered-delete-after-lost-response.md)
+- [One Python get read two collections](python-get-reads-two-collections.md)
+- [An idle Python client lost its cluster when the nodes were replaced](python-idle-client-loses-cluster.md)
+- [An interrupt in `Thread.start` could hang later Python calls](python-interrupt-in-thread-start.md)
+- [A partial result in Python waited twice for a lost cell](python-partial-result-waits-twice.md)
 
 ### Rebalancing and hotspots
 
@@ -446,6 +486,8 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Caches grew until the memory was full](caches-feed-overload.md)
 - [7,000 leader transfers after an import](leader-transfers-after-import.md)
 - [Changes of cache sets cost the directory its leader](map-changes-flood-directory.md)
+- [Three waits for a lost group that remain](lost-groups-that-block-changes.md)
+- [A rebuild spread an outage to searches of healthy cells](rebuild-spreads-an-outage.md)
 
 ### `recover` and eviction
 
@@ -557,6 +599,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Two seeds failed through the simulator's own mistakes](simulator-misjudges-two-seeds.md)
 - [The simulator and chaos trusted disks, which hid waits](trusted-disks-hid-waits.md)
 - [The test of a small overload depended on its placement](small-overload-test.md)
+- [The last seed did not join with a new disk](last-seed-with-a-new-disk.md)
 
 ### Upgrades
 
@@ -574,6 +617,9 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [`status` did not show which node an upgrade waited for](status-omits-unfinished-upgrade.md)
 - [After an upgrade, `recover` trusted a shard that 0.5.0 had left half filled](upgraded-recover-trusts-half-filled-shard.md)
 - [Damage to a segment of 0.1.0 was served](upgraded-segment-damage-is-served.md)
+- [`recover` chose a node of 0.7.0 as its coordinator](recover-chooses-old-coordinator.md)
+- [Nodes and Java clients of 0.6.0 are refused](release-060-is-refused.md)
+- [Restores failed during an upgrade](restore-fails-during-upgrade.md)
 
 ### Writes
 
@@ -628,3 +674,10 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [What the fixes of 0.8.0 cost](cost-of-the-0.8.0-fixes.md)
 - [A directory outage made some nodes refuse requests for points](directory-outage-refuses-point-requests.md)
 - [The last redirect of a contended write could miss its turn](last-redirect-misses-its-turn.md)
+- [An abandoned change of a name voided a later one](abandoned-change-voids-later-one.md)
+- [A batch of searches with payloads timed out on an idle node](dropped-replies.md)
+- [A rebuilt ID shard lost the rows of a committed import](rebuilt-shard-loses-imported-rows.md)
+- [Python's retry repeated the first change of a name](retried-first-change.md)
+- [A founder that may grow, reboot and be restored; see old-sole-voter-rolls-back-cluster.md.](sole-voter.pml)
+- [Replacing a token failed requests](token-replacement-fails-requests.md)
+- [An undated retry through an alias applied in its new target too](undated-retry-follows-alias.md)
