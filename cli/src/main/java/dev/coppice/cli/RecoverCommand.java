@@ -174,7 +174,9 @@ final class RecoverCommand implements Callable<Integer> {
           """);
     }
     if (isRebuilt(report, Ids::isShard)) {
-      out.println("A rebuilt ID shard refuses all writes for two minutes.");
+      out.println(
+          "A rebuilt ID shard fails writes whose client_id does not start with 'dated-' for 30"
+              + " minutes.");
     }
     report.dataRisks().forEach(risk -> out.println(describeRisk(risk)));
   }

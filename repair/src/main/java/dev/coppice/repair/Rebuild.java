@@ -2,7 +2,6 @@ package dev.coppice.repair;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.geometry.routing.RoutingTree;
 import dev.coppice.payload.Fields;
@@ -12,6 +11,7 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.FieldDeclarations;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -107,11 +107,15 @@ final class Rebuild {
     voterSelector = new VoterSelector(nodes, map);
     lostIds = survey.getGroupIds(Action.REBUILD);
     lostShardIds = Arrays.stream(lostIds).filter(Ids::isShard).toArray();
+    // Only a leader of release 0.7.0 can take a retry from before the rebuild for a new write.
     readOnlyIds =
-        LongStream.concat(
-                Arrays.stream(lostShardIds), Arrays.stream(survey.getRecovery().readOnlyGroupIds()))
-            .distinct()
-            .toArray();
+        map.getFeatureLevel() >= FeatureLevel.VERSIONED_CATALOG
+            ? new long[0]
+            : LongStream.concat(
+                    Arrays.stream(lostShardIds),
+                    Arrays.stream(survey.getRecovery().readOnlyGroupIds()))
+                .distinct()
+                .toArray();
     unreconciledLabels.addAll(LongArrayList.wrap(survey.getRecovery().unreconciledLabels()));
   }
 
@@ -344,11 +348,7 @@ final class Rebuild {
                                 survey.getPresentNodes())
                             .thenAccept(rowCount::addAndGet)))
         .thenRun(
-            () ->
-                onStep.accept(
-                    "Copied %d rows to the new ID shards, which refuse writes for %d s"
-                        .formatted(
-                            rowCount.get(), NANOSECONDS.toSeconds(RepairFence.READ_ONLY_NANOS))));
+            () -> onStep.accept("Copied %d rows to the new ID shards".formatted(rowCount.get())));
   }
 
   private CompletableFuture<Void> rebuildDirectory() {

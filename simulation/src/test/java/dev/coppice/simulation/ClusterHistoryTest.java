@@ -391,10 +391,13 @@ final class ClusterHistoryTest {
   private void rebuildShard(List<Server> servers) {
     haltShard(servers);
     String address = servers.getFirst().address;
+    long oldVersion = getMap(servers.getFirst()).getRecovery().version();
     cluster.startRecovery(address, new RecoverRequest(1, false, false, false));
     cluster.runSeconds(45);
     assertThat(servers)
-        .allMatch(server -> getMap(server).getRecovery().readOnlyGroupIds().length > 0);
+        .map(server -> getMap(server).getRecovery())
+        .allMatch(recovery -> recovery.version() > oldVersion && !recovery.isRunning());
+    assertThat(ReplicaFinder.findLeader(servers, Ids.getShardGroupId(0))).isNotNull();
   }
 
   private ClusterHistory createHistory(ClusterHistory parent) {

@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -11,6 +12,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.HttpToken;
+import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -28,7 +30,7 @@ final class RebuiltShardClientTest {
   private List<Server> servers = List.of();
 
   @Test
-  void earlierTokenIsStaleAndAFreshOneWritesOnceTheReadOnlyPeriodHasEnded() {
+  void earlierTokenIsStaleAndAFreshOneWritesAtOnce() {
     servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     var gateway = new SimulatedGateway(cluster, servers.getFirst());
     long[] ids = {7};
@@ -36,7 +38,7 @@ final class RebuiltShardClientTest {
     HttpToken earlierToken = gateway.getToken();
     cluster.await(() -> gateway.writeWithRedirects(ids, new float[] {1}));
     rebuildShard();
-    cluster.runSeconds(130);
+
     var identity = new WriteIdentity("dated-caller", 1);
 
     assertThatThrownBy(
@@ -68,7 +70,6 @@ final class RebuiltShardClientTest {
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(1);
   }
 
-  /** The read-only period has ended, as it would early under a fast clock. */
   @Test
   void retryOfAWriteFromBeforeTheRebuildDoesNotApplyAgain() {
     servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
@@ -80,7 +81,7 @@ final class RebuiltShardClientTest {
     cluster.await(() -> gateway.write(ids, new float[] {1}, firstToken, identity, 0, first));
     cluster.await(() -> gateway.writeWithRedirects(ids, new float[] {2}));
     rebuildShard();
-    cluster.runSeconds(130);
+
     HttpToken token = cluster.await(() -> gateway.issueFreshToken(ids));
 
     assertThatThrownBy(
@@ -111,7 +112,7 @@ final class RebuiltShardClientTest {
     cluster.await(() -> gateway.updatePayloads(updates, firstToken, identity, first));
     cluster.await(() -> gateway.writeWithRedirects(new long[] {7}, new float[] {2}));
     rebuildShard();
-    cluster.runSeconds(130);
+
     assertThatThrownBy(
             () -> cluster.await(() -> gateway.updatePayloads(updates, firstToken, identity, first)))
         .hasMessageContaining("may have been written again");
@@ -143,11 +144,10 @@ final class RebuiltShardClientTest {
     sendWrite.accept(1);
     sendWrite.accept(2);
     rebuildShard();
-    cluster.runSeconds(130);
 
     assertThatThrownBy(() -> sendWrite.accept(1)).hasMessageContaining("1 have an unknown outcome");
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
-    cluster.runSeconds(30 * 60);
+    cluster.runSeconds(130 + 30 * 60);
     assertThatThrownBy(() -> sendWrite.accept(1)).hasMessageContaining("1 have an unknown outcome");
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(2);
     sendWrite.accept(3);
@@ -195,6 +195,20 @@ final class RebuiltShardClientTest {
     assertThat(cluster.await(() -> client.get(7))).isEmpty();
     sendWrite.accept(3);
     assertThat(cluster.await(() -> client.get(7)).orElseThrow()).containsExactly(3);
+  }
+
+  @Test
+  void shardIsReadOnlyForTwoMinutesWhileANodeOfRelease070Remains() {
+    servers = new OldNodeStub(cluster).foundCluster(ADDRESSES);
+    ClientCore client = cluster.connect(ADDRESSES);
+    rebuildShard();
+
+    assertThatThrownBy(() -> cluster.await(() -> client.delete(new long[] {7}, null)))
+        .hasMessageContaining("refuses writes for 120 s");
+    assertThat(requireNonNull(servers.getFirst().node.getClusterHealth()).problems())
+        .anyMatch(problem -> problem.kind() == ClusterHealth.Kind.SHARDS_READ_ONLY);
+    cluster.runSeconds(130);
+    cluster.await(() -> client.delete(new long[] {7}, null));
   }
 
   private void rebuildShard() {

@@ -57,7 +57,6 @@ final class RepairScripts {
   private static final List<String> HELD_TYPES =
       List.of("CellWrite", "CellWrite", "CellWrite", "CellWriteReply", "HandoffActivate");
   private static final long RUN_TIMEOUT_NANOS = MINUTES.toNanos(5);
-  private static final long READ_ONLY_NANOS = SECONDS.toNanos(126);
   private static final long HEALTH_DELAY_NANOS = SECONDS.toNanos(5);
   private static final long DEMOTION_NANOS = SECONDS.toNanos(11);
   private static final int MAX_RUN_COUNT = 8;
@@ -346,12 +345,6 @@ final class RepairScripts {
     restoreErasedDisks();
     workload.stop();
     workload.takeFailure();
-    if (cluster.getReadyMachines().stream()
-        .anyMatch(each -> getRecovery(each).readOnlyGroupIds().length > 0)) {
-      workload.readAll();
-      events.runFor(READ_ONLY_NANOS);
-      workload.takeFailure();
-    }
     simulation.faults.addRule((_, _, _) -> 0, 1);
     if (mayLoseWrites) {
       historyUpdates.forEach(Runnable::run);

@@ -302,7 +302,7 @@ final class RepairSourceTest {
   }
 
   @Test
-  void healthShowsAnUnfinishedRecoveryAndTheReadOnlyPeriod() {
+  void healthShowsAnUnfinishedRecovery() {
     upsertPoints(0, POINT_COUNT);
     haltGroup(SHARD);
     Server coordinator = others.getFirst();
@@ -319,10 +319,7 @@ final class RepairSourceTest {
 
     assertThat(runRecovery(restarted, false).state()).isEqualTo(State.SUCCEEDED);
     cluster.runSeconds(30);
-    assertThat(requireNonNull(restarted.node.getClusterHealth()).problems())
-        .map(problem -> problem.kind().name())
-        .containsExactly("SHARDS_READ_ONLY");
-    cluster.runSeconds(100);
+
     assertThat(requireNonNull(restarted.node.getClusterHealth()).problems()).isEmpty();
   }
 

@@ -223,7 +223,8 @@ public sealed interface Fact
    * The state of the latest repair of lost groups. Its coordinator writes it.
    *
    * @param groupIds the groups that are being rebuilt; no handoff begins unless it is empty
-   * @param readOnlyGroupIds the ID shards that have recently lost their client sessions
+   * @param readOnlyGroupIds the ID shards that have recently lost their client sessions; none at
+   *     feature level 5
    * @param memberNodeIds unless empty, the nodes that took part; all earlier others are evicted
    * @param unreconciledLabels the cells that answer no scan, because they were filled from
    *     survivors and may hold rows that other cells have superseded
