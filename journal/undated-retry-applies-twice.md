@@ -44,3 +44,6 @@ whose users should upgrade after a `recover`.
 **What remains.** A caller that breaks the rule of increasing sequences, and repeats first an old one and then its last, over 30 minutes after the repair.
 
 **Tests.** The former expected failure, and `RebuiltShardClientTest.onlyAnAttemptFromAfterTheRepairAdmitsTheCallersNextSequence`. It was not run on real processes, where it takes over 30 minutes.
+
+**Repairs before the upgrade.** A tester (a model) found that these rules also apply to a shard that 0.7.0 has rebuilt, and that its 30 minutes can start again, because an idle shard's clock stands still in 0.7.0.
+A retry across such a repair is just as unsafe, and no stored state tells which release has rebuilt a shard. So the rules stay, and the changelog has the upgrade step.

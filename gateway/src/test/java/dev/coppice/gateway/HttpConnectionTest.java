@@ -143,6 +143,8 @@ class HttpConnectionTest {
       assertThat(refusal.status()).isEqualTo(413);
       assertThat(refusal.headers()).containsKey("retry-after");
       assertThat(small.call("POST /v1/search", "{\"vector\":[1,2,3]}").status()).isEqualTo(200);
+      // Its memory is released after its response is sent, but before the next request is read.
+      assertThat(small.call("GET /healthz", "").status()).isEqualTo(200);
 
       writeCompletion.complete(null);
       assertThat(first.readReply().status()).isEqualTo(200);
