@@ -17,5 +17,5 @@ searches hardly ever lose their leases to the pause detector.
 
 **Tried.** Other values of `Admission`'s target, exponent and late time gave no margin. Refusing expensive queries unconditionally did, but harms real workloads.
 
-**Test.** The far case must stay below 90 ms, and below 50 ms two seconds after each overload. If it exceeds 50 ms before that, it is aborted
-as a known issue, after all other assertions.
+**Test.** The far case must stay below 90 ms, and below 50 ms two seconds after each overload. That it exceeds 50 ms before that is the expected failure
+`OverloadTest.answersFarQueriesWithin50MillisFromTheStartOfEachOverload`. In 0.8.0, seed 6 has 56.4 ms.

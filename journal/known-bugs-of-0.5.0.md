@@ -1,7 +1,9 @@
 # What became of the limits and leads of 0.5.0
 
 Models collected these items from the documents, the journal and the code of 0.5.0. A model that wrote none of the fixes compared each with the
-journal, the code and the tests of 0.6.0. Bugs that were shown on real processes have their own files. *XFAIL* names a test that is expected to fail.
+journal, the code and the tests of 0.6.0. Bugs that were shown on real processes have their own files. *XFAIL* names a test that was expected to fail then.
+
+This is the state of 0.6.0. Later releases fixed many of its open items, and renamed or removed some of its tests. The [known issues](../README.md#known-issues) have the current state.
 
 ## A. Lost data or a wrong answer
 

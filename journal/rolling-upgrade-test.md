@@ -24,3 +24,8 @@ of them in the three runs that measured it. No run had a wrong or stale answer. 
 
 No request failed during an injected fault. Each period of failures began with cold processes on saturated cores, so overload is the likely cause. That is not proved for the third and
 fifth run: they need a repetition on idle cores. The rate was halved after the fourth run, because it had overloaded the cluster before any upgrade.
+
+## From 0.7.0 on idle cores
+
+One run upgraded 0.7.0 to c0ce24c9 at the default `--rate` of 200, with `--churn`, `--cpu-capacity=2` and all three faults, on four otherwise idle cores.
+None of 225,112 requests failed or was wrong, and the slowest took 3.3 s. The runs from 0.6.0 were not repeated, since 0.8.0 refuses its nodes.

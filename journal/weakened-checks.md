@@ -1,4 +1,47 @@
-# Checks that were weakened before 0.5.0
+# Weakened checks
+
+## Reviewed for 0.8.0
+
+A model that had changed none of these tests reviewed them. No restored test fails on correctness.
+
+| Check | What was weaker | Result |
+|---|---|---|
+| `tools/rolling_change.py` | `--rate` was halved after failed runs | **Restored:** [a run at the default rate](rolling-upgrade-test.md#from-070-on-idle-cores) failed no request |
+| A call through an alias uses one collection | [Dropped](promise-check-of-backups-and-rebuilds.md#finds) for Python, after it had found a bug | **Replaced** by `test_each_call_reaches_one_collection_while_the_alias_keeps_switching`. `test_retry_stays_*` covers HTTP retries. |
+| `OverloadTest`, far queries | Skipped when the bug showed | An expected failure from 50 to 90 ms. Seed 6 has 56.4. |
+| `QueryLoadTest`, Zipf load at 95% | The same, which also skipped the check for events | An expected failure from 100 to 106%; events fail it. The skip hid that seed 1 has had 104.7% since 0.7.0. Of seeds 1 to 20, 19 exceed 100% in both releases, and one 106%. |
+| Three tests of the log wait 100 ms | The log alone no longer detects the loss of its last batch | **Replaced** by `LiveMajorityTest.lossOfTheLastBatchOfALogLosesNoWrite`, which does not wait. It fails with the mutation `sync-position-ignored`. |
+| `MovingPointTest`, `RepairSearchTest`, `ShardRollbackTest` | No vector outside the data's range | **Restored** beside the others. The set-up chooses the point by the owner of that space. |
+| `IntentMemoryTest` | Its leaders stay | **Replaced** by a case with churn |
+| `WriteOverloadTest`, a stalled leader | Dropped Raft messages keep two leaders apart | Left: otherwise the overload ends, and the expected failure does not show |
+| `WriteRelayTest`, `FilteredQueryTest`, `AliasSwitchTest` | 800 messages; fewer seeds and ids | **Restored,** and all pass. The relay test has 642 against 700. |
+| `KnownIssue.expectFailure` | Any failed assertion passed | Each use now has a boolean, a text that the failure must contain, or a range. So do those of `ElectionTest`, `LocalityTest` and `drainsSlowDownOnBusyNodes`. |
+| `OverloadTest`, seed 15 in place of 5 | A seed that passes guards the limit | **Weaker by 1 ms,** and left: seed 5 must stay within 51 ms, and has 50.3. [No fix](overload-onset.md) was free. |
+| `OverloadTest`, the small overload | Its rate follows the answers | As strict for its subject: the excess is fixed, and each second is checked. **Weaker** for capacity: it now allows a loss of about 10% instead of 3%, as the class's other tests do. |
+| `RebuiltShardClientTest` | Three tests got `dated-` ids | **Weaker:** an undated caller could write after a rebuild, and now cannot. The old case is the expected failure `newUndatedCallerWrites*`. |
+
+The ranges leave room for other random choices, so a smaller regression passes:
+
+| Expected failure | Measured | Upper limit |
+|---|---:|---:|
+| Failed requests in `HotspotContainmentTest` | 16,876 and 1,619 | 35,000 and 5,000 |
+| The backlog in `CongestedClientTest` | 0.9 s | 2 s |
+| A search's wait in `PartitionedRequestTest` | 3.6 and 10.0 s | 7 and 10.1 s |
+| Points lost of 100 in `DivergedRebuildTest` | 45 | 75 |
+| Syncs per election in `ElectionTest` | 15 | 30 |
+| Caches per needed one in `BusyClusterTest` | 5 | 8 |
+
+**Left as they were.** The older changes that the sections below call justified or only speed were not rerun. CI runs no mutation, and the two surviving ones were not traced.
+The simulator and `chaos` keep their exemptions. Tests that need S3, root, mounts, curl or AVX-512 are skipped without them.
+
+**Known issues without a test.** Two attempts did not show their bug in the simulator:
+
+- 4 to 16 slow writers of one id, with retries of 0.4 to 2.5 s, failed no write of a fast client. The slowest took 5.0 s.
+- With random message delays of up to 0.9 s, a search and a write succeeded after the loss of their leader.
+
+Most others need real CPU contention, a proxy or a billion points, or have no known cause.
+
+## Weakened before 0.5.0
 
 A model that had changed none of these tests ran each old check on today's code. None of the loosened tests fails on correctness. Two aids
 of the simulator hid bugs. "Only speed" means that the old bound is an expected failure beside today's test, unless the row says otherwise.

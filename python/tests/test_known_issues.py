@@ -1,4 +1,4 @@
-"""Open bugs of operation; see the README's known issues."""
+"""Open bugs of operation; see the known issues in README.md and docs/known-issues.md."""
 
 import os
 import signal
@@ -15,7 +15,7 @@ import urllib3
 import coppice
 from local_cluster import LocalCluster, run_cluster, run_command
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
 def wait_until(condition: Callable[[], object]) -> None:

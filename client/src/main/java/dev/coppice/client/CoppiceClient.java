@@ -62,9 +62,9 @@ import org.slf4j.LoggerFactory;
  * write uses the subclass {@link WriteException}. Ids are unsigned. Arrays are not copied: leave
  * them unchanged until the request completes. Futures complete on the client's I/O thread, so their
  * callbacks must not block; a blocking method of the client throws an {@link IllegalStateException}
- * there. Writes that are in flight together are applied in any order. A write never replaces one
- * that starts after its future has completed or been cancelled, or a {@code get} on it has timed
- * out.
+ * there. Writes of different clients that are in flight together are applied in any order, but an
+ * {@code Async} write never replaces a later one of the same client. No write replaces one that
+ * starts after its caller has stopped waiting for it.
  */
 public final class CoppiceClient implements AutoCloseable {
   private static final MessageCodec CODEC = MessageCodec.of(List.of(ClientMessage.class));
