@@ -141,6 +141,26 @@ def test_retry_is_checked_against_the_collection_of_its_first_attempt(
     assert response.status == 400
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows are checked against the current target")
+@pytest.mark.usefixtures("targets")
+def test_retry_without_a_token_succeeds_after_a_switch_to_another_dimension(
+    client: Client, cluster: LocalCluster
+) -> None:
+    url = cluster.get_url() + "/v1/collections/live/points/upsert"
+    body = {"points": [{"id": 1, "vector": [1]}], "client_id": "tokenless", "sequence": 1}
+    first_status = urllib3.request("POST", url, json=body).status
+    client.create_collection("wide", 2, shard_count=1)
+    client.set_alias("live", "wide")
+    # The gateway learns of the switch.
+    urllib3.request("POST", url.removesuffix("upsert") + "get", json={"ids": [1]})
+
+    retry_status = urllib3.request("POST", url, json=body).status
+
+    if first_status != 200 or retry_status not in (200, 400):
+        pytest.fail(f"first_status={first_status}, retry_status={retry_status}")
+    assert retry_status == 200
+
+
 @pytest.mark.parametrize(("client_id", "is_retry"), [("dual", False), ("dual", True), ("dated-dual", True)])
 def test_write_through_an_alias_is_no_retry_of_a_write_to_its_former_target(
     cluster: LocalCluster, client: Client, targets: tuple[Client, Client], client_id: str, is_retry: bool

@@ -52,7 +52,7 @@ final class RebuiltShardClientTest {
 
   /** The shard cannot distinguish this write from a retry that it has forgotten. */
   @Test
-  void newUndatedCallerWritesOnceTheReadOnlyPeriodHasEnded() {
+  void newUndatedCallerWritesAfterARebuild() {
     servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     var gateway = new SimulatedGateway(cluster, servers.getFirst());
     long[] ids = {7};
