@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -127,7 +126,12 @@ final class StalledDiskTest {
     assertThat(leadsGroupOfTwoVoters()).isTrue();
 
     ClusterHealth health = requireNonNull(stalled.getNode().getClusterHealth());
-    expectFailure(() -> assertThat(health.hasProblem(Kind.GROUPS_UNAVAILABLE)).isTrue());
+    assertThat(health.problems())
+        .filteredOn(problem -> problem.kind() == Kind.GROUPS_UNAVAILABLE)
+        .singleElement()
+        .matches(
+            problem ->
+                problem.message().contains("stalled disk of " + others.getLast().getAddress()));
   }
 
   private boolean leadsGroupOfTwoVoters() {

@@ -194,7 +194,8 @@ class StatusBuilderTest {
             List.of(),
             false,
             false,
-            /* isPurgeOverdue= */ true));
+            /* isPurgeOverdue= */ true,
+            new long[0]));
 
     assertThat(StatusReplies.decode(StatusReplies.encode(buildStatus(true))).health().problems())
         .singleElement()
@@ -221,7 +222,8 @@ class StatusBuilderTest {
             List.of(),
             false,
             false,
-            false));
+            false,
+            new long[0]));
 
     assertThat(StatusReplies.decode(StatusReplies.encode(buildStatus(true))).health().problems())
         .singleElement()
@@ -262,7 +264,8 @@ class StatusBuilderTest {
             List.of(),
             false,
             false,
-            false));
+            false,
+            new long[0]));
 
     StatusReply reply = StatusReplies.encode(buildStatus(true));
 

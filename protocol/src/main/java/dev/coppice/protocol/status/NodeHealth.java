@@ -20,6 +20,7 @@ import java.util.List;
  * @param isSlow the node answers late although it is not busy
  * @param isAvoided it is slow, or does not take its full load yet after a start or a pause
  * @param isPurgeOverdue its files may hold vectors that were removed over 48 hours ago
+ * @param blockedGroupIds the groups that it leads whose uncommitted membership needs a stalled disk
  */
 public record NodeHealth(
     long freeDiskBytes,
@@ -36,7 +37,8 @@ public record NodeHealth(
     @Added List<FailureCount> failures,
     @Added boolean isSlow,
     @Added boolean isAvoided,
-    @Added boolean isPurgeOverdue) {
+    @Added boolean isPurgeOverdue,
+    @Added long[] blockedGroupIds) {
   /** Describes a node with none of the added conditions. */
   public NodeHealth(
       long freeDiskBytes,
@@ -62,7 +64,8 @@ public record NodeHealth(
         List.of(),
         false,
         false,
-        false);
+        false,
+        new long[0]);
   }
 
   /** Returns the part that 0.6.0 can decode within a status. */
@@ -82,7 +85,8 @@ public record NodeHealth(
         List.of(),
         false,
         false,
-        false);
+        false,
+        new long[0]);
   }
 
   /** A group that waits for the replicas on {@code awaitedNodeIds}. */

@@ -11,6 +11,7 @@ import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.replica.restart.RecoveryMonitor;
 import dev.coppice.server.runtime.Counters;
@@ -212,6 +213,10 @@ public final class HealthMonitor {
         failureHistory.listCounts(context.scheduler().currentTimeMillis()),
         replicas.getCondition().isSlow(),
         replicas.getCondition().getAvoidedShare() > 0,
-        isPurgeOverdue.getAsBoolean());
+        isPurgeOverdue.getAsBoolean(),
+        replicas.getAll().stream()
+            .filter(Replica::isMembershipBlocked)
+            .mapToLong(Replica::getGroupId)
+            .toArray());
   }
 }

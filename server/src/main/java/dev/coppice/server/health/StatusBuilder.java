@@ -91,6 +91,7 @@ final class StatusBuilder {
   private final DirectoryView view;
   private final int treeNodeCount;
   private final LongSet liveNodeIds = new LongOpenHashSet();
+  private final LongSet blockedGroupIds = new LongOpenHashSet();
   private final Long2ObjectMap<ReportedOutage> outagesByGroupId = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Group> groups = new Long2ObjectLinkedOpenHashMap<>();
   private final List<NodeStatus> nodes;
@@ -116,6 +117,7 @@ final class StatusBuilder {
       if (state == NodeState.UP || state == NodeState.DRAINING) {
         liveNodeIds.add(node.nodeId());
         if (observation != null) {
+          Arrays.stream(observation.health().blockedGroupIds()).forEach(blockedGroupIds::add);
           observation
               .health()
               .outages()
@@ -232,6 +234,7 @@ final class StatusBuilder {
             : groupId == Ids.DIRECTORY || outagesByGroupId.containsKey(groupId);
     GroupState state;
     if (liveCount - findStalledVoters(placement).length <= activeVoters.length / 2
+        || blockedGroupIds.contains(groupId)
         || isLeaderLost) {
       state = GroupState.UNAVAILABLE;
     } else if (!hasLeader && (isElectionDeferred || !view.isWarm())) {

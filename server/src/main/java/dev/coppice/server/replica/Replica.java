@@ -248,6 +248,15 @@ public final class Replica implements GroupCopy {
     return leadership.isRestricted(restriction);
   }
 
+  /**
+   * Returns whether the replica leads, and a membership that no placement shows yet needs a stalled
+   * disk for its commit.
+   */
+  public boolean isMembershipBlocked() {
+    return raft.getConfiguration().version() != raft.getAppliedConfiguration().version()
+        && isRestricted(WriteRestriction.ALL_WRITES);
+  }
+
   /** See {@link Reconfigurer#isPacedCopy}. */
   public boolean isPacedCopy(long nodeId) {
     return leadership.isPacedCopy(nodeId);
