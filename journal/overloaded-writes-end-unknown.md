@@ -35,7 +35,7 @@ and doubles with each round trip.
 | With it | 216,000 | 44,000 | 94,000 |
 
 In a third run, 84% of the calls that lost an attempt did so because the node was silent for 400 ms, and 13% after 4 s. The client then ignores the late reply, so no
-later refusal is certain. Accepting that reply was not tried. The expected failure is `WriteOverloadTest.excessWritesAreRefusedDespiteAShortStallOfTheLeader`.
+later refusal is certain. It [now accepts that reply](late-replies-were-ignored.md); these runs were not repeated.
 
 Each shard may exceed a window by one round, so hundreds of
 shards that all start a bulk write to one cell can still admit more than it applies within the timeout.

@@ -90,13 +90,17 @@ final class WriteOverloadTest {
     assertOnlyRefusals();
   }
 
-  /** The client gives up its calls after 400 ms of silence, and ignores their late refusals. */
+  /** The client repeats its calls after 400 ms of silence, before their refusals arrive. */
   @Test
   void excessWritesAreRefusedDespiteAShortStallOfTheLeader() {
     cluster.events.schedule(SECONDS.toNanos(8), () -> stallShardLeader(MILLISECONDS.toNanos(700)));
     sendUpserts(/* writeCount= */ 500, /* intervalMillis= */ 40, _ -> new long[] {1});
 
     assertThat(failures).isNotEmpty();
+    // One write is in an uncommitted entry when the leader changes.
+    assertThat(failures)
+        .filteredOn(failure -> failure.getUnknownIds().length > 0)
+        .hasSizeLessThanOrEqualTo(1);
     KnownIssue.expectFailure(
         "1 have an unknown outcome: writes arrive faster",
         () -> assertThat(failures).allMatch(failure -> failure.getUnknownIds().length == 0));

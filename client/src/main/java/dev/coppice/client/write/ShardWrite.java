@@ -5,11 +5,13 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.UnansweredAttempts;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -72,11 +74,16 @@ public final class ShardWrite implements WriteWindows.Request {
   /** The ids that no reply has acknowledged. */
   private long[] pendingIds;
 
-  /** The ids that a deferral has reported as unknown, which no later reply can refuse. */
+  /**
+   * The ids that a deferral or a late reply has reported as unknown, which no later reply can
+   * refuse.
+   */
   private long[] uncertainIds = NO_IDS;
 
   private Runnable onEnd = () -> {};
-  private boolean hasUnansweredAttempt;
+  private final UnansweredAttempts unansweredAttempts =
+      new UnansweredAttempts(this::handleLateReply);
+  private boolean isFenced;
   private boolean hasShardReply;
 
   public ShardWrite(
@@ -131,18 +138,18 @@ public final class ShardWrite implements WriteWindows.Request {
                     .withFirstAttempt(attempts.getFirstAttempt(context, token)));
     context
         .groupCaller()
-        .callLeader(
+        .writeToLeader(
             Ids.getShardGroupId(shardIndex),
             () -> createRequest.apply(precondition),
             startNanos,
             context.deadlineNanos(),
-            context.caller()::isAbandoned,
+            () -> pendingIds.length == 0 || context.caller().isAbandoned(),
+            unansweredAttempts,
             outcome -> handleOutcome(precondition, outcome));
   }
 
   private void handleOutcome(WritePrecondition precondition, GroupCaller.Outcome outcome) {
-    hasUnansweredAttempt |= outcome.hasUnansweredAttempt();
-    if (hasUnansweredAttempt) {
+    if (outcome.hasUnansweredAttempt()) {
       attempts.recordPossibleEffect();
     }
     if (outcome.reply() instanceof CollectionChanged change
@@ -157,18 +164,9 @@ public final class ShardWrite implements WriteWindows.Request {
       finishWrite(pendingIds, NO_IDS, Replies.toError(outcome.reply()), /* isStale= */ false);
       return;
     }
-    hasShardReply = true;
-    if (context.unmatchedIds() != null) {
-      context.unmatchedIds().addAll(LongList.of(retainPendingIds(reply.unmatchedIds())));
-    }
+    recordEffects(reply);
     long[] refusedIds = retainPendingIds(reply.refusedIds());
     long[] unknownIds = retainPendingIds(reply.unknownIds());
-    if (refusedIds.length < pendingIds.length) {
-      attempts.recordPossibleEffect();
-    }
-    if (refusedIds.length + unknownIds.length < pendingIds.length) {
-      context.route().recordAcknowledgment();
-    }
     WriteToken token = reply.token();
     if (token != null) {
       context.tokens().recordToken(shardIndex, token);
@@ -176,8 +174,6 @@ public final class ShardWrite implements WriteWindows.Request {
       if ((reply.isDeferred()
               || (reply.isStale() && !precondition.isFinal() && unknownIds.length == 0))
           && context.scheduler().nanoTime() < context.deadlineNanos()) {
-        pendingIds = concatenateIds(refusedIds, unknownIds);
-        uncertainIds = concatenateIds(uncertainIds, unknownIds);
         sendRequest(token);
         return;
       }
@@ -191,10 +187,34 @@ public final class ShardWrite implements WriteWindows.Request {
         reply.isStale());
   }
 
+  private void handleLateReply(Message lateReply) {
+    if (lateReply instanceof WriteReply reply) {
+      recordEffects(reply);
+    }
+  }
+
+  /** Takes the ids that {@code reply} acknowledges out of {@code pendingIds}. */
+  private void recordEffects(WriteReply reply) {
+    hasShardReply = true;
+    if (context.unmatchedIds() != null) {
+      context.unmatchedIds().addAll(LongList.of(retainPendingIds(reply.unmatchedIds())));
+    }
+    long[] refusedIds = retainPendingIds(reply.refusedIds());
+    long[] unknownIds = retainPendingIds(reply.unknownIds());
+    if (refusedIds.length < pendingIds.length) {
+      attempts.recordPossibleEffect();
+    }
+    if (refusedIds.length + unknownIds.length < pendingIds.length) {
+      context.route().recordAcknowledgment();
+    }
+    pendingIds = concatenateIds(refusedIds, unknownIds);
+    uncertainIds = concatenateIds(uncertainIds, unknownIds);
+  }
+
   /** No attempt, answered or not, has an effect that outlasts the fence or the deletion. */
   private void refuseAsFenced(CollectionChanged change) {
     attempts.recordFence();
-    hasUnansweredAttempt = false;
+    isFenced = true;
     uncertainIds = NO_IDS;
     finishWrite(pendingIds, NO_IDS, Replies.toError(change), /* isStale= */ false);
   }
@@ -213,7 +233,7 @@ public final class ShardWrite implements WriteWindows.Request {
     Result result;
     if (deniedIds.length + unknownIds.length == 0) {
       result = new Result(NO_IDS, NO_IDS, null, /* isStale= */ false, hasShardReply);
-    } else if (hasUnansweredAttempt) {
+    } else if (!isFenced && !unansweredAttempts.isEmpty()) {
       // A delayed earlier attempt may still apply what this one refused.
       result =
           new Result(NO_IDS, concatenateIds(deniedIds, unknownIds), error, isStale, hasShardReply);
@@ -227,6 +247,7 @@ public final class ShardWrite implements WriteWindows.Request {
               isStale,
               hasShardReply);
     }
+    unansweredAttempts.close();
     onEnd.run();
     context.onDone().accept(result);
   }

@@ -84,6 +84,11 @@ public final class GroupCaller {
     return map.getFeatureLevel();
   }
 
+  /** Returns the number of nodes in the map. */
+  public int getNodeCount() {
+    return map.getNodes().size();
+  }
+
   /** Returns the version of the recovery record in the map, which may be outdated. */
   public long getRecoveryVersion() {
     return map.getRecovery().version();
@@ -111,7 +116,33 @@ public final class GroupCaller {
       Consumer<Outcome> onDone) {
     var call =
         new LeaderCall(
-            this, groupId, createRequest, startNanos, deadlineNanos, 0, isAbandoned, onDone);
+            this, groupId, createRequest, startNanos, deadlineNanos, 0, isAbandoned, null, onDone);
+    scheduler.defer(call::startAttempt);
+  }
+
+  /**
+   * Like {@link #callLeader}, for a write whose caller must tell a refusal from an unknown outcome.
+   * All calls of that write share {@code unansweredAttempts}.
+   */
+  public void writeToLeader(
+      long groupId,
+      Supplier<Message> createRequest,
+      long startNanos,
+      long deadlineNanos,
+      BooleanSupplier isAbandoned,
+      UnansweredAttempts unansweredAttempts,
+      Consumer<Outcome> onDone) {
+    var call =
+        new LeaderCall(
+            this,
+            groupId,
+            createRequest,
+            startNanos,
+            deadlineNanos,
+            0,
+            isAbandoned,
+            unansweredAttempts,
+            onDone);
     scheduler.defer(call::startAttempt);
   }
 
@@ -134,6 +165,7 @@ public final class GroupCaller {
             deadlineNanos,
             transferGraceNanos,
             () -> false,
+            /* writeAttempts= */ null,
             onDone);
     scheduler.defer(call::startAttempt);
   }

@@ -45,6 +45,8 @@ final class LeaderCall {
   private final long transferGraceNanos;
 
   private final BooleanSupplier isAbandoned;
+  private final boolean isWrite;
+  private final UnansweredAttempts unansweredAttempts;
 
   /**
    * The least remaining time with which a refused request is sent again. An attempt that the
@@ -61,7 +63,6 @@ final class LeaderCall {
   private long attemptStartNanos;
   private int nextVoterIndex;
   private int noReplyCount;
-  private boolean hasUnansweredAttempt;
 
   private boolean wasLastAttemptRelayed;
   private boolean hasBypassedSlowNode;
@@ -79,6 +80,7 @@ final class LeaderCall {
       long deadlineNanos,
       long transferGraceNanos,
       BooleanSupplier isAbandoned,
+      @Nullable UnansweredAttempts writeAttempts,
       Consumer<GroupCaller.Outcome> onDone) {
     this.caller = caller;
     this.groupId = groupId;
@@ -87,6 +89,8 @@ final class LeaderCall {
     this.deadlineNanos = deadlineNanos;
     this.transferGraceNanos = transferGraceNanos;
     this.isAbandoned = isAbandoned;
+    isWrite = writeAttempts != null;
+    unansweredAttempts = writeAttempts != null ? writeAttempts : new UnansweredAttempts(_ -> {});
     minOverloadRetryNanos = Math.min(MAX_ATTEMPT_NANOS, (deadlineNanos - startNanos) / 4);
     this.onDone = onDone;
   }
@@ -102,7 +106,7 @@ final class LeaderCall {
       finishCall(new ErrorReply(ErrorCode.UNAVAILABLE, "the caller has stopped waiting"), null);
       return;
     }
-    boolean isRefused = lastOverload != null && !hasUnansweredAttempt;
+    boolean isRefused = lastOverload != null && unansweredAttempts.isEmpty();
     if (remainingNanos <= 0 || (isRefused && remainingNanos < minOverloadRetryNanos)) {
       finishCall(
           lastOverload != null ? lastOverload : caller.createTimeoutError(groupId, true), null);
@@ -133,7 +137,9 @@ final class LeaderCall {
     String relayAddress =
         requireNonNullElseGet(hintSourceAddress, caller.synchronizer::chooseAnyAddress);
     hintSourceAddress = null;
-    if (request instanceof RelayedWrite && !hasUnansweredAttempt && !hasAnswered(relayAddress)) {
+    if (request instanceof RelayedWrite
+        && unansweredAttempts.isEmpty()
+        && !hasAnswered(relayAddress)) {
       pingRelay(relayAddress, remainingNanos);
     } else {
       sendRequest(nodeId, relayAddress, request, remainingNanos);
@@ -170,13 +176,14 @@ final class LeaderCall {
   private void sendRequest(long nodeId, String address, Message request, long remainingNanos) {
     long idleTimeoutNanos =
         Math.min(remainingNanos, MAX_ATTEMPT_NANOS << Math.min(noReplyCount, 3));
-    caller.rpc.callWithIdleTimeout(
+    caller.rpc.startCall(
         address,
         request,
         remainingNanos + transferGraceNanos,
         idleTimeoutNanos,
         noReplyCount,
-        reply -> handleReply(nodeId, address, reply));
+        reply -> handleReply(nodeId, address, reply),
+        isWrite ? unansweredAttempts::handleLateReply : null);
   }
 
   /** Returns the hinted leader or else a random voter, provided that it is unresponsive, or 0. */
@@ -225,7 +232,7 @@ final class LeaderCall {
     switch (reply) {
       case NoReply _ -> {
         noReplyCount++;
-        hasUnansweredAttempt = true;
+        unansweredAttempts.addAttempt();
         forgetHint(nodeId);
         retryAfterBackoff();
       }
@@ -243,7 +250,7 @@ final class LeaderCall {
         retryAfterBackoff();
       }
       case ErrorReply error when error.code() == ErrorCode.OUTCOME_UNKNOWN -> {
-        hasUnansweredAttempt = true;
+        unansweredAttempts.addAttempt();
         retryAfterBackoff();
       }
       case ErrorReply error when error.code() == ErrorCode.UNAVAILABLE -> {
@@ -287,6 +294,6 @@ final class LeaderCall {
   private void finishCall(Message reply, @Nullable String address) {
     onDone.accept(
         new GroupCaller.Outcome(
-            caller.explainRedirect(groupId, reply), address, hasUnansweredAttempt));
+            caller.explainRedirect(groupId, reply), address, !unansweredAttempts.isEmpty()));
   }
 }

@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.PingReply;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,6 +43,9 @@ public final class PeerState {
 
   final String address;
   final Long2ObjectMap<Rpc.Call> calls = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** By request id, for the calls that have ended with a {@link NoReply} before their deadline. */
+  final Long2ObjectMap<Consumer<Message>> lateReplyListeners = new Long2ObjectOpenHashMap<>(0);
 
   private final List<CreditWindow> windowsByClass = new ArrayList<>(1);
 

@@ -148,7 +148,7 @@ final class PeerWatcher {
     if (peer.isUnresponsive(nowNanos)) {
       onPeerLoss.accept(peer.address);
     }
-    Rpc.failCalls(
+    rpc.failCalls(
         peer,
         call ->
             nowNanos >= call.deadlineNanos()

@@ -81,7 +81,8 @@ public final class Rpc implements Transport.Listener {
       long deadlineNanos,
       long idleTimeoutNanos,
       long responseTimeoutNanos,
-      Consumer<Message> onReply) {}
+      Consumer<Message> onReply,
+      @Nullable Consumer<Message> onLateReply) {}
 
   final PeerWatcher watcher;
 
@@ -218,6 +219,20 @@ public final class Rpc implements Transport.Listener {
     return connectedPeers;
   }
 
+  /** Returns whether every connected peer {@linkplain PeerState#isUnresponsiveFor is silent}. */
+  boolean areAllPeersSilent(long minNanos, long nowNanos) {
+    for (PeerState peer : connectedPeers) {
+      if (!peer.isUnresponsiveFor(minNanos, nowNanos)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  long getUnresponsivePeerCount(long nowNanos) {
+    return peersByAddress.values().stream().filter(peer -> peer.isUnresponsive(nowNanos)).count();
+  }
+
   /** Returns the number of other processes to which anything was ever sent. */
   int getDialedPeerCount() {
     return dialedPeerCount;
@@ -274,6 +289,21 @@ public final class Rpc implements Transport.Listener {
       long idleTimeoutNanos,
       int failureCount,
       Consumer<Message> onReply) {
+    startCall(address, request, timeoutNanos, idleTimeoutNanos, failureCount, onReply, null);
+  }
+
+  /**
+   * Like {@link #callWithIdleTimeout}. If {@code onReply} has received a {@link NoReply}, then
+   * {@code onLateReply} receives the first reply that still arrives within {@code timeoutNanos}.
+   */
+  void startCall(
+      String address,
+      Message request,
+      long timeoutNanos,
+      long idleTimeoutNanos,
+      int failureCount,
+      Consumer<Message> onReply,
+      @Nullable Consumer<Message> onLateReply) {
     PeerState peer = getPeer(address);
     long nowNanos = scheduler.nanoTime();
     long requestId = nextRequestId++;
@@ -281,7 +311,12 @@ public final class Rpc implements Transport.Listener {
     peer.calls.put(
         requestId,
         new Call(
-            nowNanos, nowNanos + timeoutNanos, idleTimeoutNanos, responseTimeoutNanos, onReply));
+            nowNanos,
+            nowNanos + timeoutNanos,
+            idleTimeoutNanos,
+            responseTimeoutNanos,
+            onReply,
+            onLateReply));
     watcher.watch(peer);
     if (isLocal(address)) {
       Consumer<Message> onLocalReply =
@@ -548,17 +583,24 @@ public final class Rpc implements Transport.Listener {
         sharedDelay.recordReply(peer, call.startNanos(), scheduler.nanoTime());
       }
       call.onReply().accept(reply);
+    } else if (peer.lateReplyListeners.containsKey(requestId)) {
+      peer.lateReplyListeners.remove(requestId).accept(reply);
     }
   }
 
-  private static void failCall(PeerState peer, long requestId) {
+  private void failCall(PeerState peer, long requestId) {
     Call call = peer.calls.remove(requestId);
     if (call != null) {
+      long remainingNanos = call.deadlineNanos() - scheduler.nanoTime();
+      if (call.onLateReply() != null && remainingNanos > 0 && !peer.isDisconnected) {
+        peer.lateReplyListeners.put(requestId, call.onLateReply());
+        scheduler.schedule(remainingNanos, () -> peer.lateReplyListeners.remove(requestId));
+      }
       call.onReply().accept(new NoReply());
     }
   }
 
-  static void failCalls(PeerState peer, Predicate<Call> isFailed) {
+  void failCalls(PeerState peer, Predicate<Call> isFailed) {
     var requestIds = new LongArrayList();
     for (var entry : peer.calls.long2ObjectEntrySet()) {
       if (isFailed.test(entry.getValue())) {
