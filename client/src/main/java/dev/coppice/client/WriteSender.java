@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.rpc.Replies;
+import dev.coppice.client.write.BatchWindow;
 import dev.coppice.client.write.LatestTokens;
 import dev.coppice.client.write.OrderedShardWrite;
 import dev.coppice.client.write.OverlappingWrites;
@@ -15,6 +16,7 @@ import dev.coppice.protocol.cluster.CollectionSpec;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.WriteMessage.WriteReply;
 import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WritePrecondition;
@@ -56,6 +58,7 @@ final class WriteSender {
 
   private final OverlappingWrites overlaps;
   private final WriteWindows windows;
+  private final BatchWindow batchWindow;
   private long nextSequence = 1;
 
   /** Drawn by the first write, because any thread may create this sender. */
@@ -66,6 +69,7 @@ final class WriteSender {
     this.caller = caller;
     this.overlaps = overlaps;
     windows = new WriteWindows(scheduler);
+    batchWindow = new BatchWindow(scheduler, caller::getNodeCount);
   }
 
   private String getClientId() {
@@ -151,10 +155,17 @@ final class WriteSender {
       return CompletableFuture.completedFuture(null);
     }
     var write = new Write(route, conditional, identity, writeCaller, deadlineNanos);
-    groupRowsByShard(collection, points)
-        .forEach(
-            (shardIndex, rows) ->
-                write.sendShardWrite(collection.id(), shardIndex, points.selectRows(rows)));
+    Map<Integer, IntList> rowsByShard = groupRowsByShard(collection, points);
+    // A caller with an identity takes turns with the others on the nodes, and not in this client.
+    BatchWindow.Batch batch =
+        identity == null
+                && rowsByShard.size() > 1
+                && points.ids().length >= BatchWindow.MIN_ROW_COUNT
+            ? batchWindow.openBatch(deadlineNanos)
+            : null;
+    rowsByShard.forEach(
+        (shardIndex, rows) ->
+            write.sendShardWrite(collection.id(), shardIndex, points.selectRows(rows), batch));
     return write.future;
   }
 
@@ -181,6 +192,12 @@ final class WriteSender {
           .add(row);
     }
     return rowsByShard;
+  }
+
+  private static long countBytes(PointBatch points) {
+    return (long) Long.BYTES * points.ids().length
+        + (long) Float.BYTES * points.vectors().length
+        + Limits.countBytes(points.payloads());
   }
 
   private final class Write {
@@ -221,7 +238,8 @@ final class WriteSender {
       }
     }
 
-    void sendShardWrite(int collectionId, int shardIndex, PointBatch points) {
+    void sendShardWrite(
+        int collectionId, int shardIndex, PointBatch points, BatchWindow.@Nullable Batch batch) {
       pendingShardCount++;
       rowCount += points.ids().length;
       route.openPart();
@@ -246,13 +264,20 @@ final class WriteSender {
               collectionId,
               callNumber,
               points.ids(),
-              (pendingIds, mapPrecondition, onDone) ->
-                  new ShardWrite(
-                          createContext(onDone),
-                          attempts,
-                          pendingIds,
-                          mapPrecondition.andThen(createRequest))
-                      .start())
+              (pendingIds, mapPrecondition, onDone) -> {
+                Function<Consumer<ShardWrite.Result>, ShardWrite> createWrite =
+                    onResult ->
+                        new ShardWrite(
+                            createContext(onResult),
+                            attempts,
+                            pendingIds,
+                            mapPrecondition.andThen(createRequest));
+                if (batch == null) {
+                  createWrite.apply(onDone).start();
+                } else {
+                  batch.addPart(countBytes(points), createWrite, onDone);
+                }
+              })
           .start();
     }
 

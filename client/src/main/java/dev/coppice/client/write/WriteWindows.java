@@ -41,7 +41,7 @@ public final class WriteWindows {
   private static final long MAX_SHARD_SILENCE_NANOS = MILLISECONDS.toNanos(1000);
 
   /** An attempt that the deadline interrupts would have an unknown outcome. */
-  private static final double MAX_WAIT_SHARE = 0.75;
+  static final double MAX_WAIT_SHARE = 0.75;
 
   private record Waiter(Request request, long expiryNanos) {}
 
