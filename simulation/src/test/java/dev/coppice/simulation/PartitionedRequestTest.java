@@ -238,8 +238,7 @@ final class PartitionedRequestTest {
     sendSearch(workload.createQuery(), /* mustBeExact= */ false);
     workload.waitForRequests();
 
-    KnownIssue.expectExcess(
-        (double) maxWaitNanos, (double) MAX_WAIT_NANOS, /* knownLimit= */ 10.1e9);
+    assertThat(maxWaitNanos).isLessThanOrEqualTo(MAX_WAIT_NANOS);
   }
 
   private void cutRandomLinks(long seed) {

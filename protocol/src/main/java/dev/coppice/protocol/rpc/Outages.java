@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -15,6 +16,9 @@ import java.util.function.Predicate;
 public final class Outages {
   /** Stands for the seeds among awaited node ids. No node has this id. */
   public static final long SEEDS_NODE_ID = 0;
+
+  /** A node that has sent anything more recently is slow, and not lost. */
+  private static final long MIN_ABSENCE_NANOS = SECONDS.toNanos(1);
 
   private Outages() {}
 
@@ -50,29 +54,76 @@ public final class Outages {
   }
 
   /**
-   * Returns the error of a group that does not answer, for a caller that cannot know whether it
-   * waits after a restart or has lost its majority.
+   * Returns the error of a group that does not answer. It blames a lost majority only if the caller
+   * has evidence of one, and cannot be the one that is cut off from all nodes.
    */
   public static ErrorReply createUnavailableError(ClusterMap map, Rpc rpc, long groupId) {
     long nowNanos = rpc.getScheduler().nanoTime();
-    return new ErrorReply(
-        ErrorCode.UNAVAILABLE,
-        describeOutage(map, groupId, address -> rpc.getPeer(address).isUnresponsive(nowNanos)));
+    long[] absentNodeIds = findAbsentVoters(map, rpc, groupId);
+    String message;
+    if (rpc.getLocalAddress() == null && rpc.areAllPeersSilent(0, nowNanos)) {
+      message =
+          Ids.formatGroup(groupId)
+              + " is unavailable: no node answers this client. Check its network connection, and"
+              + " that the nodes are running";
+    } else if (absentNodeIds.length == 0
+        || lacksMajority(map, rpc, groupId)
+        || Arrays.stream(absentNodeIds).anyMatch(nodeId -> isDown(map, nodeId))) {
+      message = describeAbsence(map, groupId, absentNodeIds);
+    } else {
+      message =
+          "%s. The link to %s may be cut, or they wait for it after a restart. See `coppice status`, and run `coppice recover` only if that node is permanently lost"
+              .formatted(describeDelay(groupId), formatNodes(map, absentNodeIds));
+    }
+    return new ErrorReply(ErrorCode.UNAVAILABLE, message);
   }
 
   /** Names the voters that the map has as down or replaced, or that {@code isUnresponsive}. */
   public static String describeOutage(
       ClusterMap map, long groupId, Predicate<String> isUnresponsive) {
+    return describeAbsence(map, groupId, findAbsentVoters(map, groupId, isUnresponsive));
+  }
+
+  static boolean lacksMajority(ClusterMap map, Rpc rpc, long groupId) {
+    return 2 * findAbsentVoters(map, rpc, groupId).length >= getActiveVoters(map, groupId).length;
+  }
+
+  /** Returns the voters that are down, disconnected, or silent for longer than a slow node is. */
+  private static long[] findAbsentVoters(ClusterMap map, Rpc rpc, long groupId) {
+    long nowNanos = rpc.getScheduler().nanoTime();
+    return findAbsentVoters(
+        map,
+        groupId,
+        address -> {
+          PeerState peer = rpc.getPeer(address);
+          return peer.isDisconnected() || peer.isUnresponsiveFor(MIN_ABSENCE_NANOS, nowNanos);
+        });
+  }
+
+  private static long[] findAbsentVoters(
+      ClusterMap map, long groupId, Predicate<String> isUnresponsive) {
+    return Arrays.stream(getActiveVoters(map, groupId))
+        .filter(nodeId -> isDown(map, nodeId) || isUnresponsive.test(map.getAddress(nodeId)))
+        .toArray();
+  }
+
+  private static long[] getActiveVoters(ClusterMap map, long groupId) {
     Placement placement = map.getPlacement(groupId);
-    long[] absentNodeIds =
-        Arrays.stream(placement == null ? new long[0] : placement.getActiveVoterNodeIds())
-            .filter(nodeId -> isDown(map, nodeId) || isUnresponsive.test(map.getAddress(nodeId)))
-            .toArray();
+    return placement == null ? new long[0] : placement.getActiveVoterNodeIds();
+  }
+
+  private static String describeAbsence(ClusterMap map, long groupId, long[] absentNodeIds) {
     return absentNodeIds.length == 0
-        ? describeMissingMajority(groupId)
+        ? describeDelay(groupId)
         : ("%s, or those that restarted wait for the others. Reconnect or start %s; run `coppice"
                 + " recover` only for nodes that are permanently lost")
             .formatted(describeMissingMajority(groupId), formatNodes(map, absentNodeIds));
+  }
+
+  private static String describeDelay(long groupId) {
+    return Ids.formatGroup(groupId)
+        + " is unavailable: it did not answer in time, although most of its nodes seem to be up."
+        + " They may lack CPU or disk time, be electing a leader, or not reach each other";
   }
 
   static String describeMissingMajority(long groupId) {

@@ -267,6 +267,7 @@ final class ReadQueue {
         || nowNanos >= outageStartNanos
         || getShedWaitNanos(nowNanos) > 0
         || !proxyWindow.hasCredit(nowNanos)
+        || caller.rpc.areAllPeersSilent(0, nowNanos)
         || waiters.size() > MAX_LENGTH) {
       removeExpiredWaiters(nowNanos);
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.message.SearchMessage.BusyReply;
 import dev.coppice.protocol.message.SearchMessage.SearchReply;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaCall {
   /** A coordinator that is cut off from the cells answers pings, but may use the whole timeout. */
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /** Leaves the time of the longest backoff, after which a waiting search is checked again. */
+  private static final long MAX_SILENCE_NANOS =
+      Limits.MAX_CELL_WAIT_NANOS - PeerState.UNRESPONSIVE_NANOS;
 
   /** The attempts of a search that finds a cell unavailable: three voters and two other nodes. */
   private static final int MAX_COORDINATOR_COUNT = GroupCaller.MAX_UNAVAILABLE_COUNT + 2;
@@ -107,6 +112,10 @@ final class ReplicaCall {
 
   /** The read must not be among the waiters of its queue. */
   void sendOrWait(long nowNanos) {
+    if (lacksCoordinator(nowNanos)) {
+      finishCall(getUnavailableError(), null);
+      return;
+    }
     if (isMisrouted(nowNanos)) {
       long groupId = requestFactory.findCurrentGroupId(queue.groupId);
       queue = caller.getReadQueue(new ReadQueue.Key(groupId, queue.costClass), nowNanos);
@@ -147,8 +156,21 @@ final class ReplicaCall {
    * Returns whether a search that has no credit must end. One that needs a partial result stays.
    */
   boolean hasOutageWaitEnded(long nowNanos) {
-    return outageWait.isOver(nowNanos)
-        && (target == ReadTarget.REPLICA_OR_PROXY || partialOutcome != null);
+    return (outageWait.isOver(nowNanos)
+            && (target == ReadTarget.REPLICA_OR_PROXY || partialOutcome != null))
+        || lacksCoordinator(nowNanos);
+  }
+
+  /**
+   * Returns whether a search has waited for any node as long as it may for an unavailable cell. The
+   * silence of a few nodes shows nothing: a hotspot's client may have asked only overloaded ones.
+   */
+  private boolean lacksCoordinator(long nowNanos) {
+    return (target == ReadTarget.REPLICA_OR_PROXY || target == ReadTarget.REPLICA_OR_PARTIAL_RESULT)
+        && getAgeNanos(nowNanos) >= MAX_SILENCE_NANOS
+        && caller.rpc.areAllPeersSilent(MAX_SILENCE_NANOS, nowNanos)
+        && caller.rpc.getUnresponsivePeerCount(nowNanos)
+            >= Math.min(MAX_COORDINATOR_COUNT, caller.getNodeCount());
   }
 
   /** Only one open attempt is the last, whose coordinator counts the failure of the search. */
@@ -203,6 +225,10 @@ final class ReplicaCall {
     long nowNanos = caller.scheduler.nanoTime();
     if (isPastDeadline(nowNanos)) {
       finishCall(caller.createTimeoutError(queue.groupId, false), null);
+      return;
+    }
+    if (lacksCoordinator(nowNanos)) {
+      finishCall(getUnavailableError(), null);
       return;
     }
     List.copyOf(openAttempts).forEach(attempt -> attempt.releaseIdleCredits(nowNanos));
@@ -317,9 +343,15 @@ final class ReplicaCall {
     }
   }
 
-  /** Ends a read that got no credit in time. */
+  /** Ends a read that got no credit in time. Without a sign of an outage, the cause is the load. */
   void failAfterWait(boolean isCongested) {
-    finishCall(isCongested ? queue.getOverloadError() : getUnavailableError(), null);
+    long nowNanos = caller.scheduler.nanoTime();
+    boolean hasOutage =
+        outageWait.hasStarted(nowNanos)
+            || queue.backlog.hasRecentOutage(nowNanos)
+            || lacksCoordinator(nowNanos)
+            || Outages.lacksMajority(caller.map, caller.rpc, queue.groupId);
+    finishCall(isCongested || !hasOutage ? queue.getOverloadError() : getUnavailableError(), null);
   }
 
   private ErrorReply getUnavailableError() {
