@@ -6,7 +6,7 @@
 
 **Fix.** `UnansweredAttempts` counts a write's attempts without a reply. A late reply counts as a timely one does: its ids are acknowledged, refused or unknown.
 
-**Test.** `WriteOverloadTest.excessWritesAreRefusedDespiteAShortStallOfTheLeader`, in which at most one of about 385 failures is now unknown.
+**Test.** `WriteOverloadTest.excessWritesAreRefusedDespiteAShortStallOfTheLeader`, in which the unknown writes fell from 154 to 1.
 
 **Cost.** A listener and a timer per unanswered attempt, until its deadline.
 
