@@ -6,12 +6,12 @@
 
 **Fix.** `UnansweredAttempts` counts a write's attempts without a reply. A late reply counts as a timely one does: its ids are acknowledged, refused or unknown.
 
-**Test.** `WriteOverloadTest.excessWritesAreRefusedDespiteAShortStallOfTheLeader`, in which the unknown writes fell from 154 to 1.
+**Test.** `WriteOverloadTest.excessWritesAreRefusedDespiteAShortStallOfTheLeader`, in which the unknown writes fell from 154 to 1, and to 0 after unrelated changes.
 
 **Cost.** A listener and a timer per unanswered attempt, until its deadline.
 
 **Open.** A row that is in an uncommitted entry when the leader changes stays unknown, even if the next leader refuses it. That refusal is certain only if it is from a later term,
-and replies do not have the term.
+and replies do not have the term. That was the one write above; the test's seed no longer meets it.
 
 ## Failed attempt: a ping before an idle client's write
 

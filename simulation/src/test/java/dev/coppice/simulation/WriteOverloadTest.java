@@ -97,13 +97,7 @@ final class WriteOverloadTest {
     sendUpserts(/* writeCount= */ 500, /* intervalMillis= */ 40, _ -> new long[] {1});
 
     assertThat(failures).isNotEmpty();
-    // One write is in an uncommitted entry when the leader changes.
-    assertThat(failures)
-        .filteredOn(failure -> failure.getUnknownIds().length > 0)
-        .hasSizeLessThanOrEqualTo(1);
-    KnownIssue.expectFailure(
-        "1 have an unknown outcome: writes arrive faster",
-        () -> assertThat(failures).allMatch(failure -> failure.getUnknownIds().length == 0));
+    assertThat(failures).allMatch(failure -> failure.getUnknownIds().length == 0);
   }
 
   @Test
