@@ -74,7 +74,8 @@ public final class BackupService {
     Replica replica = replicas.find(groupId);
     if (job != null) {
       job.addPoll(request);
-    } else if (replica == null || replica.getLeaderRole() == null) {
+    } else if (!message.isLeaderUnreachable()
+        && (replica == null || replica.getLeaderRole() == null)) {
       // Redirects the caller, and starts an election if one is due.
       replicas.handleLeaderRequest(groupId, request);
     } else {

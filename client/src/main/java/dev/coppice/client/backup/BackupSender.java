@@ -165,9 +165,10 @@ public final class BackupSender {
 
     private void sendRequest() {
       long nowNanos = scheduler.nanoTime();
+      long groupId = Ids.getShardGroupId(request.shardIndex());
       caller.callLeader(
-          Ids.getShardGroupId(request.shardIndex()),
-          () -> request,
+          groupId,
+          () -> caller.isLeaderUnresponsive(groupId) ? request.withUnreachableLeader() : request,
           nowNanos,
           nowNanos + POLL_TIMEOUT_NANOS,
           result::isDone,

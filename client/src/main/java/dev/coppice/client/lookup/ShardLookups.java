@@ -6,8 +6,6 @@ import dev.coppice.client.collection.CollectionRoute;
 import dev.coppice.client.rpc.Replies;
 import dev.coppice.payload.Condition;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.CoppiceException;
-import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.LookupMessage.CountReply;
 import dev.coppice.protocol.message.LookupMessage.CountRequest;
@@ -182,7 +180,7 @@ public final class ShardLookups {
 
   private void checkCallerWaits() {
     if (caller.isAbandoned()) {
-      throw new CoppiceException(ErrorCode.UNAVAILABLE, "the caller has stopped waiting");
+      throw GroupCaller.ABANDONED.toException();
     }
   }
 

@@ -14,13 +14,13 @@ import dev.coppice.protocol.message.LookupMessage.PolledScan;
 import dev.coppice.protocol.message.LookupMessage.ScanPending;
 import dev.coppice.protocol.message.LookupMessage.ShardLookup;
 import dev.coppice.protocol.message.LookupMessage.ShardScan;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,9 @@ final class ShardScans {
 
   <T> CompletableFuture<T> scanShard(ShardScan scan, Class<T> replyType) {
     CompletableFuture<GroupCaller.Outcome> result =
-        isPolled() ? pollShard(scan, drawId(), scheduler.nanoTime()) : callLeader(scan);
+        isPolled()
+            ? pollShard(scan, drawId(), scheduler.nanoTime())
+            : callLeader(scan.shardIndex(), () -> scan);
     return result.thenApply(
         outcome -> {
           if (!replyType.isInstance(outcome.reply())) {
@@ -81,7 +83,7 @@ final class ShardScans {
       ShardScan scan, long scanId, long startNanos) {
     ShardScan sentScan = getFilterId(scan.condition()) == 0 ? scan : scan.withoutCondition();
     int earlierUploadCount = endedUploadCount;
-    return callLeader(createPoll(sentScan, scanId))
+    return sendPoll(sentScan, scanId)
         .thenCompose(
             outcome ->
                 // The request may have overtaken the upload of another.
@@ -111,14 +113,20 @@ final class ShardScans {
       return earlierUpload.thenCompose(_ -> pollShard(scan, scanId, startNanos));
     }
     CompletableFuture<GroupCaller.Outcome> upload =
-        callLeader(createPoll(scan, scanId)).whenComplete((_, _) -> endedUploadCount++);
+        sendPoll(scan, scanId).whenComplete((_, _) -> endedUploadCount++);
     uploadsByAddress.put(address, upload);
     return upload.thenCompose(next -> continueScan(scan, scanId, startNanos, next));
   }
 
-  private PolledScan createPoll(ShardScan scan, long scanId) {
+  private CompletableFuture<GroupCaller.Outcome> sendPoll(ShardScan scan, long scanId) {
     int waitMillis = (int) Math.min(MAX_POLL_MILLIS, timeout.toMillis() / 4);
-    return new PolledScan(scan, scanId, getFilterId(scan.condition()), waitMillis);
+    long sentFilterId = getFilterId(scan.condition());
+    long groupId = Ids.getShardGroupId(scan.shardIndex());
+    return callLeader(
+        scan.shardIndex(),
+        () ->
+            new PolledScan(
+                scan, scanId, sentFilterId, waitMillis, groupCaller.isLeaderUnresponsive(groupId)));
   }
 
   private long getFilterId(@Nullable Condition condition) {
@@ -134,12 +142,12 @@ final class ShardScans {
   }
 
   /** Asks the shard's leader, which alone knows at once when the cells have its latest writes. */
-  private CompletableFuture<GroupCaller.Outcome> callLeader(ShardLookup request) {
-    Message message = route.wrap(request);
+  private CompletableFuture<GroupCaller.Outcome> callLeader(
+      int shardIndex, Supplier<ShardLookup> createRequest) {
     var future = new CompletableFuture<GroupCaller.Outcome>();
     groupCaller.callLeader(
-        Ids.getShardGroupId(request.shardIndex()),
-        () -> message,
+        Ids.getShardGroupId(shardIndex),
+        () -> route.wrap(createRequest.get()),
         scheduler.nanoTime(),
         scheduler.nanoTime() + timeout.toNanos(),
         caller::isAbandoned,

@@ -28,9 +28,11 @@ public sealed interface LookupMessage extends ClientMessage {
    * @param filterId if not 0, the node keeps the condition under this random number for the other
    *     scans of the lookup. A {@code scan} without a condition then refers to it.
    * @param waitMillis the time after which the reply is {@link ScanPending}
+   * @param isLeaderUnreachable a follower must run the scan, instead of naming the leader
    */
   @Added
-  record PolledScan(ShardScan scan, long scanId, long filterId, int waitMillis)
+  record PolledScan(
+      ShardScan scan, long scanId, long filterId, int waitMillis, boolean isLeaderUnreachable)
       implements ShardLookup {
     @Override
     public int shardIndex() {
@@ -107,11 +109,31 @@ public sealed interface LookupMessage extends ClientMessage {
    *
    * @param target a directory, or {@code s3://BUCKET/PREFIX}
    * @param baseIndex that of the shard in the backup to build on, or null
+   * @param isLeaderUnreachable a follower may upload instead. One of 0.7.0 names the leader anyway.
    */
   @Added
   record BackupRequest(
-      int shardIndex, String target, long backupId, @Nullable StoredObject baseIndex, long uploadId)
+      int shardIndex,
+      String target,
+      long backupId,
+      @Nullable StoredObject baseIndex,
+      long uploadId,
+      @Added boolean isLeaderUnreachable)
       implements ShardLookup {
+    public BackupRequest(
+        int shardIndex,
+        String target,
+        long backupId,
+        @Nullable StoredObject baseIndex,
+        long uploadId) {
+      this(shardIndex, target, backupId, baseIndex, uploadId, /* isLeaderUnreachable= */ false);
+    }
+
+    public BackupRequest withUnreachableLeader() {
+      return new BackupRequest(
+          shardIndex, target, backupId, baseIndex, uploadId, /* isLeaderUnreachable= */ true);
+    }
+
     public BackupRequest withUploadId(long newUploadId) {
       return new BackupRequest(shardIndex, target, backupId, baseIndex, newUploadId);
     }

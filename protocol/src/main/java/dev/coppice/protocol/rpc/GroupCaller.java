@@ -52,6 +52,12 @@ public final class GroupCaller {
     }
   }
 
+  /** The error of a call whose {@code isAbandoned} has become true. */
+  public static final ErrorReply ABANDONED =
+      new ErrorReply(
+          ErrorCode.UNAVAILABLE,
+          "the caller has stopped waiting, or its gateway is cut off from the other nodes");
+
   final Rpc rpc;
   final Scheduler scheduler;
   final ClusterMap map;
@@ -87,6 +93,12 @@ public final class GroupCaller {
   /** Returns the number of nodes in the map. */
   public int getNodeCount() {
     return map.getNodes().size();
+  }
+
+  /** Returns whether the node that was last named as the group's leader does not answer. */
+  public boolean isLeaderUnresponsive(long groupId) {
+    String address = map.getAddress(leaderHints.get(groupId));
+    return address != null && rpc.getPeer(address).isUnresponsive(scheduler.nanoTime());
   }
 
   /** Returns the version of the recovery record in the map, which may be outdated. */

@@ -103,7 +103,7 @@ final class LeaderCall {
       return;
     }
     if (isAbandoned.getAsBoolean()) {
-      finishCall(new ErrorReply(ErrorCode.UNAVAILABLE, "the caller has stopped waiting"), null);
+      finishCall(GroupCaller.ABANDONED, null);
       return;
     }
     boolean isRefused = lastOverload != null && unansweredAttempts.isEmpty();

@@ -79,7 +79,7 @@ final class ShardScroller {
 
   /** Serves a request whose caller does not poll. */
   void scanShard(ShardScan scan, Request request) {
-    scanShard(new PolledScan(scan, 0, 0, 0), request);
+    scanShard(new PolledScan(scan, 0, 0, 0, /* isLeaderUnreachable= */ false), request);
   }
 
   void scanShard(PolledScan message, Request request) {
@@ -178,7 +178,7 @@ final class ShardScroller {
     }
 
     private void acquireSnapshot(Replica replica, Request request, Request refusable) {
-      if (access.redirectIfBehind(replica, refusable)) {
+      if (!message.isLeaderUnreachable() && access.redirectIfBehind(replica, refusable)) {
         return;
       }
       access.acquireSnapshot(
