@@ -9,13 +9,17 @@ and counted as having taken effect just before. This order is valid only if both
 | Option | Decision |
 |---|---|
 | Answer `OUTCOME_UNKNOWN` if the name has another target than the requested one | Safe, but it fails one of any two concurrent switches, and 1% of the pairs above |
-| Apply the later change again | A retried deletion would reach a collection that was created again. Telling the two apart needs the id of every change in the record. |
+| Apply the later change again | A retried deletion would reach a collection that was created again. It must first know that it has had no effect. |
 | The first request commits a new version of the name's key | That makes the change itself stale, unless its caller echoes. The first `curl -X PUT` of an alias would need `-L`. |
-| **The first request commits a version of a second key** | Chosen. An effect needs a start version that is at least this one. |
+| The first request commits a version of a second key, which earlier changes must echo | Built, and undone; see below |
+| **Each effect commits a version of a key for its result** | Chosen |
 
-A first request can be late too. If another change has begun since its caller last proved that it waits, it gets the version from before its own commit. That permits an answer without an effect, such as a repeated `PUT`, and nothing else.
-The creation of an unused name commits no start version, so that concurrent first creations need no redirect.
+**Fix.** A change is finished only if an equal one has taken effect since its start. Whatever followed that one has echoed a later version, so its caller was waiting. Otherwise the change has certainly had no effect, and applies after a new echo.
+The sketch can only overstate a version. That needs other changes, since the start, in all three buckets of the key: about 2 in a million after 1,000 keys have changed, and only if the name has changed too.
 
-**Cost.** One more commit of the directory per change, and one more round trip for a blocking caller. Changes of one name that begin at the same time restart each other until one commits.
+**The first fix was wrong.** A tester (a model) found four failures, all because every first request cancelled the changes in progress. With 16 simultaneous callers of `curl -L`, 41 of 160 equal switches got 409. With syncs of 50 ms, 28 of 32 Python callers failed after 30 s.
+Two equal asynchronous Java changes both failed. And with syncs of 1.7 s, no first request was answered in time.
 
-**Test.** `LateCatalogChangeTest.abandonedChangeDoesNotVoidALaterOne`; all five cases fail without the fix.
+**Cost.** Concurrent changes of one name with different results now apply one after another, where all but one were dropped. Each can need one redirect per other result.
+
+**Tests.** `LateCatalogChangeTest.abandonedChangeDoesNotVoidALaterOne`; all five cases fail without the fix. `.concurrentEqualChangesNeedNoFurtherEcho` guards against the first fix.

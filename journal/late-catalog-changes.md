@@ -28,7 +28,7 @@ An abandoned deletion can still apply after later writes of *points*, until some
 
 ## Cost
 
-- A refusal or a change with nothing to do commits one entry in the directory. A later fix adds [one more](abandoned-change-voids-later-one.md).
+- A refusal or a change with nothing to do commits one entry in the directory. Other changes commit no more than before.
 - Over HTTP, a deletion, a switch and the reuse of a name take one more round trip, and need `curl -L`. The Python package 0.7.0 follows no redirect, so it fails these with `WRITE_TOKEN_REQUIRED`. Its request has nothing that could tell it from a late one.
 - The sketch takes 36 bytes per key in the directory's checkpoint, and at most 3 MiB.
 

@@ -130,6 +130,23 @@ final class LateCatalogChangeTest {
   }
 
   @Test
+  void concurrentEqualChangesNeedNoFurtherEcho() {
+    startCluster(1);
+    List.of(CREATE, RESET_ALIAS).forEach(this::changeCatalog);
+    long version = startChange(SET_ALIAS);
+    var caller = new CatalogCaller(0, version, () -> false);
+
+    cluster.await(
+        () ->
+            CompletableFuture.allOf(
+                Stream.generate(() -> client.changeCatalog(SET_ALIAS, caller))
+                    .limit(32)
+                    .toArray(CompletableFuture<?>[]::new)));
+
+    assertThat(describeNames()).contains("c[a]");
+  }
+
+  @Test
   void onlyAChangeThatCouldFollowALaterOneNeedsAnEcho() {
     startCluster(1);
     for (CatalogOperation operation : List.of(CREATE, DECLARE, SET_ALIAS)) {

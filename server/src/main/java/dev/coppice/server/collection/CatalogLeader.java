@@ -208,17 +208,12 @@ public final class CatalogLeader {
       case CatalogRules.Refuse refuse -> reply = new ErrorReply(refuse.code(), refuse.message());
       case CatalogRules.Restart restart ->
           reply = new CatalogReply(false, getNextVersion() - 1, List.of(), restart.isStale());
-      case CatalogRules.Begin begin when !isChanging && !isClosed -> {
-        beginChange(begin, held);
-        return true;
-      }
       case CatalogRules.Supersede supersede when !isChanging && !isClosed ->
           commitFacts(List.of(), supersede.keyHashes(), () -> {});
       case CatalogRules.Commit commit when canChange() ->
           commitRecords(commit.records(), findEffectKeyHashes(message.operation()));
       case CatalogRules.Found found when canChange() -> foundCollection(found);
       case CatalogRules.Wait _,
-          CatalogRules.Begin _,
           CatalogRules.Supersede _,
           CatalogRules.Commit _,
           CatalogRules.Found _ -> {}
@@ -232,25 +227,10 @@ public final class CatalogLeader {
     return reply != null;
   }
 
-  private void beginChange(CatalogRules.Begin begin, HeldRequest held) {
-    long oldVersion = getNextVersion() - 1;
-    commitFacts(
-        List.of(),
-        new long[] {begin.keyHash()},
-        () -> {
-          long version = begin.isStale() ? oldVersion : getNextVersion() - 1;
-          boolean isCommitted =
-              lateChangeRule.hasLaterStart(held.message().operation(), oldVersion);
-          held.request()
-              .reply(
-                  isCommitted
-                      ? new CatalogReply(false, version, List.of())
-                      : new RedirectReply(0, null));
-        });
-  }
-
   private CatalogRules.Step chooseStep(CatalogRequest message) {
-    CatalogRules.Step step = CatalogRules.chooseStep(collections, message, getNextVersion());
+    CatalogRules.Step step =
+        CatalogRules.chooseStep(
+            collections, message, getNextVersion(), lateChangeRule.hasEqualEffect(message));
     String excess = canChange() ? findExcess(message.operation(), step) : null;
     if (excess != null) {
       step = new CatalogRules.Refuse(ErrorCode.CONFLICT, excess);

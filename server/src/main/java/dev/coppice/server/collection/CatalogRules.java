@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the next step of an operation from the directory's records alone, so any leader can
- * continue it. An operation that finds its name changed since its start overlaps that change, and
- * counts as having taken effect just before it.
+ * continue it. An operation is finished if an equal one has taken effect since its start, whatever
+ * has followed that.
  */
 final class CatalogRules {
   /** What an operation needs next. */
@@ -46,12 +46,6 @@ final class CatalogRules {
   /** The directory must commit a new version of these keys, and nothing else. */
   record Supersede(long[] keyHashes) implements Step {}
 
-  /**
-   * The directory must commit a new version of this key, and then reply with the version to echo.
-   * If {@code isStale}, that is the one before the commit, which permits no effect.
-   */
-  record Begin(long keyHash, boolean isStale) implements Step {}
-
   /** The directory must commit these records. */
   record Commit(List<CollectionRecord> records) implements Step {}
 
@@ -64,19 +58,29 @@ final class CatalogRules {
   private final CollectionTable collections;
   private final long startVersion;
   private final long nextVersion;
+  private final boolean hasEqualEffect;
 
-  private CatalogRules(CollectionTable collections, long startVersion, long nextVersion) {
+  private CatalogRules(
+      CollectionTable collections, long startVersion, long nextVersion, boolean hasEqualEffect) {
+    this.hasEqualEffect = hasEqualEffect;
     this.collections = collections;
     this.startVersion = startVersion;
     this.nextVersion = nextVersion;
   }
 
-  /** {@code nextVersion} exceeds every version in {@code collections}. */
-  static Step chooseStep(CollectionTable collections, CatalogRequest request, long nextVersion) {
+  /**
+   * @param nextVersion exceeds every version in {@code collections}
+   * @param hasEqualEffect false if no equal operation has taken effect since the request's start
+   */
+  static Step chooseStep(
+      CollectionTable collections,
+      CatalogRequest request,
+      long nextVersion,
+      boolean hasEqualEffect) {
     if (request.operation().isChange() && request.startVersion() == 0) {
       return new Restart(/* isStale= */ false);
     }
-    var rules = new CatalogRules(collections, request.startVersion(), nextVersion);
+    var rules = new CatalogRules(collections, request.startVersion(), nextVersion, hasEqualEffect);
     NameBinding binding = collections.getBinding(request.operation().name());
     return switch (request.operation()) {
       case ReadCollections _ -> new Finish();
@@ -90,7 +94,7 @@ final class CatalogRules {
 
   private Step createCollection(NameBinding binding, CreateCollection create) {
     if (!binding.isBound()) {
-      return hasChanged(binding)
+      return hasTakenEffect(binding)
           ? refuseAsConflict("name=%s was created and deleted during this request", binding.name())
           : new Found(create);
     }
@@ -131,7 +135,7 @@ final class CatalogRules {
     if (binding.collectionId() == CollectionSpec.DEFAULT_ID && !isAlias(binding)) {
       return refuseAsConflict("collection %s cannot be deleted", binding.name());
     }
-    if (hasChanged(binding)) {
+    if (hasTakenEffect(binding)) {
       return waitForFences(binding, new Finish());
     }
     if (!binding.isBound()) {
@@ -216,7 +220,7 @@ final class CatalogRules {
       return refuseAsConflict("name=%s is a collection, not an alias", binding.name());
     }
     NameBinding target = collections.getBinding(targetName);
-    if (!target.isBound() && !(hasChanged(binding) && hasChanged(target))) {
+    if (!target.isBound() && !(hasTakenEffect(binding) && hasChanged(target))) {
       return refuseAsAbsent("collection", targetName);
     }
     if (target.isBound() && isAlias(target)) {
@@ -225,7 +229,7 @@ final class CatalogRules {
           "collection=%s is an alias; the target of an alias must be a collection"
               .formatted(targetName));
     }
-    if (hasChanged(binding) || binding.collectionId() == target.collectionId()) {
+    if (hasTakenEffect(binding) || binding.collectionId() == target.collectionId()) {
       return waitForFences(binding, new Finish());
     }
     List<NameBinding> names = collections.getRecord(target.collectionId()).names();
@@ -242,7 +246,7 @@ final class CatalogRules {
     if (binding.isBound() && !isAlias(binding)) {
       return refuseAsConflict("name=%s is a collection, not an alias", binding.name());
     }
-    if (hasChanged(binding)) {
+    if (hasTakenEffect(binding)) {
       return waitForFences(binding, new Finish());
     }
     return binding.isBound()
@@ -278,6 +282,10 @@ final class CatalogRules {
                 binding.name().equals(name)
                     && binding.collectionId() != record.getId()
                     && binding.version() > version);
+  }
+
+  private boolean hasTakenEffect(NameBinding binding) {
+    return hasEqualEffect && hasChanged(binding);
   }
 
   private boolean hasChanged(NameBinding binding) {

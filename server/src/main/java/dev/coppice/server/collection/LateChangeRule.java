@@ -4,9 +4,11 @@ import dev.coppice.protocol.cluster.CollectionTable;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
+import dev.coppice.protocol.message.CatalogOperation.DeleteAlias;
+import dev.coppice.protocol.message.CatalogOperation.DeleteCollection;
+import dev.coppice.protocol.message.CatalogOperation.ReadCollections;
 import dev.coppice.protocol.message.CatalogOperation.SetAlias;
 import dev.coppice.protocol.message.CollectionMessage.CatalogRequest;
-import dev.coppice.server.collection.CatalogRules.Begin;
 import dev.coppice.server.collection.CatalogRules.Commit;
 import dev.coppice.server.collection.CatalogRules.Finish;
 import dev.coppice.server.collection.CatalogRules.Found;
@@ -14,6 +16,7 @@ import dev.coppice.server.collection.CatalogRules.Refuse;
 import dev.coppice.server.collection.CatalogRules.Restart;
 import dev.coppice.server.collection.CatalogRules.Step;
 import dev.coppice.server.collection.CatalogRules.Supersede;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +25,6 @@ import org.jspecify.annotations.Nullable;
  * effect only if its key has had no change since its caller last showed that it waits. It gets its
  * answer, whatever that is, only once its key has a later version than the request, which rules out
  * an effect of every earlier request.
- *
- * <p>An operation that finds its name bound anew succeeds without an effect. That is right only if
- * the other caller has waited since this one began, so a first request already rules out the effect
- * of all earlier ones.
  *
  * <p>The key of a declaration is its name and field, and that of any other change its name. A
  * declaration and an alias also use a name, whose earlier changes they supersede too.
@@ -46,11 +45,7 @@ final class LateChangeRule {
       return new Supersede(new long[0]);
     }
     if (startVersion == 0) {
-      return needsStartVersion(request.operation())
-          ? new Begin(
-              ChangeVersions.hashKey(getStartKey(request.operation())),
-              hasLaterStart(request.operation(), request.getProvenVersion()))
-          : step;
+      return step;
     }
     if (startVersion < 0 || startVersion > currentVersion) {
       return new Restart(/* isStale= */ true);
@@ -72,7 +67,19 @@ final class LateChangeRule {
     return hashKeys(
         Stream.concat(
             streamKeys(operation),
-            Stream.ofNullable(leavesCollection ? getDepartureKey(operation.name()) : null)));
+            Stream.of(
+                    getEffectKey(operation),
+                    leavesCollection ? getDepartureKey(operation.name()) : null)
+                .filter(Objects::nonNull)));
+  }
+
+  /**
+   * Returns false if no operation like that of {@code request} has had an effect since its start.
+   */
+  boolean hasEqualEffect(CatalogRequest request) {
+    return versions.getFirstVersion() == 0
+        || request.startVersion() < versions.getFirstVersion()
+        || versions.getVersion(getEffectKey(request.operation())) > request.startVersion();
   }
 
   private boolean isStale(CatalogRequest request) {
@@ -81,40 +88,31 @@ final class LateChangeRule {
     String usedName = findUsedName(operation);
     return request.startVersion() < versions.getFirstVersion()
         || versions.getVersion(getKey(operation)) > provenVersion
-        || hasLaterStart(
-            operation,
-            operation instanceof CreateCollection ? provenVersion : request.startVersion())
         // The name may have been bound before the first version.
         || collections.getBinding(getKey(operation)).version() > provenVersion
         || (usedName != null && versions.getVersion(getDepartureKey(usedName)) > provenVersion);
-  }
-
-  /** Concurrent creations of one name must not restart each other, since none needs an echo. */
-  private boolean needsStartVersion(CatalogOperation operation) {
-    return operation instanceof CreateCollection
-        ? collections.getBinding(operation.name()).isBound()
-        : !(operation instanceof DeclareField);
-  }
-
-  /** Returns whether a change of the same key has begun after {@code version}. */
-  boolean hasLaterStart(CatalogOperation operation, long version) {
-    return versions.getVersion(getStartKey(operation)) > version;
   }
 
   private static Stream<String> streamKeys(CatalogOperation operation) {
     return Stream.concat(Stream.of(getKey(operation)), Stream.ofNullable(findUsedName(operation)));
   }
 
-  /** No name has a slash or a space, so the four kinds of keys are distinct. */
+  /** No name has a slash or a space, so the kinds of keys are distinct. */
   private static String getKey(CatalogOperation operation) {
     return operation instanceof DeclareField declare
         ? declare.name() + "/" + declare.field().key()
         : operation.name();
   }
 
-  /** Returns the key that changes with the first request of a change. */
-  private static String getStartKey(CatalogOperation operation) {
-    return getKey(operation) + " start";
+  /** Returns the key that changes whenever an operation with the same result takes effect. */
+  private static String getEffectKey(CatalogOperation operation) {
+    return switch (operation) {
+      case CreateCollection _ -> operation.name() + " creation";
+      case DeleteCollection _ -> operation.name() + " deletion";
+      case SetAlias set -> operation.name() + " alias " + set.targetName();
+      case DeleteAlias _ -> operation.name() + " alias";
+      case DeclareField _, ReadCollections _ -> getKey(operation);
+    };
   }
 
   /** Returns the key that changes whenever {@code name} stops standing for a collection. */
