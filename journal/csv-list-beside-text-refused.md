@@ -6,8 +6,9 @@
 
 **Options.** A hint in the message came first, and left the file refused. Taking any value with a bracket for the vector would choose a list of tags, or a title.
 
-**Fix.** If exactly one unassigned column has a list of the collection's dimension in the first row, it holds the vectors. The other columns then follow the rules of Parquet: they are stored or ignored only on request.
+**Fix.** If exactly one unassigned column is named `vector` or `embedding`, and has a list, it holds the vectors. Otherwise the error names `--vector-column`. The other columns then follow the rules of Parquet: they are stored or ignored only on request.
 
-**Cost.** None.
+**The first fix was wrong.** It took the only column whose first value was a list of the collection's dimension. A tester (a model) imported two files with a text and an image vector, whose first rows each lacked one.
+Some ids got text vectors and others image vectors, with exit code 0. Only the header is the same in all files, so it now decides.
 
-**Test.** `CommonTablesTest.readsTheRow`.
+**Test.** `CommonTablesTest.readsTheRow`, `UnchangedValuesTest.refusesWhatItWouldChange`.

@@ -194,25 +194,26 @@ record CsvLayout(
   }
 
   /**
-   * Returns the only column in which {@code row} has a whole vector, if the other columns cannot
-   * all be assigned as in a table of components. Otherwise returns {@link Columns#NONE}.
+   * Returns the only column whose name says that it holds the vectors, if {@code row} has a list
+   * there, or {@link Columns#NONE}. Values cannot choose it, since they differ between files.
    */
   private static int findListColumn(List<String> names, List<String> row, Columns columns) {
-    ReadOptions options = columns.getOptions();
     int[] candidates =
         IntStream.range(0, names.size())
             .filter(column -> columns.couldHoldComponents(names.get(column)))
             .toArray();
-    int[] lists =
-        row.isEmpty()
-            ? candidates
-            : IntStream.of(candidates)
-                .filter(column -> column < row.size() && TextValues.startsList(row.get(column)))
-                .filter(
-                    column -> TextValues.splitList(row.get(column)).length == options.dimension())
-                .toArray();
-    boolean hasOtherColumns = candidates.length > 1 || options.payloads().storesOtherColumns();
-    return lists.length == 1 && hasOtherColumns ? lists[0] : Columns.NONE;
+    int[] named =
+        IntStream.of(candidates)
+            .filter(column -> names.get(column).matches("(?i)vector|embedding"))
+            .toArray();
+    boolean hasOtherColumns =
+        candidates.length > 1 || columns.getOptions().payloads().storesOtherColumns();
+    return hasOtherColumns
+            && named.length == 1
+            && (row.isEmpty()
+                || (named[0] < row.size() && TextValues.startsList(row.get(named[0]))))
+        ? named[0]
+        : Columns.NONE;
   }
 
   private static List<String> listNumbers(int columnCount) {

@@ -24,12 +24,12 @@ class CommonTablesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          a.csv   | id,name,color,v/1,Red chair,red,"[1,2,3]"  | --store-other-columns  | {"name":"Red chair","color":"red"}
-          a.csv   | id,name,v/1,Red chair,"[1,2,3]"            | --ignore-other-columns | {}
-          a.csv   | ,id,v,tags/0,1,[1. 2. 3.],"[a, b]"         | --store-other-columns  | {"tags":"[a, b]"}
+          a.csv   | id,name,color,vector/1,Red chair,red,"[1,2,3]"  | --store-other-columns  | {"name":"Red chair","color":"red"}
+          a.csv   | id,name,Embedding/1,Red chair,"[1,2,3]"            | --ignore-other-columns | {}
+          a.csv   | ,id,vector,tags/0,1,[1. 2. 3.],"[a, b]"         | --store-other-columns  | {"tags":"[a, b]"}
           a.csv   | id,v,box/1,"[1,2,3]","[4,5,6]"             | --payload-columns box  | {"box":"[4,5,6]"}
-          a.csv   | id,is_new,v/1,t,"{1,2,3}"                  | --store-other-columns  | {"is_new":true}
-          a.csv   | id;is_new;v/1;0;[1, 2, 3]                  | --store-other-columns  | {"is_new":false}
+          a.csv   | id,is_new,vector/1,t,"{1,2,3}"                  | --store-other-columns  | {"is_new":true}
+          a.csv   | id;is_new;vector/1;0;[1, 2, 3]                  | --store-other-columns  | {"is_new":false}
           a.jsonl | {"id":1,"vector":[1,2,3],"time":"2026-03-01 08:30:01.5+00"} | --store-other-columns | {"time":"2026-03-01T08:30:01.5+00:00"}
           a.jsonl | {"id":1,"vector":[1,2,3],"time":["2026-03-01 08:30:01-0330"]} | --store-other-columns | {"time":["2026-03-01T08:30:01-03:30"]}
           a.jsonl | {"id":1,"vector":[1,2,3],"note":"2026-03-01 08:30:01+00"} | --store-other-columns | {"note":"2026-03-01 08:30:01+00"}
