@@ -167,7 +167,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A billion points on 134 machines](billion-points.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [What became of the limits and leads of 0.5.0](known-bugs-of-0.5.0.md)
-- [Checks that were weakened before 0.5.0](weakened-checks.md)
+- [Weakened checks](weakened-checks.md)
 - [A billion points on 134 machines](billion-points.md)
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [Data that Coppice was not tuned on](holdout-data.md)
@@ -599,7 +599,6 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Two seeds failed through the simulator's own mistakes](simulator-misjudges-two-seeds.md)
 - [The simulator and chaos trusted disks, which hid waits](trusted-disks-hid-waits.md)
 - [The test of a small overload depended on its placement](small-overload-test.md)
-- [The last seed did not join with a new disk](last-seed-with-a-new-disk.md)
 
 ### Upgrades
 

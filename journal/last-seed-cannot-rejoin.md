@@ -11,3 +11,6 @@ Clients that list C would then meet two clusters. The log names the awaited seed
 A second model found this a valid trade-off, not a proof that no fix exists.
 
 **Test.** The expected failure `IdentityTest.lastSeedWithAReplacedDiskRejoins`.
+
+**An attempt, which is undone.** The node fetched the map of an announcing member, and counted a silent seed for that cluster if the map had its address. A tester (a model) then ran the case above on real processes:
+within 4 s the seed joined the dead former cluster of a leftover node, and stayed there. Requiring a live directory, or drained seeds, would still admit a former cluster that runs. A wait is the smaller harm.

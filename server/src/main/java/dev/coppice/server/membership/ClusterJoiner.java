@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -131,13 +132,7 @@ public final class ClusterJoiner {
       return;
     }
     if (formerClusterId != 0) {
-      askMember(
-          announcement.node().address(),
-          map -> {
-            if (map.getClusterId() == formerClusterId) {
-              finishJoin(map);
-            }
-          });
+      askMember(announcement.node().address(), clusterId -> clusterId == formerClusterId);
     } else if (Set.copyOf(announcement.seeds()).equals(Set.copyOf(seeds))) {
       member = announcement.node();
     }
@@ -180,9 +175,6 @@ public final class ClusterJoiner {
       retryJoin(seed, error.message());
     } else if (!(reply instanceof JoinReply join)) {
       retryJoin(seed, "it is unreachable");
-      if (member != null) {
-        askMember(member.address(), this::joinIfSilentSeedsAreMembers);
-      }
     } else if (join.map() != null
         && join.map().clusterId() == formerClusterId
         && lacksRecovery(join.map())) {
@@ -220,21 +212,6 @@ public final class ClusterJoiner {
         });
   }
 
-  /** No seed may be left to send the map, so that of a member gets the same vote. */
-  private void joinIfSilentSeedsAreMembers(ClusterMap map) {
-    isAskingMember = true;
-    SeedVote.askSeeds(
-        rpc,
-        seeds,
-        SeedVote.TIMEOUT_NANOS,
-        vote -> {
-          isAskingMember = false;
-          if (vote.describeMissingMajority(map) == null) {
-            finishJoin(map);
-          }
-        });
-  }
-
   /** A map does not list the former address of a seed that has moved. */
   private boolean hasMemberWithSameSeeds(ClusterMap map) {
     return member != null && map.getNode(member.nodeId()) != null;
@@ -243,7 +220,7 @@ public final class ClusterJoiner {
   private void foundOrRejoin() {
     if (member != null) {
       logWaiting("member " + member.address(), "its cluster has the same seeds as this node");
-      askMember(member.address(), this::finishJoin);
+      askMember(member.address(), _ -> true);
     } else if (!disk.isFoundingPermitted()) {
       logWaiting(
           "a cluster",
@@ -256,8 +233,8 @@ public final class ClusterJoiner {
     }
   }
 
-  /** Passes the member's map to {@code onMap}, if it meets the rejoin condition. */
-  private void askMember(String address, Consumer<ClusterMap> onMap) {
+  /** Joins the member's cluster if {@code isExpected} holds for its id. */
+  private void askMember(String address, LongPredicate isExpected) {
     if (!isAskingMember) {
       isAskingMember = true;
       rpc.call(
@@ -269,8 +246,9 @@ public final class ClusterJoiner {
             isAskingMember = false;
             if (reply instanceof JoinReply join
                 && join.map() != null
+                && isExpected.test(join.map().clusterId())
                 && !lacksRecovery(join.map())) {
-              onMap.accept(ClusterMap.create(join.map()));
+              finishJoin(ClusterMap.create(join.map()));
             }
           });
     }
