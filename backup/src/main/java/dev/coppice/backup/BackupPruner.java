@@ -49,17 +49,20 @@ public final class BackupPruner {
     if (keepCount < 1) {
       throw new IllegalArgumentException("keep=%d is not positive".formatted(keepCount));
     }
-    return prune(backups -> findExpiredIds(backups, keepCount));
+    return prune(backups -> findExpiredIds(backups, keepCount), keepCount);
   }
 
   public Result deleteBackups(Set<Long> ids) {
     Set<Long> existingIds = repository.listBackups().getExistingIds();
+    if (!existingIds.containsAll(ids)) {
+      existingIds.addAll(VersionEraser.findRecoverableIds(repository.listDeletedRecords()));
+    }
     for (long id : ids) {
       if (!existingIds.contains(id)) {
         throw new IllegalArgumentException("the target has no backup " + BackupIds.formatId(id));
       }
     }
-    return prune(_ -> ids);
+    return prune(_ -> ids, /* keepCount= */ Integer.MAX_VALUE);
   }
 
   private static Set<Long> findExpiredIds(List<BackupInfo> backups, int keepCount) {
@@ -80,7 +83,7 @@ public final class BackupPruner {
     return expiredIds;
   }
 
-  private Result prune(Function<List<BackupInfo>, Set<Long>> selectIds) {
+  private Result prune(Function<List<BackupInfo>, Set<Long>> selectIds, int keepCount) {
     var deletedIds = new TreeSet<Long>();
     for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
       Repository.Listing listing = repository.listBackups();
@@ -131,7 +134,9 @@ public final class BackupPruner {
       // A backup that starts after this listing builds on one that is in it.
       if (repository.listBackups().startedIds().equals(garbage.keptIds)) {
         long deletedBytes = garbage.deleteObjects();
-        repository.eraseDeletedObjects();
+        var expiredIds = new HashSet<>(deletedIds);
+        expiredIds.addAll(selectedIds);
+        new VersionEraser(repository).eraseVersions(expiredIds, keepCount);
         return new Result(
             List.copyOf(deletedIds),
             deletedBytes,

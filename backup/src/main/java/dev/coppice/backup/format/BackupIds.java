@@ -14,12 +14,15 @@ public final class BackupIds {
   private BackupIds() {}
 
   public static long createNextId(long lastId, RandomGenerator random) {
-    return (((lastId >>> Integer.SIZE) + 1) << Integer.SIZE)
-        | Integer.toUnsignedLong(random.nextInt());
+    return ((getSequence(lastId) + 1) << Integer.SIZE) | Integer.toUnsignedLong(random.nextInt());
+  }
+
+  public static long getSequence(long id) {
+    return id >>> Integer.SIZE;
   }
 
   public static String formatId(long id) {
-    return String.format(Locale.ROOT, "%06d-%08x", id >>> Integer.SIZE, (int) id);
+    return String.format(Locale.ROOT, "%06d-%08x", getSequence(id), (int) id);
   }
 
   public static long parseId(String text) {

@@ -3,6 +3,7 @@ package dev.coppice.backup.format;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.coppice.backup.store.ObjectStore;
+import dev.coppice.backup.store.ObjectStore.DeletedObject;
 import dev.coppice.protocol.codec.MalformedDataException;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.StoredObject;
@@ -13,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -195,19 +197,34 @@ public final class Repository {
     store.deleteObject(key);
   }
 
-  /** Erases the versions that a bucket has kept of deleted objects, or throws. */
-  public void eraseDeletedObjects() {
-    store.eraseDeletedObjects(DATA_PREFIX, DATA_KEY);
-    store.eraseDeletedObjects(BACKUP_PREFIX, BACKUP_KEY);
+  /** Returns the data objects of which a bucket has kept only old versions. */
+  public List<DeletedObject> listDeletedData() {
+    return listDeletedObjects(DATA_PREFIX, DATA_KEY);
+  }
+
+  /** Like {@link #listDeletedData}, for starts, manifests and markers. */
+  public List<DeletedObject> listDeletedRecords() {
+    return listDeletedObjects(BACKUP_PREFIX, BACKUP_KEY);
+  }
+
+  private List<DeletedObject> listDeletedObjects(String prefix, Pattern keyPattern) {
+    return store.listDeletedObjects(prefix).stream()
+        .filter(object -> keyPattern.matcher(object.key()).matches())
+        .toList();
+  }
+
+  /** See {@link ObjectStore#tryEraseObject}. */
+  public Optional<String> tryEraseObject(DeletedObject object) {
+    return store.tryEraseObject(object);
   }
 
   public static String getDataKey(StoredObject object) {
     return getDataPrefix(object.backupId()) + HexFormat.of().toHexDigits(object.objectId());
   }
 
-  /** Returns the backup that has uploaded the object; {@code key} is from {@link #listData}. */
+  /** Returns the backup that has written the object; {@code key} is from one of the listings. */
   public static long getBackupId(String key) {
-    return BackupIds.parseId(key.substring(DATA_PREFIX.length(), key.lastIndexOf('/')));
+    return BackupIds.parseId(key.split("[/.]", -1)[1]);
   }
 
   /** Returns whether {@code sizesByKey}, from {@link #listData}, has all bytes of the object. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -15,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,13 +104,13 @@ public final class CancellableOpener implements ObjectStore.Opener {
     }
 
     @Override
-    public void eraseDeletedObjects(String prefix, Pattern keyPattern) {
-      var _ =
-          runCall(
-              () -> {
-                getStore().eraseDeletedObjects(prefix, keyPattern);
-                return true;
-              });
+    public List<DeletedObject> listDeletedObjects(String prefix) {
+      return runCall(() -> getStore().listDeletedObjects(prefix));
+    }
+
+    @Override
+    public Optional<String> tryEraseObject(DeletedObject object) {
+      return runCall(() -> getStore().tryEraseObject(object));
     }
 
     /** Returns at once. The store closes after its last call has returned. */

@@ -1,8 +1,9 @@
 package dev.coppice.backup.store;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ public interface ObjectStore extends AutoCloseable {
     }
   }
 
+  /** The old versions and the delete markers that the store has kept of an absent key. */
+  record DeletedObject(String key, List<String> versionIds, List<String> deleteMarkerIds) {}
+
   /** Stores the first {@code byteCount} of {@code bytes}, atomically and durably. */
   void putObject(String key, byte[] bytes, int byteCount);
 
@@ -39,11 +43,15 @@ public interface ObjectStore extends AutoCloseable {
   /** Deletes the object durably, if it exists. */
   void deleteObject(String key);
 
-  /**
-   * Erases the copies that the store has kept of deleted objects, or throws and describes those
-   * that remain. It affects only keys that start with {@code prefix} and match {@code keyPattern}.
-   */
-  default void eraseDeletedObjects(String prefix, Pattern keyPattern) {}
+  /** Returns the deleted objects whose keys start with {@code prefix}, whoever has deleted them. */
+  default List<DeletedObject> listDeletedObjects(String prefix) {
+    return List.of();
+  }
+
+  /** Erases all versions of {@code object}, or returns the store's refusal. */
+  default Optional<String> tryEraseObject(DeletedObject object) {
+    return Optional.empty();
+  }
 
   @Override
   default void close() {}

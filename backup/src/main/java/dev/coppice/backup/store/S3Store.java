@@ -1,14 +1,10 @@
 package dev.coppice.backup.store;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -39,7 +34,6 @@ final class S3Store implements ObjectStore {
 
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int NOT_IMPLEMENTED = 501;
-  private static final int MAX_CONCURRENT_DELETE_COUNT = 16;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final S3Client client;
@@ -141,27 +135,20 @@ final class S3Store implements ObjectStore {
 
   /** A key is written only once, so one that had a version and is absent later stays deleted. */
   @Override
-  public void eraseDeletedObjects(String prefix, Pattern keyPattern) {
+  public List<DeletedObject> listDeletedObjects(String prefix) {
     List<Version> versions = runRequest("list the versions of", prefix, () -> listVersions(prefix));
-    Set<String> existingKeys = listObjects(prefix).keySet();
-    Map<String, List<Version>> versionsByKey =
-        versions.stream()
-            .filter(version -> !existingKeys.contains(version.key()))
-            .filter(version -> keyPattern.matcher(version.key()).matches())
-            .collect(groupingBy(Version::key, TreeMap::new, toList()));
-    List<String> refusals =
-        versionsByKey.values().stream()
-            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_DELETE_COUNT, this::tryDeleteVersions))
-            .flatMap(Optional::stream)
-            .toList();
-    if (!refusals.isEmpty()) {
-      String message =
-          ("the bucket keeps old versions of deleted objects (count=%d), which may have deleted"
-                  + " points: %s. Prune again after their retention period, or with the permission"
-                  + " s3:DeleteObjectVersion")
-              .formatted(refusals.size(), refusals.getFirst());
-      throw new UncheckedIOException(message, new IOException(message));
+    Set<String> existingKeys = versions.isEmpty() ? Set.of() : listObjects(prefix).keySet();
+    var objectsByKey = new TreeMap<String, DeletedObject>();
+    for (Version version : versions) {
+      if (!existingKeys.contains(version.key())) {
+        DeletedObject object =
+            objectsByKey.computeIfAbsent(
+                version.key(), key -> new DeletedObject(key, new ArrayList<>(), new ArrayList<>()));
+        (version.isDeleteMarker() ? object.deleteMarkerIds() : object.versionIds())
+            .add(version.versionId());
+      }
     }
+    return List.copyOf(objectsByKey.values());
   }
 
   /** A bucket without versioning needs neither this request nor the permission for it. */
@@ -188,28 +175,22 @@ final class S3Store implements ObjectStore {
     return versions;
   }
 
-  /**
-   * Deletes the versions of one key, and returns the server's refusal, if any. The delete markers
-   * come last, because the object would exist again without them.
-   */
-  private Optional<String> tryDeleteVersions(List<Version> versions) {
-    String key = versions.getFirst().key();
+  /** The delete markers come last, because the object would exist again without them. */
+  @Override
+  public Optional<String> tryEraseObject(DeletedObject object) {
+    String key = object.key();
     String action = "delete a version of";
     return runRequest(
         action,
         key,
         () -> {
           try {
-            versions.stream()
-                .sorted(Comparator.comparing(Version::isDeleteMarker))
+            Stream.concat(object.versionIds().stream(), object.deleteMarkerIds().stream())
                 .forEachOrdered(
-                    version ->
+                    versionId ->
                         client.deleteObject(
                             request ->
-                                request
-                                    .bucket(bucket)
-                                    .key(rootPrefix + key)
-                                    .versionId(version.versionId())));
+                                request.bucket(bucket).key(rootPrefix + key).versionId(versionId)));
             return Optional.empty();
           } catch (S3Exception e) {
             if (!isRefusal(e)) {

@@ -12,9 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** An S3 server on loopback with versioning, which stores keys but no content. */
+/** An S3 server on loopback with versioning. */
 final class VersionedBucket implements AutoCloseable {
   private record Version(String key, String id, boolean isDeleteMarker) {}
 
@@ -25,6 +26,7 @@ final class VersionedBucket implements AutoCloseable {
   volatile boolean refusesVersionListing;
 
   private final List<Version> versions = new CopyOnWriteArrayList<>();
+  private final Map<String, byte[]> contentsByKey = new ConcurrentHashMap<>();
   private final HttpServer server;
   private int requestCount;
 
@@ -49,14 +51,19 @@ final class VersionedBucket implements AutoCloseable {
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
-    exchange.getRequestBody().readAllBytes();
+    byte[] body = exchange.getRequestBody().readAllBytes();
     String key = exchange.getRequestURI().getPath().replaceFirst("/bucket/?", "");
     var parameters = new HashMap<String, String>();
     for (String pair : Objects.toString(exchange.getRequestURI().getQuery(), "").split("&", -1)) {
       parameters.put(pair.replaceFirst("=.*", ""), pair.replaceFirst(".*=", ""));
     }
     String method = exchange.getRequestMethod();
-    if (method.equals("GET")) {
+    if (method.equals("GET") && !key.isEmpty()) {
+      byte[] content = Objects.requireNonNull(contentsByKey.get(key));
+      exchange.sendResponseHeaders(200, content.length);
+      exchange.getResponseBody().write(content);
+      exchange.close();
+    } else if (method.equals("GET")) {
       sendListing(exchange, parameters.get("prefix"), parameters.containsKey("versions"));
     } else if (parameters.containsKey("versionId")) {
       boolean isRefused =
@@ -64,6 +71,7 @@ final class VersionedBucket implements AutoCloseable {
       versions.removeIf(each -> !isRefused && each.id().equals(parameters.get("versionId")));
       sendResponse(exchange, isRefused ? 403 : 204, "");
     } else {
+      contentsByKey.put(key, body);
       checksums.add(exchange.getRequestHeaders().getFirst("Content-MD5"));
       versions.add(new Version(key, "v" + requestCount++, method.equals("DELETE")));
       exchange.getResponseHeaders().add("x-amz-version-id", versions.getLast().id());
