@@ -137,6 +137,10 @@ final class Roles {
   private void dispatchAsLeader(Leader leader, long fromId, RaftMessage message, long nowNanos) {
     boolean isCurrent = message.term() == replica.getTerm();
     switch (message) {
+      // The member has entries from another leader of this term.
+      case AppendResponse response
+          when isCurrent && response.receivedIndex() > replica.log.getLastIndex() ->
+          halt();
       case AppendResponse response when isCurrent ->
           leader.onAppendResponse(fromId, response, nowNanos);
       case AppendRejection rejection when isCurrent ->

@@ -196,6 +196,20 @@ final class RaftNodeTest {
   }
 
   @Test
+  void responseBeyondTheLogOfTheLeaderHalts() {
+    node.campaign();
+    node.step(3, new VoteGrant(1, true, 0, node.getBootId(), PEER));
+    node.step(3, new VoteGrant(2, false, 0, node.getBootId(), PEER));
+    completeWrites();
+
+    node.step(2, new AppendResponse(2, 1, 9, 9, 9, PEER, 0));
+    completeWrites();
+
+    assertThat(node.isHalted()).isTrue();
+    assertThat(node.getCommitIndex()).isLessThan(node.getLastIndex());
+  }
+
+  @Test
   void readResponseFromBeforeRestartIsIgnored() {
     receiveAppend(2, 1, 1);
     node.requestRead();
