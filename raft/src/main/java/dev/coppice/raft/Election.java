@@ -160,12 +160,18 @@ final class Election {
 
   void onVoteRequest(long candidateId, VoteRequest request, long nowNanos) {
     ballot.recordContact(candidateId, request.status(), nowNanos);
+    // The candidate may be cut off from the witnesses that this voter reaches.
+    boolean awaitsWitnesses =
+        request.isPreVote()
+            && replica.isRecovering()
+            && replica.leaderId == 0
+            && !replica.learnWitnessedCommit();
     var last = new LogPosition(replica.log.getLastTerm(), replica.log.getLastIndex());
     boolean isLogLonger =
         last.isAfter(request.lastTerm(), request.lastIndex())
             || replica.earlierCommit.isAfter(request.lastTerm(), request.lastIndex());
     if (request.isPreVote()) {
-      onPreVoteRequest(candidateId, request, isLogLonger, nowNanos);
+      onPreVoteRequest(candidateId, request, isLogLonger, awaitsWitnesses, nowNanos);
     } else if (!isLogLonger && replica.getVotedFor() == 0) {
       // A vote is never repeated: the candidate may have led this term before it lost its state.
       replica.recordVote(candidateId);
@@ -227,6 +233,16 @@ final class Election {
       ballot.copyRound(timedOutBallot);
       timedOutBallot = null;
       phase = Phase.VOTING;
+    }
+  }
+
+  /** Repeats this member's pre-vote if it has a quorum, and otherwise asks candidates to repeat. */
+  void resumePreVote(long nowNanos) {
+    if (phase == Phase.PRE_VOTING && ballot.hasQuorum()) {
+      probeLeader();
+      startPreVote(nowNanos);
+    } else {
+      replica.sendToVoters(new Ping(replica.getTerm()));
     }
   }
 
@@ -303,7 +319,11 @@ final class Election {
   }
 
   private void onPreVoteRequest(
-      long candidateId, VoteRequest request, boolean isLogLonger, long nowNanos) {
+      long candidateId,
+      VoteRequest request,
+      boolean isLogLonger,
+      boolean awaitsWitnesses,
+      long nowNanos) {
     if (hasActiveLeader(nowNanos)) {
       replica.counters.increment(Event.PRE_VOTE_REFUSED_FOR_ACTIVE_LEADER);
     } else if (isLogLonger) {
@@ -323,7 +343,7 @@ final class Election {
       // The candidate may be unable to receive, so its demand must not depend on it alone.
       isProbing = true;
       // The grant would leave together with the vote, and depose the leader that this elects.
-      if (!isVoteUnsynced) {
+      if (!isVoteUnsynced && !awaitsWitnesses) {
         sendGrant(candidateId, request);
       }
     }

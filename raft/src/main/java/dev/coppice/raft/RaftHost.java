@@ -66,7 +66,8 @@ public interface RaftHost {
   /**
    * Returns an entry that is known outside the group to be committed, or null while the host is
    * finding out. A candidate asks in each pre-vote if fewer than half of the voters have recovered
-   * and granted. It then treats the entry as in {@link RaftNode#restoreCommitPosition}.
+   * and granted, and a recovering voter without a leader asks before it grants one. Each then
+   * treats the entry as in {@link RaftNode#restoreCommitPosition}.
    */
   default @Nullable LogPosition findWitnessedCommit() {
     return LogPosition.NONE;

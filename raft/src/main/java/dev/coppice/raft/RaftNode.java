@@ -177,6 +177,13 @@ public final class RaftNode {
     roles.election.startPreVote(host.nanoTime());
   }
 
+  /** Call it once {@link RaftHost#findWitnessedCommit} has a result after it has returned null. */
+  public void resumePreVote() {
+    if (!isLeader() && roles.isActive()) {
+      roles.election.resumePreVote(host.nanoTime());
+    }
+  }
+
   /**
    * Creates demand for a leader until one is heard from; a leader verifies its quorum instead. The
    * host repeats the call for as long as its own work is unfinished.

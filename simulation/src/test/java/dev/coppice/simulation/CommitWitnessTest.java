@@ -1,5 +1,7 @@
 package dev.coppice.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +15,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -70,6 +73,38 @@ final class CommitWitnessTest {
     restartCell(servers.get(0).disk.copy(), servers.get(1).disk.copy(), servers.get(2).disk.copy());
 
     assertThat(searchIds()).containsExactly(1L, 2L);
+  }
+
+  /** The lagging voter's log is longer than the old disks, so only it can be the candidate. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void votersOnOldDisksRefuseACandidateThatReachesNoWitness(boolean isFormerLeader) {
+    if (isFormerLeader) {
+      GroupPlacer.placeGroup(cluster, servers, Ids.FIRST_LABEL, 2, 0, 1);
+    }
+    List<InMemoryDisk> copies = List.of(servers.get(0).disk.copy(), servers.get(1).disk.copy());
+    upsertPoint(1);
+    cluster.runSeconds(1);
+    var unreachableAddresses = new ArrayList<>(ADDRESSES);
+    cluster.network.addRule(
+        (source, destination, _) ->
+            (source.equals(ADDRESSES.get(2)) && unreachableAddresses.contains(destination))
+                    || (destination.equals(ADDRESSES.get(2))
+                        && unreachableAddresses.contains(source))
+                ? Rule.DROP
+                : 0,
+        HOURS.toNanos(1));
+    upsertPoint(2);
+    restartCell(copies.get(0), copies.get(1));
+
+    unreachableAddresses.retainAll(SHARD_ADDRESSES);
+    cluster.runSeconds(10);
+    assertThatThrownBy(this::searchIds).hasMessageContaining("cell 1 is unavailable");
+    unreachableAddresses.clear();
+    cluster.runSeconds(10);
+
+    assertThatThrownBy(this::searchIds).hasMessageContaining("lacks committed writes");
+    checkWaitAndRepair();
   }
 
   private void checkWaitAndRepair() {

@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,7 @@ public final class CommitWitness {
 
   /**
    * Returns the last commit of the group that a reachable node knows, or null until they have
-   * answered. The replica campaigns again at that time.
+   * answered. The replica resumes its pre-vote at that time.
    */
   public @Nullable LogPosition findWitnessedCommit(long groupId) {
     if (!Ids.isCell(groupId) || context.map().getFeatureLevel() < FeatureLevel.VERSIONED_CATALOG) {
@@ -130,7 +131,7 @@ public final class CommitWitness {
         address -> context.rpc().call(address, inquiry, TIMEOUT_NANOS, this::handleReply));
   }
 
-  /** Returns the voters of the ID shards, without those that are known not to answer. */
+  /** Returns the voters of the ID shards. One that was unresponsive may be reachable again. */
   private List<String> chooseWitnesses() {
     var addresses =
         new ArrayList<>(
@@ -141,13 +142,14 @@ public final class CommitWitness {
                 .filter(nodeId -> nodeId != context.nodeId())
                 .mapToObj(context.map()::getAddress)
                 .filter(Objects::nonNull)
-                .filter(
-                    address -> !context.rpc().getPeer(address).isUnresponsive(context.nanoTime()))
                 .toList());
     if (addresses.size() <= MAX_WITNESS_COUNT) {
       return addresses;
     }
     Collections.shuffle(addresses, context.scheduler().getRandom());
+    long nowNanos = context.nanoTime();
+    addresses.sort(
+        Comparator.comparing(address -> context.rpc().getPeer(address).isUnresponsive(nowNanos)));
     return addresses.subList(0, MAX_WITNESS_COUNT);
   }
 
@@ -163,7 +165,7 @@ public final class CommitWitness {
       waitingLabels.remove(label);
       Replica replica = replicas.find(label);
       if (replica != null && replica.getLeaderNodeId() == 0) {
-        replica.updateRaft(RaftNode::campaign);
+        replica.updateRaft(RaftNode::resumePreVote);
       }
     }
   }
