@@ -124,6 +124,29 @@ final class OpenSwitchTest {
   }
 
   @Test
+  void groupsOfReturningNodesAloneServeAfterAnAbortWhileTheOtherMemberIsDown() {
+    placeGroupsOnAbsentNodes();
+    crashAt(PrepareHistory.class);
+    servers.get(1).kill();
+
+    restartServer(0);
+
+    assertThat(tryUpsert()).isTrue();
+  }
+
+  @Test
+  void groupsOfReturningNodesAloneStayFencedByACommitWhileTheOtherMemberIsDown() {
+    placeGroupsOnAbsentNodes();
+    crashAt(SwitchHistory.class);
+    servers.get(1).kill();
+    assertThat(tryUpsert()).isFalse();
+
+    restartServer(0);
+
+    cluster.waitUntil(() -> servers.get(2).isEvicted && servers.get(3).isEvicted);
+  }
+
+  @Test
   void groupsOfReturningNodesAloneServeOnceTheCoordinatorIsEvicted() {
     placeGroupsOnAbsentNodes();
     crashAt(SwitchHistory.class);

@@ -2,6 +2,7 @@ package dev.coppice.repair.eviction;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.ClusterHistory;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -13,9 +14,11 @@ import dev.coppice.server.message.RepairMessage.OpenSwitchNotice;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -24,7 +27,7 @@ import java.util.function.Consumer;
  * form a majority and answer from their old points.
  *
  * <p>If one of those nodes does not know yet whether a repair has evicted this one, the check keeps
- * asking it.
+ * asking it and the coordinator of that repair.
  */
 public final class EvictionCheck {
   /** Shorter than the time for which a repair waits for a node before it evicts it. */
@@ -40,8 +43,11 @@ public final class EvictionCheck {
   private final Consumer<Request> dispatcher;
   private final List<Request> heldRequests = new ArrayList<>();
 
-  /** The nodes whose last answers had a pending history that may evict this node. */
-  private final Set<String> undecidedAddresses = new TreeSet<>();
+  /** The pending histories that may evict this node, by the node whose last answer had them. */
+  private final Map<String, List<ClusterHistory>> openHistoriesByAddress = new TreeMap<>();
+
+  /** The histories that their coordinators have aborted. Other nodes may not know that yet. */
+  private final Set<Long> abortedIds = new HashSet<>();
 
   private long lastTickNanos;
   private int generation;
@@ -60,18 +66,23 @@ public final class EvictionCheck {
     startAfterPause();
     lastTickNanos = context.nanoTime();
     releaseIfEnded();
-    List.copyOf(undecidedAddresses).forEach(address -> askPeer(address, () -> {}));
+    List.copyOf(openHistoriesByAddress.keySet()).forEach(address -> askPeer(address, () -> {}));
+    Map<Long, ClusterHistory> historiesById = new TreeMap<>();
+    openHistoriesByAddress.values().stream()
+        .flatMap(List::stream)
+        .forEach(history -> historiesById.put(history.getId(), history));
+    historiesById.values().forEach(this::askCoordinator);
   }
 
   void handleNotice(OpenSwitchNotice notice) {
-    if (undecidedAddresses.size() < PEER_COUNT) {
+    if (openHistoriesByAddress.size() < PEER_COUNT) {
       askPeer(notice.senderAddress(), () -> {});
     }
   }
 
   /** Returns whether a repair may have evicted this node, and only its coordinator knows. */
   boolean isEvictionUndecided() {
-    return !undecidedAddresses.isEmpty();
+    return !openHistoriesByAddress.isEmpty();
   }
 
   /** Returns whether no check is running or due. Thread-safe. */
@@ -118,12 +129,32 @@ public final class EvictionCheck {
   }
 
   private void mergeReply(String address, SyncReply reply) {
-    if (reply.pendingHistories().stream().anyMatch(history -> history.mayEvict(context.nodeId()))) {
-      undecidedAddresses.add(address);
-    } else {
-      undecidedAddresses.remove(address);
-    }
+    openHistoriesByAddress.put(
+        address,
+        reply.pendingHistories().stream()
+            .filter(history -> history.mayEvict(context.nodeId()))
+            .toList());
+    removeDecidedAddresses();
     context.map().merge(reply.delta());
+  }
+
+  private void askCoordinator(ClusterHistory history) {
+    SwitchResolver.askCoordinator(
+        context,
+        history,
+        isAborted -> {
+          if (isAborted) {
+            abortedIds.add(history.getId());
+            removeDecidedAddresses();
+          }
+        });
+  }
+
+  private void removeDecidedAddresses() {
+    openHistoriesByAddress
+        .values()
+        .removeIf(
+            histories -> histories.stream().allMatch(each -> abortedIds.contains(each.getId())));
   }
 
   private List<String> choosePeers() {
@@ -148,7 +179,7 @@ public final class EvictionCheck {
 
   /** Call it after a change of the history, whose nodes may not have sent the held requests. */
   void recordHistoryChange() {
-    undecidedAddresses.clear();
+    openHistoriesByAddress.clear();
     heldRequests.forEach(request -> request.reply(new RedirectReply(0, null)));
     heldRequests.clear();
   }

@@ -18,6 +18,7 @@ import dev.coppice.server.message.ReplicationMessage.RaftBatch;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * A node's part in the two-phase commit of a history. While it does not know the outcome, a stopped
@@ -99,9 +100,8 @@ public final class SwitchResolver {
   /** Asks the coordinators, this node included, for the outcomes. Call it about twice a second. */
   public void tick() {
     for (ClusterHistory history : tracker.getPendingHistories()) {
-      OpenSwitch open = history.openSwitch();
-      if (open != null) {
-        askCoordinator(history, open.coordinatorNodeId());
+      if (history.openSwitch() != null) {
+        resolveHistory(history);
         notifyNonMembers(history);
       }
     }
@@ -115,13 +115,35 @@ public final class SwitchResolver {
         .forEach(node -> context.rpc().send(node.address(), notice));
   }
 
-  /** A reply from the new history makes {@link HistoryTracker} switch before it gets here. */
-  private void askCoordinator(ClusterHistory history, long nodeId) {
+  private void resolveHistory(ClusterHistory history) {
+    if (askedIds.add(history.getId())) {
+      askCoordinator(
+          context,
+          history,
+          isAborted -> {
+            askedIds.remove(history.getId());
+            if (isAborted && tracker.findPendingHistory(history.getId()) != null) {
+              // It stays pending, because the coordinator's disk may be an old copy.
+              tracker.updatePendingHistory(history.withOpenSwitch(null));
+            }
+          });
+    }
+  }
+
+  /**
+   * Passes true to {@code onDone} if the coordinator has decided without a switch, or this node has
+   * switched too. {@link HistoryTracker} gets a reply from the new history first, and an evicted
+   * node drops it.
+   */
+  static void askCoordinator(
+      NodeContext context, ClusterHistory history, Consumer<Boolean> onDone) {
+    long nodeId = requireNonNull(history.openSwitch()).coordinatorNodeId();
     String address =
         nodeId == context.nodeId()
             ? context.rpc().getLocalAddress()
             : context.map().getAddress(nodeId);
-    if (address == null || !askedIds.add(history.getId())) {
+    if (address == null) {
+      onDone.accept(false);
       return;
     }
     context
@@ -130,14 +152,8 @@ public final class SwitchResolver {
             address,
             new RecoveryRequest(0, 0, new ResolveHistory(history.getId())),
             TIMEOUT_NANOS,
-            reply -> {
-              askedIds.remove(history.getId());
-              if (reply instanceof RecoveryReply(Applied applied)
-                  && applied.nodeId() == nodeId
-                  && tracker.findPendingHistory(history.getId()) != null) {
-                // It stays pending, because the coordinator's disk may be an old copy.
-                tracker.updatePendingHistory(history.withOpenSwitch(null));
-              }
-            });
+            reply ->
+                onDone.accept(
+                    reply instanceof RecoveryReply(Applied applied) && applied.nodeId() == nodeId));
   }
 }
