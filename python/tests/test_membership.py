@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -60,25 +61,27 @@ def nodes(tmp_path: Path) -> Iterator[Nodes]:
 def test_only_seed_waits_for_init_and_others_reach_it_by_name(nodes: Nodes) -> None:
     port = find_base_port(4)
     seeds = f"--seeds=127.0.0.1:{port}"
-    seed = nodes.start_node("seed", port, seeds, "--id-shards=1")
+    nodes.start_node("seed", port, seeds, "--id-shards=1")
     nodes.wait_for_log("seed", "coppice init")
     run_command("init", "--data-dir", nodes.directory / "seed")
     cluster_id = coppice.Client(f"127.0.0.1:{port + 1}", timeout_s=60).cluster_id
 
     assert nodes.start_node("conflict", port + 2, seeds, f"--advertise=127.0.0.1:{port}").wait(60) == 2
     nodes.wait_for_log("conflict", f"already advertises 127.0.0.1:{port}")
-    seed.terminate()
-    seed.wait()
-    nodes.start_node("seed", port, f"{seeds},127.0.0.1:{port + 2}")
     nodes.start_node("second", port + 2, f"--seeds=seed.test:{port}")
     nodes.wait_for_log("second", f"The cluster has id {cluster_id}")
 
 
 def test_cluster_start_grows_a_single_node(tmp_path: Path) -> None:
     cluster = LocalCluster(tmp_path)
+    port = find_base_port(4)
     try:
-        cluster.start_nodes("--nodes=1", "--base-port", find_base_port(4), "--dimension=1", "--id-shards=1")
+        cluster.start_nodes("--nodes=1", "--base-port", port, "--dimension=1", "--id-shards=1")
         coppice.Client(cluster.get_url()).upsert(1, [1])
+
+        with socket.create_server(("127.0.0.1", port + 2)), pytest.raises(subprocess.CalledProcessError):
+            cluster.start_nodes("--nodes=2")
+        assert list(coppice.Client(cluster.get_url()).search([0], k=1).ids) == [1]
 
         cluster.start_nodes("--nodes=2")
 
@@ -196,11 +199,7 @@ def test_connection_follows_a_name_that_led_to_another_node(nodes: Nodes) -> Non
     port = find_base_port(4)
     (nodes.directory / "hosts").write_text("127.0.0.9 seed.test\n")
     run_command("init", "--data-dir", nodes.directory / "seed")
-    standalone = nodes.start_node("seed", port, f"--seeds=127.0.0.1:{port}", "--id-shards=1")
-    nodes.wait_for_log("seed", "The cluster has id")
-    standalone.terminate()
-    standalone.wait()
-    nodes.start_node("seed", port, f"--seeds=127.0.0.1:{port},127.0.0.1:{port + 2}")
+    nodes.start_node("seed", port, f"--seeds=127.0.0.1:{port}", "--id-shards=1")
     nodes.start_node("other", port, f"--seeds=127.0.0.9:{port}", host="127.0.0.9")
     nodes.wait_for_log("other", "coppice init")
     nodes.start_node("second", port + 2, f"--seeds=seed.test:{port}")

@@ -114,9 +114,9 @@ public final class LocalCluster implements Closeable {
     boolean needsInitRequest = isNew() && !FileDisk.canPermitFounding();
     if (nodes.size() > 1
         && readOptions(directory).filter(old -> old.nodeCount() == 1).isPresent()) {
-      nodes
-          .getFirst()
-          .stop(); // A standalone node admits others only after a start with more seeds.
+      // A standalone node admits others only after a start with more seeds.
+      checkPortsOfStoppedNodes();
+      nodes.getFirst().stop();
     }
     int startedCount = spawnStoppedNodes(nodes).size();
     if (needsInitRequest) {
@@ -198,6 +198,14 @@ public final class LocalCluster implements Closeable {
       ClusterFiles.writeFiles(directory, options, nodes);
     }
     return stoppedNodes;
+  }
+
+  private void checkPortsOfStoppedNodes() throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      if (!node.isRunning()) {
+        node.checkPortsAreFree();
+      }
+    }
   }
 
   private boolean isNew() {
