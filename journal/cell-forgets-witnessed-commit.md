@@ -33,4 +33,9 @@ has just become silent. After a power loss each node sends up to 64 inquiries. N
 | Three nodes, of which two are restored and the third has missed the write | No evidence exists: the nodes have the state of a power loss at the time of the copies |
 | Every node that led a shard of a lost write has restarted, is unreachable, or is not among the 64 | The shard's rows still show the loss, but only the two rejected options read them |
 | An ID shard or the directory is rolled back, which takes three old disks from five nodes on | Not built. A cell still halts the shard once that assigns a version again. |
+| A former leader returns from a partition without having stepped down | By reading: it needs no election, and only elections ask. Not reproduced. |
 | A running node is cloned or resumed | Its voters count as recovered, and may hold no election. Asking at each read would cost a round trip to every witness. |
+
+**Checked** by a reviewer (a model), by reading. Only the first case has no default fix. With five nodes the ID shards' disks show the loss even after all have rebooted, so the run differs from a power loss.
+The position in the shard's log entries would fix that, and was rejected only for its cost. Witnesses for ID shards and the directory are possible too.
+Elections also [skipped reachable witnesses](reconnected-voter-skips-witnesses.md).

@@ -30,3 +30,5 @@ and a majority of the nodes proves nothing, because `recover` works from a minor
 A node that has taken part in a repair cannot go back to 0.7.0 while its log has the pending history.
 
 **Test.** `OpenSwitchTest`.
+
+**Checked** by a reviewer (a model), by reading. The argument for what remains holds. The fence had [a defect](aborted-switch-fences-returned-nodes.md).

@@ -51,3 +51,9 @@ Depending on the terms, the returned node can instead win an election, and repla
 
 A complete fix needs the restored voters to start a new history, so to know that they are restored. That is the limit of [two old disks](two-old-disks-lose-writes.md).
 [Witnesses](cell-forgets-witnessed-commit.md) make it rarer.
+
+**Checked** by a reviewer (a model), by reading. The argument does not hold. Only preventing two histories needs the voters to know that they are restored. The loss happens when the histories meet,
+and then both sides have evidence. Two changes would fix it, and neither is built:
+
+- Store a random id with the term of each leadership, and compare it in log matching, snapshots and votes. A voter then halts instead of following a log that lacks its committed entry. Today any higher term counts as later.
+- Let a repair refuse if a live cell and a current halted cell claim one leaf, as `HistoryConflicts` does for ID shards. This is the third attempt above; that it covers only splits is no reason to omit it.

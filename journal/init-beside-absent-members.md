@@ -15,3 +15,5 @@ and the seeds do not know their addresses. A single running member is enough for
 The old members keep their data and reject the new cluster's messages. A client with `--cluster-id` rejects it too.
 
 **Test.** `FoundingTest.initFoundsNoClusterWhileTheMembersAreDown` is expected to fail.
+
+**Checked** by a reviewer (a model), by reading. The argument holds.

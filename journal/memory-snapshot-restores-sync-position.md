@@ -61,3 +61,6 @@ into a wait. But one pause and one failure would then stop a live majority, and 
 The argument does not cover a voter that has restarted, or a node that has caught up with its former count. Stored counts, and a random value in each batch
 that the sender remembers, could detect those. That was not built. It helps only if the voter that missed the write happened to get another batch after the snapshot,
 and a false match stops a healthy node.
+
+**Checked** by a reviewer (a model), by reading. For a stopped node's snapshot the two runs are equal, but that the first must serve is a choice: the rule of 0.5.0 turns the loss into a wait, at a cost in availability.
+A hypervisor's generation id, stored beside the boot id in `/dev/shm`, would fix it without that cost where one exists. For a clone the argument holds only for a peer that has received nothing since the snapshot.

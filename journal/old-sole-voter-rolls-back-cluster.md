@@ -54,3 +54,7 @@ after `recover` needs the command again after each reboot, until it has grown or
 **What remains.** The command line is the evidence. A copy that starts with its old `--seeds`, as in a snapshot of the whole machine, is the standalone node of that time in every
 respect, and no rule can separate them (`SoleVoterTest.copyWithItsOldSeedsAnswersNothingInIsolation`, an expected failure). The same holds for a cluster that grew from one seed before 0.8.0, until that node gets a second one, and for a snapshot of a running founder from those 30 s, which the model leaves out.
 An empty node at a seed's address counts as an answer, so replaced disks on all other seeds release the copy too. That is beyond the fault bound.
+
+**Checked** by a reviewer (a model), by reading. The argument holds for a standalone node with its old command line, and for a copy from before 0.8.0. It does not hold for the first 30 s:
+there a copy of the disk with the current `--seeds` suffices (`SoleVoterTest.copyFromTheFoundingPeriodAnswersNothingInIsolation`, an expected failure). The fix is to create `multi-node` at the founding,
+and to delete it at the end of the period or at an orderly stop if no node has joined. A single node that loses power in its first 30 s would then need `recover`. It is not built.

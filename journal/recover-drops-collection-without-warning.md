@@ -29,3 +29,5 @@ The tests that gained the flag have a directory whose absent or rebooted voters 
 Release 0.7.0 needed no flag there only because it did not report this loss.
 
 **Test.** `RepairRiskTest.lostDirectoryIsARiskAndItsCollectionIdsAreNotReused`.
+
+**Checked** by a reviewer (a model), by reading. The argument for the flag holds. The test loses a real collection, but does not assert that the two runs have the same plan.

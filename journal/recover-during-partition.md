@@ -27,3 +27,6 @@ Refusing whenever a connection times out would give up run 2, because a destroye
 **Test.** `EvictionTest.onlyEvictedMajoritiesMayHaveDivergedWrites`, `DivergedStoresTest` and `StatusBuilderTest`.
 
 **Cost.** The kept store takes space, and the problem also appears if the evicted nodes were stopped and took no write.
+
+**Checked** by a reviewer (a model), by reading. The argument holds, given that `recover` must work from a minority and that `--evict` is false. Timing the wait on every present node
+would narrow the case of a wrong clock; that is not built.

@@ -56,7 +56,7 @@ final class KnownIssuesTest {
     if (!isReboot) {
       copy.adoptCommitPositions(first.disk);
     }
-    cluster.start(first.address, ADDRESSES, copy);
+    cluster.start(first.address, isReboot ? ADDRESSES : FIRST_SEED, copy);
     cluster.runSeconds(20); // Outlasts its calls to the seeds.
     ClientCore reader = cluster.connect(FIRST_SEED);
     return cluster.await(

@@ -151,8 +151,24 @@ final class SoleVoterTest {
   @Test
   void copyWithItsOldSeedsAnswersNothingInIsolation() {
     restoreInIsolation();
-    ClientCore client = cluster.connect(List.of(FIRST_ADDRESS));
 
+    expectAbsentLatePoint();
+  }
+
+  @Test
+  void copyFromTheFoundingPeriodAnswersNothingInIsolation() {
+    List<String> seeds = List.of(FIRST_ADDRESS);
+    Server first = cluster.foundCluster(seeds, 1).getFirst();
+    InMemoryDisk copy = first.disk.copy();
+    grow(first, seeds);
+
+    startCopyInIsolation(first, copy);
+
+    expectAbsentLatePoint();
+  }
+
+  private void expectAbsentLatePoint() {
+    ClientCore client = cluster.connect(List.of(FIRST_ADDRESS));
     boolean isReportedAbsent =
         cluster.await(
             () -> client.get(LATE_POINT_ID).thenApply(Optional::isEmpty).exceptionally(_ -> false));
@@ -182,6 +198,10 @@ final class SoleVoterTest {
     InMemoryDisk copy = standalone.disk.copy();
     Server first = cluster.restart(standalone, ADDRESSES);
     grow(first, seeds);
+    return startCopyInIsolation(first, copy);
+  }
+
+  private Server startCopyInIsolation(Server first, InMemoryDisk copy) {
     first.kill();
     cluster.network.addRule(
         (source, destination, _) ->
@@ -190,7 +210,7 @@ final class SoleVoterTest {
                 ? Rule.DROP
                 : 0,
         SECONDS.toNanos(PARTITION_SECONDS));
-    return cluster.start(FIRST_ADDRESS, seeds, copy);
+    return cluster.start(FIRST_ADDRESS, List.of(FIRST_ADDRESS), copy);
   }
 
   private void grow(Server first, List<String> seeds) {
