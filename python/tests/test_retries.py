@@ -209,6 +209,16 @@ def test_retry_with_a_new_token_names_the_token_of_the_unanswered_attempt(server
     assert server.received_tokens[-1] == f"{renewed}, {first}"
 
 
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_retry_does_not_name_the_initial_token_of_a_forked_process(server: ScriptedServer) -> None:
+    server.replies = [NO_ANSWER, create_write_error([1], []), NO_ANSWER, create_write_error([1], []), OK]
+    child = multiprocessing.get_context("fork").Process(target=server.connect_client().delete, args=(1,))
+    child.start()
+    child.join()
+    assert server.received_tokens[0] == "0" * 48
+    assert server.received_tokens[-1] == f"{format_token(4)}, {format_token(2)}"
+
+
 def test_write_has_the_token_of_the_last_write_and_not_of_a_later_search(server: ScriptedServer) -> None:
     server.replies = [OK, create_results([[1]], []), OK]
     client = server.connect_client()

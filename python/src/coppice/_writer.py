@@ -19,7 +19,7 @@ from coppice._call_scope import get_scope
 from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError, WriteError
 from coppice._memory_waiters import MemoryWaiters
 from coppice._tasks import StopFlag, run_tasks
-from coppice._transport import NODE_TIMEOUT_S, Failure, Response, TokenRenewal, Transport
+from coppice._transport import INITIAL_WRITE_TOKEN, NODE_TIMEOUT_S, Failure, Response, TokenRenewal, Transport
 from coppice._write_target import WriteTarget
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
@@ -231,7 +231,9 @@ class Writer:
                 # The rows may fit a former target of the alias, which a gateway tries only if it gets two tokens.
                 must_name_first_token = True
                 continue
-            if not first_token and (len(uncertain_ids) or len(pending_ids) < body_row_count):
+            # An attempt with the initial token stores nothing, and that token has no date.
+            may_have_effect = len(uncertain_ids) or len(pending_ids) < body_row_count
+            if not first_token and sent_token != INITIAL_WRITE_TOKEN and may_have_effect:
                 first_token = sent_token
             concerns_only_ids = (
                 failure.is_transient
