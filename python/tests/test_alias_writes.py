@@ -97,6 +97,22 @@ def test_undated_retry_stays_in_the_collection_of_its_first_attempt(
         assert result["collection"] == "new"
 
 
+@pytest.mark.parametrize("client_id", ["replaced", "dated-replaced"])
+def test_retry_does_not_enter_a_collection_that_has_taken_the_name_of_the_alias(
+    cluster: LocalCluster, client: Client, targets: tuple[Client, Client], client_id: str
+) -> None:
+    identity: dict[str, Any] = {"client_id": client_id, "sequence": 1}
+    first_token, _ = upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, **identity)
+    client.delete_alias("live")
+    live = client.create_collection("live", 1, shard_count=2)
+
+    for index in range(3):
+        upsert_with_renewals(cluster.get_url(index), UNKNOWN_TOKEN, first_token, **identity)
+    assert [targets[0].count_points(), live.count_points()] == [10, 0]
+    upsert_with_renewals(cluster.get_url(), UNKNOWN_TOKEN, client_id=client_id, sequence=2)
+    assert live.count_points() == 10
+
+
 @pytest.mark.parametrize("last_target", ["green", "red"])
 def test_retry_through_a_gateway_that_has_missed_two_switches(
     cluster: LocalCluster, client: Client, last_target: str

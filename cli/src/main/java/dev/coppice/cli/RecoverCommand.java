@@ -175,8 +175,8 @@ final class RecoverCommand implements Callable<Integer> {
     }
     if (isRebuilt(report, Ids::isShard)) {
       out.println(
-          "A rebuilt ID shard fails writes whose client_id does not start with 'dated-' for 30"
-              + " minutes.");
+          "For 30 minutes, a rebuilt ID shard fails Java writes with a WriteIdentity, and HTTP"
+              + " writes whose client_id does not start with 'dated-'.");
     }
     report.dataRisks().forEach(risk -> out.println(describeRisk(risk)));
   }

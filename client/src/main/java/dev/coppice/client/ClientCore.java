@@ -38,6 +38,7 @@ import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CollectionMessage.CollectionChanged;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.FirstAttempt;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.LookupMessage.GetReply;
 import dev.coppice.protocol.message.LookupMessage.GetRequest;
@@ -544,6 +545,13 @@ public final class ClientCore {
       @Nullable WriteIdentity identity,
       WriteCaller writeCaller,
       WriteRouter.RequestSender sender) {
+    if (identity != null
+        && FirstAttempt.isDatingClient(identity.clientId())
+        && writeCaller.getFirstAttempt() == null) {
+      throw Limits.createInvalidArgument(
+          "clientId=%s starts with %s, which is only for HTTP callers that name their first token"
+              .formatted(identity.clientId(), FirstAttempt.DATING_CLIENT_PREFIX));
+    }
     Supplier<CompletableFuture<@Nullable Void>> start =
         () -> writeRouter.routeWrite(write, identity, writeCaller, sender);
     boolean hasOneRequest =

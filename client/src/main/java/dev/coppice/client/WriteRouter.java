@@ -105,7 +105,8 @@ final class WriteRouter {
       this.write = write;
       this.caller = caller;
       this.sender = sender;
-      position = callOrder.createCall(write.points().ids(), caller);
+      position =
+          callOrder.createCall(write.points().ids(), caller, /* mayBeRetry= */ identity != null);
       undatedIdentity =
           identity == null || FirstAttempt.isDatingClient(identity.clientId()) ? null : identity;
     }
@@ -207,12 +208,12 @@ final class WriteRouter {
           : 0;
     }
 
-    /** Any such write may be a retry, so each former target of an alias is asked first. */
+    /** Any such write may be a retry, so each former target of the name is asked first. */
     private CompletableFuture<@Nullable Void> routeUndatedWrite() {
       return findRecord()
           .<@Nullable Void>thenCompose(
               record ->
-                  router.isAliasOf(record)
+                  router.isAliasOf(record) || router.mayHaveFormerTargets()
                       ? router
                           .listFormerTargets(deadlineNanos)
                           .<@Nullable Void>thenCompose(this::tryAllTargets)
@@ -252,7 +253,8 @@ final class WriteRouter {
         CollectionRoute route, CompletableFuture<@Nullable Void> result) {
       WriteIdentity identity = undatedIdentity;
       if (identity == null
-          || !router.isAliasOf(route.record())
+          || router.isFixed()
+          || !(router.isAliasOf(route.record()) || router.mayHaveFormerTargets())
           || !router.hasSettledFormerTargets()) {
         return result;
       }

@@ -112,7 +112,7 @@ final class WriteEndpoint {
     try {
       checkRows(write, cluster);
     } catch (CoppiceException e) {
-      if (!mayResume || token == null || !WriteTokens.isRetryThroughAlias(cluster, write, token)) {
+      if (!mayResume || token == null || !WriteTokens.mayBeRetry(write, token)) {
         throw e;
       }
       // The rows may fit the collection in which the first attempt has begun.

@@ -206,6 +206,39 @@ final class WholeCallTest {
     assertThat(failure != null).isEqualTo(isLaterWriteCancelled);
   }
 
+  /** The former target acknowledges the retry from its session, although the switch has ended. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void laterRetryKeepsNoAsyncWriteInTheFormerTarget(long id) {
+    ClientCore writer = client.getCollection("live");
+    var identity = new WriteIdentity("caller", 1);
+    cluster.await(() -> writer.upsert(new long[] {1}, new float[] {1}, identity));
+    changeCatalog(new SetAlias("live", "default"));
+    dropRequestOfLastRow();
+    var retries = new ArrayList<CompletableFuture<?>>();
+    CompletableFuture<?> upsert =
+        cluster.startRequest(
+            () -> {
+              var write =
+                  startAsyncUpsert(writer, new PointBatch(new long[] {id}, new float[] {2}));
+              retries.add(writer.upsert(new long[] {1}, new float[] {1}, identity));
+              return write;
+            });
+
+    Throwable failure = catchThrowable(() -> cluster.await(() -> upsert));
+
+    assertThat(retries.getFirst()).isCompleted();
+    assertThat(countPoints("blue")).isOne();
+    assertThat(readNumber("blue", 1)).isOne();
+    if (id == 1) {
+      // The client cannot tell the retry from a later write of that id.
+      assertThat(failure).hasMessageContaining("has left collection blue");
+    } else {
+      assertThat(failure).isNull();
+    }
+    assertThat(readNumber("default", id)).isEqualTo(id == 1 ? 0 : 2);
+  }
+
   /** Each write stores its own number. */
   @ParameterizedTest
   @ValueSource(longs = {3, 11, 16, 42, 48, 49})
@@ -424,6 +457,31 @@ final class WholeCallTest {
     upsertWithIdentity("live");
     assertThat(countPoints("default")).isZero();
     assertThat(countPoints("blue")).isOne();
+  }
+
+  @Test
+  void retryWithAnIdentityDoesNotEnterACollectionThatHasTakenTheNameOfTheAlias() {
+    upsertWithIdentity("live");
+    changeCatalog(new CatalogOperation.DeleteAlias("live"));
+    changeCatalog(new CreateCollection("live", CollectionOptions.create(1)));
+    cluster.await(() -> client.getCollection("live").get(1));
+
+    upsertWithIdentity("live");
+    assertThat(countPoints("live")).isZero();
+    var next = new WriteIdentity("caller", 2);
+    cluster.await(() -> client.getCollection("live").upsert(new long[] {2}, new float[1], next));
+
+    assertThat(Stream.of("blue", "live").map(this::countPoints)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void datedIdentityIsRefusedWithoutTheDateOfItsFirstAttempt() {
+    var identity = new WriteIdentity("dated-caller", 1);
+
+    assertThatThrownBy(
+            () -> cluster.await(() -> client.upsert(new long[] {1}, new float[1], identity)))
+        .hasMessageContaining("clientId=dated-caller");
+    assertThat(countPoints("default")).isZero();
   }
 
   @Test

@@ -64,9 +64,13 @@ public final class AliasCallOrder {
     this.scheduler = scheduler;
   }
 
-  /** Numbers a call that starts now. */
-  public Call createCall(long[] ids, WriteCaller caller) {
-    return new Call(++lastNumber, ids, caller.mayStopWaitingUndetected());
+  /**
+   * Numbers a call that starts now.
+   *
+   * @param mayBeRetry whether an ID shard may acknowledge it from its session, even after the fence
+   */
+  public Call createCall(long[] ids, WriteCaller caller, boolean mayBeRetry) {
+    return new Call(++lastNumber, ids, caller.mayStopWaitingUndetected(), mayBeRetry);
   }
 
   /** One call, with all its requests. */
@@ -74,6 +78,7 @@ public final class AliasCallOrder {
     private final long number;
     private final long[] ids;
     private final boolean needsOrder;
+    private final boolean mayBeRetry;
 
     /** Null unless the call is routed to a collection in which it has no acknowledged row. */
     private @Nullable WriteRoute route;
@@ -82,16 +87,22 @@ public final class AliasCallOrder {
     private CompletableFuture<@Nullable Void> release = new CompletableFuture<>();
     private boolean isUncertain;
 
-    private Call(long number, long[] ids, boolean needsOrder) {
+    private Call(long number, long[] ids, boolean needsOrder, boolean mayBeRetry) {
       this.number = number;
       this.ids = ids;
       this.needsOrder = needsOrder;
+      this.mayBeRetry = mayBeRetry;
     }
 
     /** Records that the call's next requests take {@code newRoute} to the alias's target. */
     public void bindRoute(int newCollectionId, WriteRoute newRoute) {
       if (newCollectionId != collectionId) {
         releaseRoute();
+      }
+      if (isUncertain) {
+        // The collection that acknowledged a row has been deleted.
+        isUncertain = false;
+        updateTargetCalls();
       }
       collectionId = newCollectionId;
       newRoute.setAcknowledgmentListener(this::recordAcknowledgment);
@@ -153,13 +164,18 @@ public final class AliasCallOrder {
     }
 
     private void recordAcknowledgment() {
-      lastAcknowledgedNumbers.mergeLong(collectionId, number, Math::max);
+      if (mayBeRetry) {
+        // Its rows may be from before or after the start of an earlier call.
+        isUncertain |= route != null;
+      } else {
+        lastAcknowledgedNumbers.mergeLong(collectionId, number, Math::max);
+      }
       releaseRoute();
     }
 
     /** Call it when the call has ended. */
     public void close(boolean mayHaveEffect) {
-      isUncertain = mayHaveEffect && route != null;
+      isUncertain |= mayHaveEffect && route != null;
       releaseRoute();
     }
 
@@ -169,7 +185,18 @@ public final class AliasCallOrder {
         return;
       }
       route = null;
-      TreeMap<Long, Call> calls = callsByCollectionId.get(collectionId).callsByNumber;
+      updateTargetCalls();
+      CompletableFuture<@Nullable Void> completed = release;
+      release = new CompletableFuture<>();
+      completed.complete(null);
+    }
+
+    private void updateTargetCalls() {
+      TargetCalls target = callsByCollectionId.get(collectionId);
+      if (target == null) {
+        return;
+      }
+      TreeMap<Long, Call> calls = target.callsByNumber;
       if (!isUncertain) {
         calls.remove(number);
       }
@@ -180,9 +207,6 @@ public final class AliasCallOrder {
       if (calls.isEmpty()) {
         callsByCollectionId.remove(collectionId);
       }
-      CompletableFuture<@Nullable Void> completed = release;
-      release = new CompletableFuture<>();
-      completed.complete(null);
     }
   }
 }

@@ -83,25 +83,39 @@ public final class WriteTokens {
   }
 
   /**
-   * Returns whether {@code write} may be a retry through an alias. Only a dating client always says
-   * so, by naming its first token.
+   * Returns whether {@code write} may be a retry. Only a dating client always says so, by naming
+   * its first token.
    */
-  public static boolean isRetryThroughAlias(Cluster cluster, Write write, String text) {
+  public static boolean mayBeRetry(Write write, String text) {
     WriteIdentity identity = write.identity();
     return identity != null
-        && (!FirstAttempt.isDatingClient(identity.clientId()) || text.indexOf(',') >= 0)
-        && isAlias(cluster);
+        && (!FirstAttempt.isDatingClient(identity.clientId()) || text.indexOf(',') >= 0);
   }
 
   /**
-   * Yields the collections that the alias has left, and in which the first attempt of {@code write}
+   * Yields the collections that the name has left, and in which the first attempt of {@code write}
    * may have begun. It fails with {@link WrongTargetException} if it learns of another target.
    */
   public CompletableFuture<List<WriteTarget>> listFormerTargets(
       Cluster cluster, Write write, String text) {
-    if (!isRetryThroughAlias(cluster, write, text)) {
+    if (!mayBeRetry(write, text)) {
       return CompletableFuture.completedFuture(List.of());
     }
+    if (isAlias(cluster)) {
+      return listRetryTargets(cluster, write, text);
+    }
+    // The collection may have taken the name of a deleted alias.
+    return cluster
+        .mayHaveFormerTargets()
+        .thenCompose(
+            mayHaveTargets ->
+                mayHaveTargets
+                    ? listRetryTargets(cluster, write, text)
+                    : CompletableFuture.completedFuture(List.of()));
+  }
+
+  private CompletableFuture<List<WriteTarget>> listRetryTargets(
+      Cluster cluster, Write write, String text) {
     return (FirstAttempt.isDatingClient(requireNonNull(write.identity()).clientId())
             ? checkFirstToken(
                 cluster, write, matchToken(text.substring(text.indexOf(',') + 1).strip()))

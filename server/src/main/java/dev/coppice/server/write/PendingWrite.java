@@ -86,7 +86,7 @@ public final class PendingWrite implements IdReservations.Attempt {
       "is older than a later write of its client, or than the loss of its session";
   private static final String UNDATED_REASON =
       "may be the retry of a write whose session has expired or was lost in a repair; send a new"
-          + " write without a client_id, or with one that starts with "
+          + " write without a client_id, or over HTTP with one that starts with "
           + FirstAttempt.DATING_CLIENT_PREFIX;
   private static final String STALE_REASON =
       "the ids may have been written again since the caller was last known to wait";
