@@ -201,6 +201,9 @@ class StatusBuilderTest {
         .singleElement()
         .matches(problem -> problem.kind() == Kind.PURGE_OVERDUE)
         .matches(problem -> problem.message().contains("db2"));
+    assertThat(StatusReplies.encode(buildStatus(true)).addedProblems())
+        .as("the problems whose kinds release 0.7.0 must decode")
+        .isEmpty();
   }
 
   @Test

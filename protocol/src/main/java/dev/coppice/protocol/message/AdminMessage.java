@@ -33,19 +33,27 @@ public sealed interface AdminMessage extends ClientMessage {
   /** Asks for the state of the cluster. A summary does not grow with the cell count. */
   record StatusRequest(boolean isSummary) implements AdminMessage {}
 
-  /** The state of the cluster. It is encoded separately, so that no event loop need do that. */
+  /**
+   * The state of the cluster. It is encoded separately, so that no event loop need do that.
+   *
+   * @param namedProblems those of the kinds that release 0.7.0 cannot decode
+   */
   record StatusReply(
       byte[] encodedStatus,
       @Added List<Problem> addedProblems,
       @Added List<CollectionStatus> collections,
       @Added int collectionCount,
-      @Added List<FailureCount> failures)
+      @Added List<FailureCount> failures,
+      @Added List<NamedProblem> namedProblems)
       implements AdminMessage {
     @Override
     public boolean allowsFragments() {
       return true;
     }
   }
+
+  /** A {@link Problem} that a receiver skips if it knows no kind with {@code kindName}. */
+  record NamedProblem(String kindName, long count, String message) {}
 
   /**
    * Reports searches and writes that failed for their callers, on average {@code ageMillis} ago.
