@@ -172,6 +172,9 @@ final class DrainCommand implements Callable<Integer> {
         PurgeReply reply =
             client.purgeNode(
                 address, purgeId, /* allowsTransfers= */ true, /* keepsDamagedFiles= */ true);
+        if (reply.isDone() && reply.hasDamagedFiles()) {
+          return Optional.of("it has files that were set aside as damaged");
+        }
         if (reply.isDone()) {
           return reply.hasDivergedData()
               ? Optional.of("it has a directory store.diverged-*")

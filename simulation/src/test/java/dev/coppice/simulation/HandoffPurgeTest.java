@@ -110,10 +110,9 @@ final class HandoffPurgeTest {
     } else {
       server.disk.create("segment-1.dropped").close();
     }
-    var _ =
-        cluster.call(
-            "a",
-            new PurgeRequest(2, 0, /* allowsTransfers= */ true, /* keepsDamagedFiles= */ true));
+    var request =
+        new PurgeRequest(2, 0, /* allowsTransfers= */ true, /* keepsDamagedFiles= */ true);
+    var _ = cluster.call("a", request);
     cluster.runSeconds(60);
     assertThat(isPurgeOverdue()).isFalse();
 
@@ -121,6 +120,8 @@ final class HandoffPurgeTest {
 
     assertThat(isPurgeOverdue()).isTrue();
     if (!isHalted) {
+      assertThat((PurgeReply) cluster.await(() -> cluster.call("a", request)))
+          .matches(reply -> reply.isDone() && reply.hasDamagedFiles());
       purgeNodes(List.of(restarted));
       cluster.runSeconds(10);
       assertThat(isPurgeOverdue()).isFalse();
@@ -202,7 +203,8 @@ final class HandoffPurgeTest {
                 Ids.formatGroup(DONOR_LABEL),
                 /* isBlocked= */ true,
                 /* hasOwnWork= */ true,
-                /* hasDivergedData= */ false));
+                /* hasDivergedData= */ false,
+                /* hasDamagedFiles= */ false));
   }
 
   private void upsertPoint(ClientCore client, long id, float[] vector) {

@@ -94,13 +94,15 @@ public sealed interface AdminMessage extends ClientMessage {
    * @param hasOwnWork whether it waits for an export, a backup, or a replica that it had at the
    *     beginning, and not only for what has been transferred to it since
    * @param hasDivergedData whether the node has a diverged store, which no purge erases
+   * @param hasDamagedFiles whether its last finished purge has kept files that were set aside
    */
   record PurgeReply(
       boolean isDone,
       String pendingStep,
       @Added boolean isBlocked,
       @Added boolean hasOwnWork,
-      @Added boolean hasDivergedData)
+      @Added boolean hasDivergedData,
+      @Added boolean hasDamagedFiles)
       implements AdminMessage {}
 
   /** Starts or cancels moving all replicas off the node at {@code address}. */

@@ -104,6 +104,7 @@ public final class Purger {
   private String blockedGroups = "";
 
   private boolean deletesQuarantine;
+  private boolean hasDamagedFiles;
   private boolean isRunning;
   private long retryNanos;
   private OptionalLong lastDeferralNanos = OptionalLong.empty();
@@ -152,7 +153,8 @@ public final class Purger {
           "the removal of a deleted collection",
           /* isBlocked= */ false,
           /* hasOwnWork= */ true,
-          hasDivergedData.getAsBoolean());
+          hasDivergedData.getAsBoolean(),
+          hasDamagedFiles);
     }
     if (purgeIds.add(request.purgeId())) {
       if (purgeIds.size() > MAX_REMEMBERED_ID_COUNT) {
@@ -173,7 +175,8 @@ public final class Purger {
         isBlocked ? blockedGroups : isRunning ? pendingStep : "",
         isBlocked,
         hasOwnWork,
-        hasDivergedData.getAsBoolean());
+        hasDivergedData.getAsBoolean(),
+        hasDamagedFiles);
   }
 
   /**
@@ -429,6 +432,7 @@ public final class Purger {
               return isComplete;
             },
             isComplete -> {
+              hasDamagedFiles = !isComplete;
               if (isComplete) {
                 lastPurgeMillis = finishedPurgeMillis;
                 firstAttemptNanos =
