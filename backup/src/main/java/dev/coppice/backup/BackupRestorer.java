@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupRestorer {
   private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(10);
-  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final CoppiceClient client;
   private final Repository repository;
@@ -266,20 +266,24 @@ public final class BackupRestorer {
   }
 
   private void importPoints(CollectionBackup collection, CoppiceClient destination) {
+    long startNanos = System.nanoTime();
     try {
       // The import of an earlier run may have ended since the first check.
-      for (int attemptCount = 1;
-          !new CollectionImport(destination, repository, collection, onStored)
-                  .tryImportPoints(getImportKey(collection), resumeTimeout)
-              && !checkPoints(collection);
-          attemptCount++) {
-        if (attemptCount == MAX_ATTEMPT_COUNT) {
+      while (!new CollectionImport(destination, repository, collection, onStored)
+              .tryImportPoints(getImportKey(collection), resumeTimeout)
+          && !checkPoints(collection)) {
+        if (System.nanoTime() - startNanos >= REBUILD_TIMEOUT.toNanos()) {
           throw createConflict(
               collection,
               "writes, a repair or a rebuild of its routing tree keep its import from beginning");
         }
         waitForRebuild(collection, destination.getSpec().id());
+        // A cell ends its part of a rebuild after the map does, and refuses imports until then.
+        Thread.sleep(RETRY_DELAY);
       }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new CoppiceException(ErrorCode.UNAVAILABLE, "the restore was interrupted");
     } catch (DamagedBackupException e) {
       throw new DamagedBackupException(
           "collection %s is not restored: %s".formatted(collection.name(), e.getMessage()));
