@@ -60,6 +60,11 @@ public final class BulkImporter implements AutoCloseable {
 
   private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {
     @Override
+    public boolean allowsDatingPrefix() {
+      return true;
+    }
+
+    @Override
     public boolean hasCheckedPayloads() {
       return true;
     }

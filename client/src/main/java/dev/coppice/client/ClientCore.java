@@ -547,7 +547,7 @@ public final class ClientCore {
       WriteRouter.RequestSender sender) {
     if (identity != null
         && FirstAttempt.isDatingClient(identity.clientId())
-        && writeCaller.getFirstAttempt() == null) {
+        && !writeCaller.allowsDatingPrefix()) {
       throw Limits.createInvalidArgument(
           "clientId=%s starts with %s, which is only for HTTP callers that name their first token"
               .formatted(identity.clientId(), FirstAttempt.DATING_CLIENT_PREFIX));

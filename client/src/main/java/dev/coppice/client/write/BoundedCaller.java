@@ -21,6 +21,11 @@ public record BoundedCaller(WriteCaller caller, CompletableFuture<?> result)
   }
 
   @Override
+  public boolean allowsDatingPrefix() {
+    return caller.allowsDatingPrefix();
+  }
+
+  @Override
   public void recordToken(int shardIndex, WriteToken token) {
     caller.recordToken(shardIndex, token);
   }

@@ -25,6 +25,15 @@ public interface WriteCaller {
     return null;
   }
 
+  /**
+   * Returns whether the caller's client id may start with {@link
+   * FirstAttempt#DATING_CLIENT_PREFIX}. A retry without the date of its first attempt can then
+   * apply twice.
+   */
+  default boolean allowsDatingPrefix() {
+    return getFirstAttempt() != null;
+  }
+
   /** Returns null unless the caller's tokens are valid for only one collection. Thread-safe. */
   default @Nullable WriteTarget getTarget() {
     return null;
