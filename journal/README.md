@@ -218,6 +218,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [One slow voter kept a restarted group from electing a leader](slow-voter-prevents-election.md)
 - [The only link between two voters got a stop permit](stop-permit-and-cut-link.md)
 - [Two nodes with stop permits became the majority of new cells](stop-permit-and-new-groups.md)
+- [A voter that returned from a partition asked no witness](reconnected-voter-skips-witnesses.md)
 
 ### Export and purge
 
@@ -262,6 +263,9 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A restore into an emptied collection got `CONFLICT` during a rebuild](restore-refused-during-rebuild.md)
 - [A center of the routing tree was a copy of a deleted vector](tree-center-equals-a-vector.md)
 - [A prune erased nothing in a bucket with versioning](versioned-bucket-keeps-pruned-objects.md)
+- [An overdue purge made the status unreadable for 0.7.0](overdue-purge-breaks-old-status.md)
+- [A prune erased the old versions of backups that it had not deleted](prune-erases-accidentally-deleted-backups.md)
+- [A restore gave up just after a rebuild](restore-retries-end-before-rebuild.md)
 
 ### Full, slow and damaged disks
 
@@ -372,6 +376,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Java: a wrapped write replaced another client's later one](wrapped-future-renews-token.md)
 - [An earlier `Async` write followed an alias, and a later one stayed](async-writes-across-switch.md)
 - [A cold Java client's asynchronous writes were refused for 100 s](cold-client-lacks-tokens.md)
+- [A retry kept `Async` writes in an alias's former target](retry-keeps-async-writes-in-former-target.md)
 
 ### Joining, addresses and draining
 
@@ -397,6 +402,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [One cut link blocked every creation of a collection](cut-link-blocks-new-groups.md)
 - [A drain removed voters that the majority needed](drain-removes-needed-voter.md)
 - [A new collection had one voter](new-collection-has-one-voter.md)
+- [`drain` was silent about damaged files that keep points](drain-hides-damaged-files.md)
 
 ### Memory and descriptors
 
@@ -567,6 +573,7 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [Counts with a long list failed, and reported a lost majority](large-filter-per-shard.md)
 - [The last voter of a lost cell repeated each search until its timeout](last-voter-repeats-search.md)
 - [A few filtered searches stopped a whole cluster](slow-filter-blocks-node.md)
+- [A search waited for its whole timeout when no node answered](silent-cluster-holds-search.md)
 
 ### Snapshots
 
@@ -680,3 +687,15 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A founder that may grow, reboot and be restored; see old-sole-voter-rolls-back-cluster.md.](sole-voter.pml)
 - [Replacing a token failed requests](token-replacement-fails-requests.md)
 - [An undated retry through an alias applied in its new target too](undated-retry-follows-alias.md)
+- [Returned nodes stayed fenced after an aborted history switch](aborted-switch-fences-returned-nodes.md)
+- [A flood of batches completed almost none](batch-flood-completes-nothing.md)
+- [One unreachable node failed a Java client's counts](cut-client-link-fails-counts.md)
+- [A Java `WriteIdentity` with `dated-` applied twice](dated-java-identity-applies-twice.md)
+- [Errors blamed a lost majority without evidence](errors-blame-a-lost-majority.md)
+- [A Python retry applied twice after `recover`](initial-token-named-as-first.md)
+- [Refused writes were reported as unknown](late-replies-were-ignored.md)
+- [A rebuilt ID shard refused writes for two minutes](rebuilt-shard-refuses-writes.md)
+- [A refused `cluster start --nodes 2` left the single node stopped](refused-growth-stops-single-node.md)
+- [A response from a diverged follower stopped the leader's node](response-beyond-the-log.md)
+- [A retry entered a collection that had taken an alias's name](retry-enters-collection-that-replaces-alias.md)
+- [`status` missed a group whose demotion could not commit](status-misses-blocked-demotion.md)

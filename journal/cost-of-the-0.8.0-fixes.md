@@ -17,4 +17,12 @@ That is 21,000 queries/s with writes: one uniform phase and two hotspots. No req
 
 No cost shows. The run is short, has a fixed rate, and so says nothing about the highest rate. It has no filters, gets or scrolls, whose paths changed most.
 
+The same command measured the later fixes, among them the witnesses of commits and the removal of the code for 0.6.0. Again no request failed, no checked answer was wrong, and no cost shows.
+
+| | fc70bfbf | 2d4f467b |
+|---|---|---|
+| Server CPU per query, mean of the phases, µs | 293, 284, 273 | 277, 275, 290 |
+| Highest query p99 of a phase, ms | 29, 13, 9 | 10, 11, 11 |
+| Highest write p99 of a phase, ms | 95, 63, 58 | 55, 61, 58 |
+
 `SearcherAllocationTest` found one cost that no benchmark would: a search without a limit created its own `WorkMeter`. A searcher now keeps one.

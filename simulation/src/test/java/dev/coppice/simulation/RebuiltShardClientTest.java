@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.PointBatch;
 import dev.coppice.client.WriteIdentity;
+import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.FirstAttempt;
@@ -68,6 +69,32 @@ final class RebuiltShardClientTest {
 
     KnownIssue.expectFailure("may be the retry of a write", () -> assertThat(failure).isNull());
     assertThat(cluster.await(() -> gateway.client.get(7)).orElseThrow()).containsExactly(1);
+  }
+
+  /** Known issue: {@code BulkImporter} repeats a batch like this, without its first date. */
+  @Test
+  void repeatedBatchOfAnImportDoesNotUndoADelete() {
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    ClientCore importer = cluster.connect(ADDRESSES);
+    long[] ids = {7};
+    var identity = new WriteIdentity("dated-importer", 1);
+    var caller =
+        new WriteCaller() {
+          @Override
+          public boolean allowsDatingPrefix() {
+            return true;
+          }
+        };
+    cluster.await(() -> importer.upsert(ids, new float[] {1}, identity, caller));
+    ClientCore other = cluster.connect(ADDRESSES);
+    cluster.await(() -> other.delete(ids, null));
+    rebuildShard();
+
+    cluster.await(
+        () -> importer.upsert(ids, new float[] {1}, identity, caller).handle((_, _) -> true));
+
+    boolean isPresent = cluster.await(() -> other.get(7)).isPresent();
+    KnownIssue.expectFailure(() -> assertThat(isPresent).isFalse());
   }
 
   @Test
