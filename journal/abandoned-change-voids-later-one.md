@@ -20,6 +20,9 @@ The sketch can only overstate a version. That needs other changes, since the sta
 **The first fix was wrong.** A tester (a model) found four failures, all because every first request cancelled the changes in progress. With 16 simultaneous callers of `curl -L`, 41 of 160 equal switches got 409. With syncs of 50 ms, 28 of 32 Python callers failed after 30 s.
 Two equal asynchronous Java changes both failed. And with syncs of 1.7 s, no first request was answered in time.
 
-**Cost.** Concurrent changes of one name with different results now apply one after another, where all but one were dropped. Each can need one redirect per other result.
+**Across a repair.** Another tester (a model) repeated the later change after `recover` had rebuilt the directory, whose sketch is then empty. Any change of the name counted as its own again.
+Such a request now succeeds only if the name has the requested state. Otherwise its outcome is unknown, since applying it could repeat a deletion.
+
+**Cost.** Concurrent changes of one name with different results now apply one after another, where all but one were dropped. Each can need one redirect per other result, so with eight different targets at once, 35 of 80 calls of `curl -L` got 409. The clients repeat by themselves.
 
 **Tests.** `LateCatalogChangeTest.abandonedChangeDoesNotVoidALaterOne`; all five cases fail without the fix. `.concurrentEqualChangesNeedNoFurtherEcho` guards against the first fix.

@@ -35,3 +35,6 @@ The first 15 s after the fix, on cold nodes, completed only 13 batches, and 11 e
 That report, of 75 s, was not reproduced, and this fix is not known to explain it. An import's batch concerns one shard, and takes its own turn on the node:
 beside the collapsed flood, 10,000 rows took 15 s. An import by upserts also stays at 0% until its planned cells exist.
 That took about 16 s for 10,000 rows and a cell size of 400, beside 16 writers.
+
+**Small batches.** At first every write of nine rows waited in that window. HTTP callers share their gateway's client, so beside a bulk load a tester (a model) saw such writes take 3.9 s instead of 0.5, and some got 429.
+A batch that would take under 64 KiB of the window now bypasses it.

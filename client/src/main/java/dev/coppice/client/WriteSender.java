@@ -159,8 +159,7 @@ final class WriteSender {
     // A caller with an identity takes turns with the others on the nodes, and not in this client.
     BatchWindow.Batch batch =
         identity == null
-                && rowsByShard.size() > 1
-                && points.ids().length >= BatchWindow.MIN_ROW_COUNT
+                && BatchWindow.isLarge(points.ids().length, rowsByShard.size(), countBytes(points))
             ? batchWindow.openBatch(deadlineNanos)
             : null;
     rowsByShard.forEach(

@@ -49,6 +49,10 @@ final class BatchFloodTest {
       cluster.clientProcess.execute(() -> startUpsert(client, ids));
       cluster.events.runFor(MILLISECONDS.toNanos(15));
     }
+    long startNanos = cluster.clientProcess.nanoTime();
+    long[] smallIds = LongStream.range(-9, 0).toArray();
+    cluster.await(() -> client.delete(smallIds, null));
+    assertThat(cluster.clientProcess.nanoTime() - startNanos).isLessThan(SECONDS.toNanos(1));
     cluster.waitUntil(() -> endCount == batchCount);
 
     // Without the client's window, 88 batches succeed, and each of the others is stored in part.

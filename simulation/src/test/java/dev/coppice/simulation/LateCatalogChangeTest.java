@@ -10,6 +10,7 @@ import dev.coppice.client.collection.CollectionInfo;
 import dev.coppice.client.collection.StaleChangeException;
 import dev.coppice.payload.Field;
 import dev.coppice.payload.FieldType;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CatalogOperation;
 import dev.coppice.protocol.message.CatalogOperation.CreateCollection;
 import dev.coppice.protocol.message.CatalogOperation.DeclareField;
@@ -127,6 +128,22 @@ final class LateCatalogChangeTest {
       changeCatalog(later);
       assertThat(actual).as("hasVersion=%s", hasVersion).isEqualTo(describeNames());
     }
+  }
+
+  @Test
+  void rebuiltDirectoryDoesNotTakeAnotherChangeForTheRequestedOne() {
+    startCluster(1);
+    changeCatalog(CREATE);
+    long version = startChange(RESET_ALIAS);
+    changeCatalog(SET_ALIAS);
+    cluster.haltGroups(ADDRESSES, Ids.DIRECTORY);
+    cluster.runRepair(ADDRESSES);
+
+    CoppiceException failure = changeCatalog(RESET_ALIAS, CatalogCaller.createEchoed(version));
+
+    assertThat(failure).extracting(CoppiceException::getCode).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(changeCatalog(SET_ALIAS, CatalogCaller.createEchoed(version))).isNull();
+    assertThat(describeNames()).contains("c[a]");
   }
 
   @Test

@@ -21,7 +21,10 @@ import java.util.function.IntSupplier;
  */
 public final class BatchWindow {
   /** A node gives smaller writes a lane of their own, so they do not wait here either. */
-  public static final int MIN_ROW_COUNT = 9;
+  private static final int MIN_ROW_COUNT = 9;
+
+  /** A batch that takes less of the window would wait for far more work than it causes. */
+  private static final int MIN_BYTES = 64 << 10;
 
   private static final long BYTES_PER_NODE = 4 << 20;
   private static final int PART_OVERHEAD_BYTES = 1024;
@@ -44,6 +47,13 @@ public final class BatchWindow {
   public BatchWindow(Scheduler scheduler, IntSupplier nodeCount) {
     this.scheduler = scheduler;
     this.nodeCount = nodeCount;
+  }
+
+  /** Returns whether a write needs the window. */
+  public static boolean isLarge(int rowCount, int partCount, long rowBytes) {
+    return partCount > 1
+        && rowCount >= MIN_ROW_COUNT
+        && rowBytes + (long) partCount * PART_OVERHEAD_BYTES >= MIN_BYTES;
   }
 
   /** The caller must add the first attempts of all parts in the same turn. */

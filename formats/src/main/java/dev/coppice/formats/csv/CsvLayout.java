@@ -194,8 +194,8 @@ record CsvLayout(
   }
 
   /**
-   * Returns the only column whose name says that it holds the vectors, if {@code row} has a list
-   * there, or {@link Columns#NONE}. Values cannot choose it, since they differ between files.
+   * Returns the only column whose name says that it holds the vectors, if {@code row} has any list,
+   * or {@link Columns#NONE}. Values cannot choose it, since they differ between files.
    */
   private static int findListColumn(List<String> names, List<String> row, Columns columns) {
     int[] candidates =
@@ -208,12 +208,8 @@ record CsvLayout(
             .toArray();
     boolean hasOtherColumns =
         candidates.length > 1 || columns.getOptions().payloads().storesOtherColumns();
-    return hasOtherColumns
-            && named.length == 1
-            && (row.isEmpty()
-                || (named[0] < row.size() && TextValues.startsList(row.get(named[0]))))
-        ? named[0]
-        : Columns.NONE;
+    boolean hasLists = row.isEmpty() || row.stream().anyMatch(TextValues::startsList);
+    return hasOtherColumns && hasLists && named.length == 1 ? named[0] : Columns.NONE;
   }
 
   private static List<String> listNumbers(int columnCount) {

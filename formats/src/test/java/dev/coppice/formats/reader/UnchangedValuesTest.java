@@ -66,7 +66,8 @@ class UnchangedValuesTest {
           a.jsonl | {"meta":{"id":1,"d":2},"vector":[1,2,3]}    | --id-column meta.id | pass --payload-columns 'meta'
           a.csv   | id,name,color,vector/1,Red chair,red,"[1,2,3]" | --header | pass --payload-columns 'name,color'
           a.csv   | id,name,color,v/1,Red chair,red,"[1,2,3]"   | --header | pass --vector-column NAME
-          a.csv   | id,embedding,old/1,,"[1,2,3]"               | --store-other-columns | --vector-column
+          a.csv   | id,embedding,old/1,,"[1,2,3]"               | --store-other-columns | line 2
+          a.csv   | id,old,embedding/1,"[1,2,3]",               | --ignore-other-columns | line 2
           a.csv   | id,text,image/1,NA,"[1,2,3]"                | --store-other-columns | --vector-column
           a.csv   | id,name,u,v/1,Red chair,"[1,2,3]","[1,2,3]" | --header | pass --vector-column NAME
           a.csv   | id,v,Count/1,"[1,2,3]",7                    | --vector-column v --store-other-columns | differs from a declared field only in case

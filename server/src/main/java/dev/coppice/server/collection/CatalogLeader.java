@@ -231,6 +231,17 @@ public final class CatalogLeader {
     CatalogRules.Step step =
         CatalogRules.chooseStep(
             collections, message, getNextVersion(), lateChangeRule.hasEqualEffect(message));
+    if (step instanceof CatalogRules.Finish
+        && lateChangeRule.precedesVersions(message)
+        && CatalogRules.chooseStep(
+                collections, message, getNextVersion(), /* hasEqualEffect= */ false)
+            instanceof CatalogRules.Commit) {
+      step =
+          new CatalogRules.Refuse(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "name=%s has changed, and the directory cannot tell whether this request came first; check the name, and send a new request"
+                  .formatted(message.operation().name()));
+    }
     String excess = canChange() ? findExcess(message.operation(), step) : null;
     if (excess != null) {
       step = new CatalogRules.Refuse(ErrorCode.CONFLICT, excess);

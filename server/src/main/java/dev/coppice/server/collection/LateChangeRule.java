@@ -82,6 +82,11 @@ final class LateChangeRule {
         || versions.getVersion(getEffectKey(request.operation())) > request.startVersion();
   }
 
+  /** Returns whether {@code request} has started before the versions, as across a repair. */
+  boolean precedesVersions(CatalogRequest request) {
+    return request.startVersion() > 0 && request.startVersion() < versions.getFirstVersion();
+  }
+
   private boolean isStale(CatalogRequest request) {
     CatalogOperation operation = request.operation();
     long provenVersion = request.getProvenVersion();
