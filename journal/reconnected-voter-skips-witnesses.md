@@ -13,3 +13,7 @@ The restored voters now know that they lack a commit, so their errors name them.
 **Cost.** Not measured. A pre-vote that needs a recovering voter takes two more round trips. A silent witness delays it by a call's timeout at the voter, and again at the candidate.
 
 **Test.** `CommitWitnessTest.votersOnOldDisksRefuseACandidateThatReachesNoWitness`.
+
+**Open: a suspended leader.** A second tester (a model) paused the cell's leader and cut it off, acknowledged 200 points in the next term, and rebooted the two other voters on old disks. The leader resumed its old term without an election,
+so nobody asked a witness, and searches missed those points. A fix needs a recovering voter to have the witnesses' answer before it acknowledges a recovery point, which changes the restart rule and needs its model. It is not built.
+`CommitWitnessTest.suspendedLeaderDoesNotResumeItsTermBesideTwoOldDisks` is the expected failure.

@@ -1,6 +1,7 @@
 package dev.coppice.simulation;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,6 +106,32 @@ final class CommitWitnessTest {
 
     assertThatThrownBy(this::searchIds).hasMessageContaining("lacks committed writes");
     checkWaitAndRepair();
+  }
+
+  /** Known issue: witnesses are asked only in elections, and this leader needs none. */
+  @Test
+  void suspendedLeaderDoesNotResumeItsTermBesideTwoOldDisks() {
+    GroupPlacer.placeGroup(cluster, servers, Ids.FIRST_LABEL, 2, 0, 1);
+    cluster.runSeconds(10);
+    List<InMemoryDisk> copies = List.of(servers.get(0).disk.copy(), servers.get(1).disk.copy());
+    long suspensionNanos = SECONDS.toNanos(40);
+    servers.get(2).process.pause(suspensionNanos);
+    cluster.network.addRule(
+        (_, destination, _) -> destination.equals(ADDRESSES.get(2)) ? Rule.DROP : 0,
+        suspensionNanos);
+    upsertPoint(2);
+    upsertPoint(3);
+    restartCell(copies.get(0), copies.get(1));
+    cluster.runSeconds(40);
+
+    ClientCore client = cluster.connect(SHARD_ADDRESSES);
+    boolean isPointMissing =
+        cluster.await(
+            () ->
+                client
+                    .search(Query.create(new float[1], 10))
+                    .handle((result, failure) -> failure == null && result.neighbors().size() < 3));
+    KnownIssue.expectFailure(() -> assertThat(isPointMissing).isFalse());
   }
 
   private void checkWaitAndRepair() {
