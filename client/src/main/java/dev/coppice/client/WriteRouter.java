@@ -208,7 +208,10 @@ final class WriteRouter {
           : 0;
     }
 
-    /** Any such write may be a retry, so each former target of the name is asked first. */
+    /**
+     * Any such write may be a retry, so each former target of the name is asked first. It starts
+     * again if the cached record is outdated, even one whose name has had no former target.
+     */
     private CompletableFuture<@Nullable Void> routeUndatedWrite() {
       return findRecord()
           .<@Nullable Void>thenCompose(
@@ -217,7 +220,7 @@ final class WriteRouter {
                       ? router
                           .listFormerTargets(deadlineNanos)
                           .<@Nullable Void>thenCompose(this::tryAllTargets)
-                      : routeWrite(/* target= */ null));
+                      : tryAllTargets(List.of()));
     }
 
     private CompletableFuture<@Nullable Void> tryAllTargets(List<CollectionRecord> formerTargets) {

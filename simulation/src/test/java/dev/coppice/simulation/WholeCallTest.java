@@ -40,6 +40,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -239,6 +240,32 @@ final class WholeCallTest {
     assertThat(readNumber("default", id)).isEqualTo(id == 1 ? 0 : 2);
   }
 
+  /** The client learns of the second switch while the first write's request to blue is lost. */
+  @Test
+  void asyncWriteWithAnIdentityDoesNotFollowTheAliasPastALaterWrite() {
+    changeCatalog(new CreateCollection("green", CollectionOptions.create(1)));
+    changeCatalog(new SetAlias("live", "default"));
+    cluster.runSeconds(5);
+    ClientCore writer = cluster.connect(ADDRESSES).getCollection("live");
+    cluster.await(() -> writer.delete(new long[] {0}, null));
+    dropRequestOfLastRow();
+    var points = new PointBatch(new long[] {0}, new float[] {1});
+    CompletableFuture<?> first =
+        cluster.startRequest(
+            () -> startAsyncUpsert(writer, points, new WriteIdentity("caller", 1)));
+    cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+    cluster.await(() -> writer.upsert(new long[] {0}, new float[] {2}, null));
+    changeCatalog(new SetAlias("live", "green"));
+    cluster.await(() -> writer.get(0));
+    assertThat(first).isNotDone();
+
+    cluster.await(() -> first);
+
+    assertThat(readNumber("default", 0)).isEqualTo(2);
+    float greenNumber = readNumber("green", 0);
+    KnownIssue.expectFailure("but was: 1.0f", () -> assertThat(greenNumber).isZero());
+  }
+
   /** Each write stores its own number. */
   @ParameterizedTest
   @ValueSource(longs = {3, 11, 16, 42, 48, 49})
@@ -336,6 +363,11 @@ final class WholeCallTest {
   }
 
   private static CompletableFuture<?> startAsyncUpsert(ClientCore writer, PointBatch points) {
+    return startAsyncUpsert(writer, points, /* identity= */ null);
+  }
+
+  private static CompletableFuture<?> startAsyncUpsert(
+      ClientCore writer, PointBatch points, @Nullable WriteIdentity identity) {
     var caller =
         new WriteCaller() {
           @Override
@@ -343,7 +375,7 @@ final class WholeCallTest {
             return true;
           }
         };
-    return writer.upsert(writer.prepareWrite(points, null, caller), null, caller);
+    return writer.upsert(writer.prepareWrite(points, identity, caller), identity, caller);
   }
 
   @ParameterizedTest
@@ -472,6 +504,24 @@ final class WholeCallTest {
     cluster.await(() -> client.getCollection("live").upsert(new long[] {2}, new float[1], next));
 
     assertThat(Stream.of("blue", "live").map(this::countPoints)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void retryWithAnIdentityAsksTheFormerTargetsOfANameThatIsCachedAsACollection() {
+    changeCatalog(new CreateCollection("tiles", CollectionOptions.create(1).withShardCount(1)));
+    cluster.runSeconds(5);
+    ClientCore staleWriter = cluster.connect(ADDRESSES).getCollection("tiles");
+    cluster.await(() -> staleWriter.delete(new long[] {1}, null));
+    changeCatalog(new DeleteCollection("tiles"));
+    changeCatalog(new SetAlias("tiles", "blue"));
+    var identity = new WriteIdentity("caller", 1);
+    cluster.await(
+        () -> admin.getCollection("tiles").upsert(new long[] {1}, new float[1], identity));
+    changeCatalog(new SetAlias("tiles", "default"));
+
+    cluster.await(() -> staleWriter.upsert(new long[] {1}, new float[1], identity));
+
+    assertThat(Stream.of("blue", "default").map(this::countPoints)).containsExactly(1L, 0L);
   }
 
   @Test
