@@ -699,3 +699,5 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [A response from a diverged follower stopped the leader's node](response-beyond-the-log.md)
 - [A retry entered a collection that had taken an alias's name](retry-enters-collection-that-replaces-alias.md)
 - [`status` missed a group whose demotion could not commit](status-misses-blocked-demotion.md)
+- [An `Async` write with a `WriteIdentity` follows an alias past a later write](async-identity-write-follows-alias.md)
+- [A retry applied twice if its client had cached the alias's name as a collection's](retry-through-stale-name-applies-twice.md)
