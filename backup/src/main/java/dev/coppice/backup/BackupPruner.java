@@ -49,7 +49,8 @@ public final class BackupPruner {
     if (keepCount < 1) {
       throw new IllegalArgumentException("keep=%d is not positive".formatted(keepCount));
     }
-    return prune(backups -> findExpiredIds(backups, keepCount), keepCount);
+    return prune(
+        backups -> findExpiredIds(backups, keepCount), /* namedIds= */ Set.of(), keepCount);
   }
 
   public Result deleteBackups(Set<Long> ids) {
@@ -62,7 +63,7 @@ public final class BackupPruner {
         throw new IllegalArgumentException("the target has no backup " + BackupIds.formatId(id));
       }
     }
-    return prune(_ -> ids, /* keepCount= */ Integer.MAX_VALUE);
+    return prune(_ -> ids, ids, /* keepCount= */ Integer.MAX_VALUE);
   }
 
   private static Set<Long> findExpiredIds(List<BackupInfo> backups, int keepCount) {
@@ -83,8 +84,10 @@ public final class BackupPruner {
     return expiredIds;
   }
 
-  private Result prune(Function<List<BackupInfo>, Set<Long>> selectIds, int keepCount) {
+  private Result prune(
+      Function<List<BackupInfo>, Set<Long>> selectIds, Set<Long> namedIds, int keepCount) {
     var deletedIds = new TreeSet<Long>();
+    long deletedBytes = 0;
     for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
       Repository.Listing listing = repository.listBackups();
       List<BackupInfo> backups = BackupInfo.readAll(repository, listing);
@@ -133,10 +136,16 @@ public final class BackupPruner {
       }
       // A backup that starts after this listing builds on one that is in it.
       if (repository.listBackups().startedIds().equals(garbage.keptIds)) {
-        long deletedBytes = garbage.deleteObjects();
-        var expiredIds = new HashSet<>(deletedIds);
-        expiredIds.addAll(selectedIds);
-        new VersionEraser(repository).eraseVersions(expiredIds, keepCount);
+        deletedBytes += garbage.deleteObjects();
+        var eraser = VersionEraser.listVersions(repository);
+        if (!eraser.isEmpty()) {
+          // Another tool may have deleted objects of a remaining backup since they were marked.
+          if (eraser.streamDataKeys().anyMatch(garbage::isKeptData)
+              || !garbage.hasSameBackups(repository.listBackups())) {
+            continue;
+          }
+          eraser.eraseVersions(namedIds, keepCount);
+        }
         return new Result(
             List.copyOf(deletedIds),
             deletedBytes,
@@ -154,12 +163,14 @@ public final class BackupPruner {
     final Set<Long> keptIds = new HashSet<>();
     private final Map<String, Long> sizesByKey;
     private final Set<String> dataKeys;
+    private final Set<Long> listedManifestIds;
     private final Set<Long> manifestIds;
     private final Set<Long> orphanedMarkerIds;
 
     Garbage(Repository.Listing listing, Map<String, Long> sizesByKey) {
       this.sizesByKey = sizesByKey;
       dataKeys = new TreeSet<>(sizesByKey.keySet());
+      listedManifestIds = listing.manifestIds();
       manifestIds = new TreeSet<>(listing.manifestIds());
       orphanedMarkerIds = listing.orphanedMarkerIds();
     }
@@ -215,6 +226,16 @@ public final class BackupPruner {
         throw new DamagedBackupException("object %s is missing or has a wrong size".formatted(key));
       }
       dataKeys.remove(key);
+    }
+
+    boolean isKeptData(String key) {
+      return sizesByKey.containsKey(key) && !dataKeys.contains(key);
+    }
+
+    /** Returns whether exactly the remaining backups exist, and none has become complete. */
+    boolean hasSameBackups(Repository.Listing listing) {
+      return listing.startedIds().equals(keptIds)
+          && listedManifestIds.containsAll(listing.getCompleteIds());
     }
 
     /** Deletes the manifests first, so that each one that remains has all its objects. */

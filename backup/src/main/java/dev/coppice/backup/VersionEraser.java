@@ -20,14 +20,33 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** The last step of a prune: erases the versions that a bucket has kept of deleted objects. */
 final class VersionEraser {
   private final Repository repository;
+  private final List<DeletedObject> data;
+  private final List<DeletedObject> records;
 
-  VersionEraser(Repository repository) {
+  private VersionEraser(
+      Repository repository, List<DeletedObject> data, List<DeletedObject> records) {
     this.repository = repository;
+    this.data = data;
+    this.records = records;
+  }
+
+  /** Returns an eraser for the objects that are deleted now; it ignores later deletions. */
+  static VersionEraser listVersions(Repository repository) {
+    return new VersionEraser(
+        repository, repository.listDeletedData(), repository.listDeletedRecords());
+  }
+
+  boolean isEmpty() {
+    return data.isEmpty() && records.isEmpty();
+  }
+
+  Stream<String> streamDataKeys() {
+    return data.stream().map(DeletedObject::key);
   }
 
   /** Returns the deleted backups that were complete, and that an operator could undelete. */
@@ -42,19 +61,14 @@ final class VersionEraser {
 
   /**
    * A delete marker does not show who has added it. So this erases nothing unless each recoverable
-   * backup is in {@code expiredIds}, or is older than {@code keepCount} backups of one cluster.
+   * backup is in {@code namedIds}, or is older than {@code keepCount} backups of one cluster.
    */
-  void eraseVersions(Set<Long> expiredIds, int keepCount) {
-    List<DeletedObject> data = repository.listDeletedData();
-    List<DeletedObject> records = repository.listDeletedRecords();
-    if (data.isEmpty() && records.isEmpty()) {
-      return;
-    }
+  void eraseVersions(Set<Long> namedIds, int keepCount) {
     Set<Long> recoverableIds = findRecoverableIds(records);
     Collection<List<Long>> keptIdLists = listCompleteIdsByCluster();
     String unexpiredIds =
         recoverableIds.stream()
-            .filter(id -> !expiredIds.contains(id))
+            .filter(id -> !namedIds.contains(id))
             .filter(
                 id ->
                     keptIdLists.stream()
@@ -70,20 +84,8 @@ final class VersionEraser {
                   + " markers; otherwise erase them with --backup %s")
               .formatted(unexpiredIds));
     }
-    // The uploads of a failed backup stay locked for a whole retention period. If it began after
-    // the oldest kept backup, they have no point that was deleted before that one began.
-    long oldestKeptSequence =
-        keptIdLists.stream()
-            .mapToLong(ids -> BackupIds.getSequence(ids.getFirst()))
-            .max()
-            .orElse(Long.MAX_VALUE);
-    LongPredicate mayRemain =
-        id ->
-            !recoverableIds.contains(id)
-                && (BackupIds.getSequence(id) > oldestKeptSequence
-                    || keptIdLists.stream().anyMatch(ids -> ids.contains(id)));
-    eraseObjects(data, mayRemain);
-    eraseObjects(records, mayRemain);
+    eraseObjects(data);
+    eraseObjects(records);
   }
 
   /** Each list is in ascending order. */
@@ -95,16 +97,9 @@ final class VersionEraser {
         .values();
   }
 
-  /** Throws for a refusal, unless {@code mayRemain} accepts the id of the object's backup. */
-  private void eraseObjects(List<DeletedObject> objects, LongPredicate mayRemain) {
+  private void eraseObjects(List<DeletedObject> objects) {
     List<String> refusals =
-        Requests.runAll(
-                objects,
-                object ->
-                    repository
-                        .tryEraseObject(object)
-                        .filter(_ -> !mayRemain.test(Repository.getBackupId(object.key()))))
-            .stream()
+        Requests.runAll(objects, repository::tryEraseObject).stream()
             .flatMap(Optional::stream)
             .toList();
     if (!refusals.isEmpty()) {

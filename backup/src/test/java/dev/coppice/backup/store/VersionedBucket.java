@@ -25,6 +25,9 @@ final class VersionedBucket implements AutoCloseable {
   volatile String lockedKey = "";
   volatile boolean refusesVersionListing;
 
+  /** Gets a delete marker, as from another tool, at the next DELETE of any key. */
+  volatile String concurrentlyDeletedKey = "";
+
   private final List<Version> versions = new CopyOnWriteArrayList<>();
   private final Map<String, byte[]> contentsByKey = new ConcurrentHashMap<>();
   private final HttpServer server;
@@ -58,7 +61,9 @@ final class VersionedBucket implements AutoCloseable {
       parameters.put(pair.replaceFirst("=.*", ""), pair.replaceFirst(".*=", ""));
     }
     String method = exchange.getRequestMethod();
-    if (method.equals("GET") && !key.isEmpty()) {
+    if (method.equals("GET") && isDeleted(key)) {
+      sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+    } else if (method.equals("GET") && !key.isEmpty()) {
       byte[] content = Objects.requireNonNull(contentsByKey.get(key));
       exchange.sendResponseHeaders(200, content.length);
       exchange.getResponseBody().write(content);
@@ -71,6 +76,10 @@ final class VersionedBucket implements AutoCloseable {
       versions.removeIf(each -> !isRefused && each.id().equals(parameters.get("versionId")));
       sendResponse(exchange, isRefused ? 403 : 204, "");
     } else {
+      if (method.equals("DELETE") && !concurrentlyDeletedKey.isEmpty()) {
+        versions.add(new Version(PREFIX + concurrentlyDeletedKey, "v" + requestCount++, true));
+        concurrentlyDeletedKey = "";
+      }
       contentsByKey.put(key, body);
       checksums.add(exchange.getRequestHeaders().getFirst("Content-MD5"));
       versions.add(new Version(key, "v" + requestCount++, method.equals("DELETE")));
@@ -91,13 +100,14 @@ final class VersionedBucket implements AutoCloseable {
                 each -> each.key().startsWith(prefix) && (listsVersions || !isDeleted(each.key())))
             .map(
                 each ->
-                    "<%1$s><Key>%2$s</Key><VersionId>%3$s</VersionId><Size>1</Size></%1$s>"
+                    "<%1$s><Key>%2$s</Key><VersionId>%3$s</VersionId><Size>%4$d</Size></%1$s>"
                         .formatted(
                             listsVersions
                                 ? (each.isDeleteMarker() ? "DeleteMarker" : "Version")
                                 : "Contents",
                             each.key(),
-                            each.id()))
+                            each.id(),
+                            Objects.requireNonNull(contentsByKey.get(each.key())).length))
             .collect(joining());
     sendResponse(
         exchange, 200, "<Result><IsTruncated>false</IsTruncated>%s</Result>".formatted(entries));
