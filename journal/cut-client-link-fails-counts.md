@@ -14,3 +14,5 @@ A backup's upload always needed the leader. An export was not affected, because 
 **Cost.** During the cut, counts took about 150 ms on average and at most 742 ms.
 
 **Tests.** `CutClientLinkTest`.
+
+**Open.** A tester (a model) found that a restore across such a link stays at 0%, and fails after 161 s: the chunks of an import by files go only to the leaders, and have no relay.

@@ -112,7 +112,7 @@ public final class BackupPruner {
       if (!damageById.isEmpty()) {
         if (repository.listBackups().equals(listing)) {
           throw new DamagedBackupException(
-              "unusable backups would remain (%s); delete them first, with --backup %s"
+              "unusable backups would remain (%s); undelete their objects if the bucket has versions, or delete them first, with --backup %s"
                   .formatted(
                       damageById.firstEntry().getValue(), String.join(",", damageById.keySet())));
         }

@@ -9,10 +9,12 @@ import dev.coppice.client.lookup.LookupCaller;
 import dev.coppice.client.lookup.Scroll;
 import dev.coppice.client.write.WriteCaller;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +59,24 @@ final class CutClientLinkTest {
               cluster.await(() -> reader.scrollPoints(scroll, LookupCaller.WAITING)).points().ids())
           .containsExactly(IDS);
     }
+  }
+
+  /** Known issue: no node relays the rows of an import to the leader of their ID shard. */
+  @Test
+  void importByFilesSucceedsWithoutTheLinkToOneNode() {
+    var test = new ImportCluster(2, 3, /* hasChurn= */ false);
+    String cutAddress = ReplicaFinder.findLeader(test.servers, Ids.getShardGroupId(0)).address;
+    test.cluster.network.addRule(
+        (source, destination, _) ->
+            source.startsWith("importer") && destination.equals(cutAddress) ? Rule.DROP : 0,
+        SECONDS.toNanos(1000));
+
+    SimulatedImporter importer = test.startImporter();
+    test.cluster.runSeconds(200);
+
+    assertThat(importer.begun).isCompletedWithValue(true);
+    boolean isStored = importer.result.exceptionally(_ -> false).getNow(false);
+    KnownIssue.expectFailure(() -> assertThat(isStored).isTrue());
   }
 
   @ParameterizedTest
