@@ -701,3 +701,4 @@ Each file records one design decision or one bug: the problem, the options, and 
 - [`status` missed a group whose demotion could not commit](status-misses-blocked-demotion.md)
 - [An `Async` write with a `WriteIdentity` follows an alias past a later write](async-identity-write-follows-alias.md)
 - [A retry applied twice if its client had cached the alias's name as a collection's](retry-through-stale-name-applies-twice.md)
+- [The importer can apply a batch twice across a repair (open)](importer-repeats-batch-after-repair.md)
